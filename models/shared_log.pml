@@ -1,8 +1,8 @@
-// One node's stream in a host's shared log, and the acknowledgement that the agent holds for the node
-// (src/agent/shared_log_client.h, src/agent/host_agent.h and DataDirectory::absorb_stream).
+// One node's partition in a host's shared log, and the acknowledgement that the agent holds for the node
+// (src/agent/shared_log_client.h, src/agent/host_agent.h and DataDirectory::absorb_partition).
 //
-// The node opens a stream, names it in its directory, appends to it, flushes the entries to the
-// directory, releases them and closes the stream. The node and the agent crash at any step, in any
+// The node opens a partition, names it in its directory, appends to it, flushes the entries to the
+// directory, releases them and closes the partition. The node and the agent crash at any step, in any
 // order, which includes a power loss. A write in progress may or may not survive. The shared log can
 // be lost while no agent runs. Entries are never replaced, so an index stands for a log. Three
 // properties are checked:
@@ -32,23 +32,23 @@
 
 mtype = {OPEN, APPEND, RELEASE, CLOSE, SEND_AFTER_SYNC};
 
-// A stream holds the entries in (released_index, last_index].
-typedef StreamTable {
+// A partition holds the entries in (released_index, last_index].
+typedef PartitionTable {
   bool is_open[MAX_STREAM_ID + 1];
   byte released_index[MAX_STREAM_ID + 1];
   byte last_index[MAX_STREAM_ID + 1];
 };
 
 // Durable state.
-StreamTable durable_streams;
+PartitionTable durable_partitions;
 byte directory_index;
-byte directory_stream_id;
+byte directory_partition_id;
 
 // The agent's memory.
 bool is_agent_running = true;
-StreamTable streams;
+PartitionTable partitions;
 bool is_writing;
-StreamTable writing_streams;
+PartitionTable writing_partitions;
 
 // The attachment. The counts are of OPEN and APPEND records.
 bool is_attached = true;  // In the agent's view, which outlasts the node's process.
@@ -63,30 +63,30 @@ byte writing_index;  // One that waits for the present write.
 bool is_node_running = true;
 bool has_attachment = true;  // In the node's view, which outlasts the agent's process.
 byte node_index;
-byte stream_id;
-byte obsolete_stream_id;
+byte partition_id;
+byte obsolete_partition_id;
 byte flush_step;  // 0 without a flush, then 1 to 3.
 byte flush_index;
-byte flush_stream_id;
+byte flush_partition_id;
 
 // History.
-byte last_stream_id;
+byte last_partition_id;
 byte acknowledged_index;
 bool was_log_lost;
 
 hidden byte id;
 
-#define IS_STREAM_USABLE (stream_id != NO_STREAM && unsynced_record_count == 0)
+#define IS_STREAM_USABLE (partition_id != NO_STREAM && unsynced_record_count == 0)
 #define CAN_SEND (is_node_running && has_attachment && len(ring) < RING_CAPACITY)
 #ifdef BUG_APPENDS_BEFORE_NAMING
-#define IS_STREAM_NAMED (stream_id != NO_STREAM)
+#define IS_STREAM_NAMED (partition_id != NO_STREAM)
 #else
-#define IS_STREAM_NAMED (stream_id != NO_STREAM && directory_stream_id == stream_id)
+#define IS_STREAM_NAMED (partition_id != NO_STREAM && directory_partition_id == partition_id)
 #endif
 #ifdef BUG_CLOSES_NAMED_STREAM
 #define CAN_CLOSE true
 #else
-#define CAN_CLOSE (obsolete_stream_id != directory_stream_id)
+#define CAN_CLOSE (obsolete_partition_id != directory_partition_id)
 #endif
 
 inline copy_table(source, target) {
@@ -97,7 +97,7 @@ inline copy_table(source, target) {
   }
 }
 
-inline close_stream(table, closed_id) {
+inline close_partition(table, closed_id) {
   table.is_open[closed_id] = false;
   table.released_index[closed_id] = 0;
   table.last_index[closed_id] = 0;
@@ -105,7 +105,7 @@ inline close_stream(table, closed_id) {
 
 inline clear_table(cleared_table) {
   for (id : 1 .. MAX_STREAM_ID) {
-    close_stream(cleared_table, id);
+    close_partition(cleared_table, id);
   }
 }
 
@@ -122,17 +122,17 @@ inline detach_node() {
   writing_index = 0;
 }
 
-inline abandon_stream() {
-  obsolete_stream_id = (stream_id == NO_STREAM -> obsolete_stream_id : stream_id);
-  stream_id = NO_STREAM;
+inline abandon_partition() {
+  obsolete_partition_id = (partition_id == NO_STREAM -> obsolete_partition_id : partition_id);
+  partition_id = NO_STREAM;
 }
 
-inline absorb_stream(table) {
+inline absorb_partition(table) {
   if
-  :: table.is_open[directory_stream_id] ->
+  :: table.is_open[directory_partition_id] ->
     if
-    :: table.released_index[directory_stream_id] <= directory_index ->
-      directory_index = MAX(directory_index, table.last_index[directory_stream_id]);
+    :: table.released_index[directory_partition_id] <= directory_index ->
+      directory_index = MAX(directory_index, table.last_index[directory_partition_id]);
     :: else;
     fi;
   :: else ->
@@ -145,17 +145,17 @@ inline absorb_stream(table) {
 
 inline restart_node() {
   if
-  :: directory_stream_id != NO_STREAM && is_agent_running ->
+  :: directory_partition_id != NO_STREAM && is_agent_running ->
 #ifndef BUG_RECOVERS_WITHOUT_DETACHING
     detach_node();
 #endif
-    absorb_stream(streams);
-  :: directory_stream_id != NO_STREAM && !is_agent_running -> absorb_stream(durable_streams);
+    absorb_partition(partitions);
+  :: directory_partition_id != NO_STREAM && !is_agent_running -> absorb_partition(durable_partitions);
   :: else;
   fi;
   assert(directory_index >= acknowledged_index);
-  obsolete_stream_id = directory_stream_id;
-  directory_stream_id = NO_STREAM;
+  obsolete_partition_id = directory_partition_id;
+  directory_partition_id = NO_STREAM;
   node_index = directory_index;
   is_node_running = true;
 }
@@ -177,22 +177,22 @@ end:
   :: d_step {
     has_attachment && !is_attached ->
     has_attachment = false;
-    abandon_stream();
+    abandon_partition();
   }
-  // The stream has been unused for long, or the node is stopping.
-  :: d_step { stream_id != NO_STREAM -> abandon_stream(); }
+  // The partition has been unused for long, or the node is stopping.
+  :: d_step { partition_id != NO_STREAM -> abandon_partition(); }
   :: d_step {
-    CAN_SEND && stream_id == NO_STREAM && last_stream_id < MAX_STREAM_ID ->
-    last_stream_id++;
-    stream_id = last_stream_id;
+    CAN_SEND && partition_id == NO_STREAM && last_partition_id < MAX_STREAM_ID ->
+    last_partition_id++;
+    partition_id = last_partition_id;
     unsynced_record_count++;
-    ring ! OPEN, stream_id, 0;
+    ring ! OPEN, partition_id, 0;
   }
   :: d_step {
     CAN_SEND && IS_STREAM_USABLE && IS_STREAM_NAMED && node_index < MAX_INDEX ->
     node_index++;
     unsynced_record_count++;
-    ring ! APPEND, stream_id, node_index;
+    ring ! APPEND, partition_id, node_index;
   }
   :: d_step {
     CAN_SEND && IS_STREAM_NAMED && node_index > acknowledged_index ->
@@ -203,24 +203,24 @@ end:
     is_node_running && ((IS_STREAM_USABLE && IS_STREAM_NAMED) || directory_index == node_index) ->
     send_acknowledgement(node_index);
   }
-  // A flush writes the entries, then the stream's name, and then releases the entries.
+  // A flush writes the entries, then the partition's name, and then releases the entries.
   :: d_step {
     is_node_running && flush_step == 0 ->
     flush_index = node_index;
 #ifdef BUG_NAMES_BEFORE_OPEN_IS_DURABLE
-    flush_stream_id = stream_id;
+    flush_partition_id = partition_id;
 #else
-    flush_stream_id =
-        (IS_STREAM_USABLE || directory_stream_id == stream_id -> stream_id : NO_STREAM);
+    flush_partition_id =
+        (IS_STREAM_USABLE || directory_partition_id == partition_id -> partition_id : NO_STREAM);
 #endif
     flush_step = 1;
   }
 #ifdef BUG_STORES_NAME_BEFORE_ENTRIES
-  :: d_step { flush_step == 1 -> directory_stream_id = flush_stream_id; }
+  :: d_step { flush_step == 1 -> directory_partition_id = flush_partition_id; }
 #endif
 #ifdef BUG_RELEASES_BEFORE_FLUSH
   :: d_step {
-    flush_step == 1 && CAN_SEND && stream_id != NO_STREAM -> ring ! RELEASE, stream_id, flush_index;
+    flush_step == 1 && CAN_SEND && partition_id != NO_STREAM -> ring ! RELEASE, partition_id, flush_index;
   }
 #endif
   :: d_step {
@@ -230,35 +230,35 @@ end:
   }
   :: d_step {
     flush_step == 2 ->
-    directory_stream_id = flush_stream_id;
+    directory_partition_id = flush_partition_id;
     flush_step = 3;
   }
   :: d_step {
     flush_step == 3 ->
     if
-    :: CAN_SEND && stream_id != NO_STREAM && stream_id == flush_stream_id && flush_index > 0 ->
-      ring ! RELEASE, stream_id, flush_index;
+    :: CAN_SEND && partition_id != NO_STREAM && partition_id == flush_partition_id && flush_index > 0 ->
+      ring ! RELEASE, partition_id, flush_index;
     :: else;
     fi;
     flush_step = 0;
     flush_index = 0;
-    flush_stream_id = NO_STREAM;
+    flush_partition_id = NO_STREAM;
   }
   :: d_step {
-    CAN_SEND && obsolete_stream_id != NO_STREAM && flush_step == 0 && CAN_CLOSE ->
-    ring ! CLOSE, obsolete_stream_id, 0;
-    obsolete_stream_id = NO_STREAM;
+    CAN_SEND && obsolete_partition_id != NO_STREAM && flush_step == 0 && CAN_CLOSE ->
+    ring ! CLOSE, obsolete_partition_id, 0;
+    obsolete_partition_id = NO_STREAM;
   }
   :: d_step {
     is_node_running ->
     is_node_running = false;
     has_attachment = false;
     node_index = 0;
-    stream_id = NO_STREAM;
-    obsolete_stream_id = NO_STREAM;
+    partition_id = NO_STREAM;
+    obsolete_partition_id = NO_STREAM;
     flush_step = 0;
     flush_index = 0;
-    flush_stream_id = NO_STREAM;
+    flush_partition_id = NO_STREAM;
   }
   :: d_step { !is_node_running -> restart_node(); }
   od;
@@ -288,17 +288,17 @@ end:
     ring ? operation, record_id, index;
     if
     :: operation == OPEN ->
-      streams.is_open[record_id] = true;
+      partitions.is_open[record_id] = true;
       unwritten_record_count++;
     :: operation == APPEND ->
       if
-      :: streams.last_index[record_id] == 0 -> streams.released_index[record_id] = index - 1;
+      :: partitions.last_index[record_id] == 0 -> partitions.released_index[record_id] = index - 1;
       :: else;
       fi;
-      streams.last_index[record_id] = index;
+      partitions.last_index[record_id] = index;
       unwritten_record_count++;
-    :: operation == RELEASE -> streams.released_index[record_id] = index;
-    :: operation == CLOSE -> close_stream(streams, record_id);
+    :: operation == RELEASE -> partitions.released_index[record_id] = index;
+    :: operation == CLOSE -> close_partition(partitions, record_id);
     :: operation == SEND_AFTER_SYNC -> hold_acknowledgement(index);
     fi;
     operation = 0;
@@ -307,7 +307,7 @@ end:
   }
   :: d_step {
     is_agent_running && !is_writing ->
-    copy_table(streams, writing_streams);
+    copy_table(partitions, writing_partitions);
     is_writing = true;
     writing_record_count = unwritten_record_count;
     writing_index = held_index;
@@ -316,8 +316,8 @@ end:
   }
   :: d_step {
     is_writing ->
-    copy_table(writing_streams, durable_streams);
-    clear_table(writing_streams);
+    copy_table(writing_partitions, durable_partitions);
+    clear_table(writing_partitions);
     is_writing = false;
     unsynced_record_count = unsynced_record_count - writing_record_count;
     send_acknowledgement(writing_index);
@@ -330,19 +330,19 @@ end:
     if
     :: d_step {
       is_writing ->
-      copy_table(writing_streams, durable_streams);
+      copy_table(writing_partitions, durable_partitions);
       skip;
     }
     :: true;
     fi;
     d_step {
-      clear_table(writing_streams);
+      clear_table(writing_partitions);
       is_writing = false;
       detach_node();
     }
     if
     :: d_step {
-      clear_table(streams);
+      clear_table(partitions);
       is_agent_running = false;
     }
     :: true;
@@ -350,12 +350,12 @@ end:
   }
   :: d_step {
     !is_agent_running ->
-    clear_table(durable_streams);
+    clear_table(durable_partitions);
     was_log_lost = true;
   }
   :: d_step {
     !is_agent_running ->
-    copy_table(durable_streams, streams);
+    copy_table(durable_partitions, partitions);
     is_agent_running = true;
   }
   od;

@@ -6,7 +6,7 @@
 #include <fstream>
 #include <iostream>
 
-#include "storage/effects/slot_stream.h"
+#include "storage/effects/slot_copier.h"
 
 namespace slotkv::storage_bench {
 namespace {
@@ -120,12 +120,12 @@ void measure_mass_expiry(const Options& options) {
 void migrate_keys(Dataset& source, Dataset& target, StagingId staging_id, size_t key_count) {
   const SlotSet slots{{{Slot{0}, make_slot(kSlotCount - 1)}}};
   ByteBuffer chunk;
-  for (SlotStream stream(source.primary, slots, kMiB); !stream.is_caught_up(); chunk.clear()) {
-    source.run_batch([&] { stream.read_chunk(64 * kKiB, chunk); });
+  for (SlotCopier copier(source.primary, slots, kMiB); !copier.is_caught_up(); chunk.clear()) {
+    source.run_batch([&] { copier.read_chunk(64 * kKiB, chunk); });
     target.run_batch(
         [&] { SLOTKV_CHECK(target.primary.stage_effects(staging_id, slots, chunk.get_view())); });
   }
-  source.print_results("stream", key_count);
+  source.print_results("copier", key_count);
   target.print_results("stage", key_count);
   target.run_batch([&] {
     for (const Slot slot : slots.list_slots()) {

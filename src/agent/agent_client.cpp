@@ -34,7 +34,7 @@ void AgentClient::detach() {
 void AgentClient::begin_shutdown() {
   is_stopping_ = true;
   channel_.is_sharing = is_ticked_ = false;
-  log_.abandon_stream();
+  log_.abandon_partition();
 }
 
 void AgentClient::begin_iteration(MonotonicTime now, RequestTotals totals) {

@@ -23,7 +23,7 @@ using CoreSet = std::bitset<1024>;
 
 // The first byte of a message from a node.
 enum class NodeRequest : uint8_t {
-  kLogRecord,  // An encoded StreamRecord.
+  kLogRecord,  // An encoded PartitionRecord.
   // The sized bytes of the recipient agent's encoded endpoint, then a routed message.
   kSend,
   kSendAfterSync,  // The same, to be sent once the node's earlier log records are durable.
@@ -56,7 +56,7 @@ struct NodeMemory {
   std::atomic<uint32_t> host_transfer_count;  // The sum of all nodes' `transfer_count`.
   std::atomic<Duration> tick_duration;
   std::atomic<uint64_t> durable_record_count;  // Of the node's kOpen and kAppend records.
-  std::atomic<uint64_t> refused_stream_id;     // Set before its kOpen record counts as durable.
+  std::atomic<uint64_t> refused_partition_id;  // Set before its kOpen record counts as durable.
   std::atomic<uint32_t> core_number;      // One plus the index of the node's core, or zero for any.
   std::atomic<Duration> agent_user_time;  // This node's share of the agent's CPU time.
   std::atomic<Duration> agent_system_time;

@@ -31,7 +31,7 @@ void HostAgent::attach_node(uint16_t port, NodeMemory& memory) {
   relay_.attach_node(port, memory);
 }
 
-// The last request of a node that has stopped closes its stream.
+// The last request of a node that has stopped closes its partition.
 void HostAgent::detach_node(uint16_t port) {
   if (AttachedNode* node = find_node(port)) {
     read_requests(*node);
@@ -47,12 +47,12 @@ void HostAgent::remove_node(uint16_t port) {
   }
 }
 
-const SharedStream* HostAgent::recover_stream(SharedStreamId id) {
-  if (const auto owner = std::ranges::find(nodes_, id, &AttachedNode::stream_id);
+const SharedPartition* HostAgent::recover_partition(SharedPartitionId id) {
+  if (const auto owner = std::ranges::find(nodes_, id, &AttachedNode::partition_id);
       id && owner != nodes_.end()) {
     detach_node(owner->port);
   }
-  return log_.get_streams().find_stream(id);
+  return log_.get_partitions().find_partition(id);
 }
 
 HostAgent::AttachedNode* HostAgent::find_node(uint16_t port) {
@@ -179,33 +179,33 @@ Status HostAgent::handle_request(AttachedNode& node, std::string_view request) {
 }
 
 Status HostAgent::handle_log_record(AttachedNode& node, std::string_view encoded_record) {
-  const auto is_attached = [this](SharedStreamId id) {
-    return std::ranges::find(nodes_, id, &AttachedNode::stream_id) != nodes_.end();
+  const auto is_attached = [this](SharedPartitionId id) {
+    return std::ranges::find(nodes_, id, &AttachedNode::partition_id) != nodes_.end();
   };
   ByteReader reader(encoded_record);
-  StreamRecord record;
+  PartitionRecord record;
   read_value(reader, record, kFormatVersion2);
   if (reader.has_failed() || !reader.is_at_end()) {
     return make_error("it sent a malformed log record");
   }
-  const bool is_opening = record.operation == StreamOperation::kOpen;
-  if (record.stream_id != node.stream_id && !is_opening &&
-      (record.operation != StreamOperation::kClose || is_attached(record.stream_id))) {
-    return make_error("stream {:x} is not its own", record.stream_id.value);
+  const bool is_opening = record.operation == PartitionOperation::kOpen;
+  if (record.partition_id != node.partition_id && !is_opening &&
+      (record.operation != PartitionOperation::kClose || is_attached(record.partition_id))) {
+    return make_error("partition {:x} is not its own", record.partition_id.value);
   }
-  if (log_.get_streams().has_conflicting_owner(record)) [[unlikely]] {
-    node.memory.refused_stream_id = record.stream_id.value;
+  if (log_.get_partitions().has_conflicting_owner(record)) [[unlikely]] {
+    node.memory.refused_partition_id = record.partition_id.value;
   } else {
     SLOTKV_RETURN_IF_ERROR(log_.add_record(record, encoded_record));
   }
   if (is_opening) {
-    node.stream_id = record.stream_id;
-    log_.evict_streams(is_attached);
+    node.partition_id = record.partition_id;
+    log_.evict_partitions(is_attached);
   }
-  if (is_opening || record.operation == StreamOperation::kAppend) {
+  if (is_opening || record.operation == PartitionOperation::kAppend) {
     ++node.record_count;
   }
-  needs_write_ |= record.operation != StreamOperation::kRelease;
+  needs_write_ |= record.operation != PartitionOperation::kRelease;
   return {};
 }
 

@@ -35,8 +35,8 @@ class HostAgent {
   void attach_node(uint16_t port, NodeMemory& memory);
   void detach_node(uint16_t port);
   // For a node that starts. Its previous process has ended. The result is null if the log lacks the
-  // stream.
-  const SharedStream* recover_stream(SharedStreamId id);
+  // partition.
+  const SharedPartition* recover_partition(SharedPartitionId id);
 
   void handle_bundle(std::string_view bundle, MonotonicTime now);
   void run_iteration(MonotonicTime now, Duration wall_time);
@@ -75,7 +75,7 @@ class HostAgent {
     NodeMemory& memory;
     RingReader input{memory.to_agent};
     RingWriter output{memory.from_agent};
-    SharedStreamId stream_id;
+    SharedPartitionId partition_id;
     uint64_t record_count = 0;
     uint64_t writing_record_count = 0;
     uint64_t durable_record_count = 0;

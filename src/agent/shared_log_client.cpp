@@ -8,10 +8,10 @@
 namespace slotkv {
 namespace {
 
-constexpr size_t kFlushBytes = kMaxSharedStreamBytes / 2;
+constexpr size_t kFlushBytes = kMaxSharedPartitionBytes / 2;
 constexpr Duration kFlushInterval = 1s;
-// A stream outlasts short pauses of the ticks, because naming one costs two syncs.
-constexpr Duration kUnusedStreamTimeout = 3s;
+// A partition outlasts short pauses of the ticks, because naming one costs two syncs.
+constexpr Duration kUnusedPartitionTimeout = 3s;
 
 }  // namespace
 
@@ -32,7 +32,7 @@ void SharedLogClient::submit_request(DiskRequest request) {
   advance_requests();
 }
 
-bool SharedLogClient::send_record(const StreamRecord& record) {
+bool SharedLogClient::send_record(const PartitionRecord& record) {
   encoded_record_.clear();
   append_fixed(encoded_record_, static_cast<uint8_t>(NodeRequest::kLogRecord));
   append_value(encoded_record_, record, kFormatVersion2);
@@ -41,7 +41,7 @@ bool SharedLogClient::send_record(const StreamRecord& record) {
 }
 
 bool SharedLogClient::try_shared_write(const WriteLog& write) {
-  if (!channel_.is_sharing || !stream_id_ || stored_stream_id_ != stream_id_ ||
+  if (!channel_.is_sharing || !partition_id_ || stored_partition_id_ != partition_id_ ||
       attachment_number_ != channel_.attachment_number || flush_backoff_.has_failed() ||
       write.hard_state || write.requires_sync || write.entries.empty() || !last_position_ ||
       write.entries.front().get_position().index != last_position_->index + 1) {
@@ -55,9 +55,9 @@ bool SharedLogClient::try_shared_write(const WriteLog& write) {
     return false;
   }
   encoded_write_.clear();
-  append_stream_write(encoded_write_, last_position_->term, write.entries);
-  if (unreleased_bytes_ + encoded_write_.size() > kMaxSharedStreamBytes ||
-      !send_record({StreamOperation::kAppend, stream_id_, 0, encoded_write_.get_view()})) {
+  append_partition_write(encoded_write_, last_position_->term, write.entries);
+  if (unreleased_bytes_ + encoded_write_.size() > kMaxSharedPartitionBytes ||
+      !send_record({PartitionOperation::kAppend, partition_id_, 0, encoded_write_.get_view()})) {
     return false;
   }
   ++channel_.attachment->record_count;
@@ -73,7 +73,7 @@ std::span<const DiskCompletion> SharedLogClient::collect_completions(
     std::span<const DiskCompletion> directory_completions, MonotonicTime now) {
   now_ = now;
   completions_.clear();
-  update_stream();
+  update_partition();
   for (const DiskCompletion& completion : directory_completions) {
     if (completion.lane == DiskLane::kBulk) {
       completions_.push_back(completion);
@@ -82,28 +82,28 @@ std::span<const DiskCompletion> SharedLogClient::collect_completions(
     }
   }
   if (is_write_shared()) {
-    if (stream_id_ &&
+    if (partition_id_ &&
         channel_.attachment->durable_record_count == channel_.attachment->record_count) {
       ++channel_.statistics.shared_write_count;
       complete_request({});
-    } else if (!stream_id_ || !channel_.is_sharing) {
+    } else if (!partition_id_ || !channel_.is_sharing) {
       request_state_ = RequestState::kQueued;
     }
   }
-  close_obsolete_streams();
+  close_obsolete_partitions();
   advance_requests();
   return completions_;
 }
 
-void SharedLogClient::update_stream() {
+void SharedLogClient::update_partition() {
   if (channel_.is_sharing) {
     last_sharing_time_ = now_;
   }
   if (std::exchange(attachment_number_, channel_.attachment_number) != channel_.attachment_number ||
-      now_ - last_sharing_time_ >= kUnusedStreamTimeout) {
-    abandon_stream();
+      now_ - last_sharing_time_ >= kUnusedPartitionTimeout) {
+    abandon_partition();
   }
-  if (stream_id_ && channel_.attachment->memory.refused_stream_id == stream_id_.value)
+  if (partition_id_ && channel_.attachment->memory.refused_partition_id == partition_id_.value)
       [[unlikely]] {
     if (!refusal_backoff_.has_failed()) {
       log_warning(
@@ -111,51 +111,51 @@ void SharedLogClient::update_stream() {
           "shared log");
     }
     refusal_backoff_.record_failure(now_);
-    abandon_stream();
+    abandon_partition();
   }
-  if (channel_.is_sharing && !stream_id_ && now_ >= refusal_backoff_.get_retry_time())
+  if (channel_.is_sharing && !partition_id_ && now_ >= refusal_backoff_.get_retry_time())
       [[unlikely]] {
-    open_stream();
+    open_partition();
   }
 }
 
-void SharedLogClient::open_stream() {
+void SharedLogClient::open_partition() {
   const std::optional<StreamOwner> owner = find_owner_();
-  if (const SharedStreamId id{random_() | 1};
-      owner && send_record({StreamOperation::kOpen, id, 0, encode_value(*owner)})) {
-    stream_id_ = id;
+  if (const SharedPartitionId id{random_() | 1};
+      owner && send_record({PartitionOperation::kOpen, id, 0, encode_value(*owner)})) {
+    partition_id_ = id;
     open_record_number_ = ++channel_.attachment->record_count;
   }
 }
 
-void SharedLogClient::close_obsolete_streams() {
+void SharedLogClient::close_obsolete_partitions() {
   // During or after a failed write, the directory may name any of them.
-  if (!obsolete_stream_ids_.empty() && !directory_write_ && !flush_backoff_.has_failed())
+  if (!obsolete_partition_ids_.empty() && !directory_write_ && !flush_backoff_.has_failed())
       [[unlikely]] {
-    std::erase_if(obsolete_stream_ids_, [&](SharedStreamId id) {
-      return id != stored_stream_id_ && send_record({StreamOperation::kClose, id});
+    std::erase_if(obsolete_partition_ids_, [&](SharedPartitionId id) {
+      return id != stored_partition_id_ && send_record({PartitionOperation::kClose, id});
     });
   }
 }
 
-void SharedLogClient::abandon_stream() {
-  if (stream_id_) {
-    discard_stream(std::exchange(stream_id_, {}));
+void SharedLogClient::abandon_partition() {
+  if (partition_id_) {
+    discard_partition(std::exchange(partition_id_, {}));
     unreleased_bytes_ = 0;
   }
 }
 
-SharedStreamId SharedLogClient::get_usable_stream_id() const {
-  const bool is_durable = stream_id_ && attachment_number_ == channel_.attachment_number &&
+SharedPartitionId SharedLogClient::get_usable_partition_id() const {
+  const bool is_durable = partition_id_ && attachment_number_ == channel_.attachment_number &&
                           channel_.attachment->durable_record_count >= open_record_number_;
-  return is_durable ? stream_id_ : SharedStreamId{};
+  return is_durable ? partition_id_ : SharedPartitionId{};
 }
 
 MonotonicTime SharedLogClient::get_flush_time() const {
   if (directory_write_ || has_failed_request_) {
     return MonotonicTime::max();
   }
-  if (stored_stream_id_ != get_usable_stream_id() || unreleased_bytes_ >= kFlushBytes) {
+  if (stored_partition_id_ != get_usable_partition_id() || unreleased_bytes_ >= kFlushBytes) {
     return flush_backoff_.get_retry_time();
   }
   return unflushed_entries_.empty()
@@ -183,7 +183,7 @@ void SharedLogClient::advance_requests() {
     start_directory_write({});
   } else {
     request_state_ = RequestState::kInDirectory;
-    directory_write_ = {.stream_id = stored_stream_id_};
+    directory_write_ = {.partition_id = stored_partition_id_};
     directory_.submit_request(std::get<ActivateCheckpoint>(*request_));
   }
 }
@@ -195,9 +195,10 @@ void SharedLogClient::start_directory_write(WriteLog write) {
            entry.get_position().index >= write.entries.front().get_position().index;
   });
   write.entries.insert(write.entries.begin(), unflushed_entries_.begin(), unflushed_entries_.end());
-  directory_write_ = {unflushed_entries_.size(), unreleased_bytes_, get_usable_stream_id(), now_};
-  if (directory_write_->stream_id != stored_stream_id_) {
-    write.shared_stream_id = directory_write_->stream_id;
+  directory_write_ = {unflushed_entries_.size(), unreleased_bytes_, get_usable_partition_id(),
+                      now_};
+  if (directory_write_->partition_id != stored_partition_id_) {
+    write.shared_partition_id = directory_write_->partition_id;
   }
   directory_.submit_request(std::move(write));
 }
@@ -207,15 +208,15 @@ void SharedLogClient::finish_directory_write(const DiskCompletion& completion) {
   needs_maintenance_ |= completion.needs_maintenance;
   if (completion.status) {
     flush_backoff_.clear_failures();
-    stored_stream_id_ = write.stream_id;
+    stored_partition_id_ = write.partition_id;
     unflushed_entries_.erase(
         unflushed_entries_.begin(),
         unflushed_entries_.begin() + static_cast<ptrdiff_t>(write.entry_count));
     first_unflushed_time_ = now_;
-    if (write.stream_bytes > 0 && write.stream_id == stream_id_ && stream_id_) {
-      unreleased_bytes_ -= write.stream_bytes;
-      if (!send_record({StreamOperation::kRelease, stream_id_, write.stream_bytes})) {
-        abandon_stream();
+    if (write.partition_bytes > 0 && write.partition_id == partition_id_ && partition_id_) {
+      unreleased_bytes_ -= write.partition_bytes;
+      if (!send_record({PartitionOperation::kRelease, partition_id_, write.partition_bytes})) {
+        abandon_partition();
       }
     }
   } else {

@@ -15,7 +15,7 @@ namespace slotkv {
 // later, in large writes. Every other request of the log lane goes to the directory, together with
 // the entries that it still lacks. So does an append that the agent fails to complete.
 //
-// The directory names its stream before the first shared append, and until it has all entries
+// The directory names its partition before the first shared append, and until it has all entries
 // again.
 class SharedLogClient final : public DiskQueue {
  public:
@@ -37,34 +37,34 @@ class SharedLogClient final : public DiskQueue {
       std::span<const DiskCompletion> directory_completions, MonotonicTime now);
   MonotonicTime get_next_wakeup() const;
 
-  // No stream is opened until `find_owner` returns a value.
+  // No partition is opened until `find_owner` returns a value.
   void set_owner_finder(std::function<std::optional<StreamOwner>()> find_owner) {
     find_owner_ = std::move(find_owner);
   }
-  // The directory no longer depends on `id`, a stream of an earlier process.
-  void discard_stream(SharedStreamId id) { obsolete_stream_ids_.push_back(id); }
+  // The directory no longer depends on `id`, a partition of an earlier process.
+  void discard_partition(SharedPartitionId id) { obsolete_partition_ids_.push_back(id); }
   // Ends the directory's dependency on the shared log. The channel must have stopped sharing.
-  void abandon_stream();
+  void abandon_partition();
   bool is_directory_complete() const {
-    return !stored_stream_id_ && !(directory_write_ && directory_write_->stream_id);
+    return !stored_partition_id_ && !(directory_write_ && directory_write_->partition_id);
   }
 
  private:
   enum class RequestState : uint8_t { kQueued, kShared, kInDirectory };
 
   struct DirectoryWrite {
-    size_t entry_count = 0;   // Of unflushed_entries_.
-    size_t stream_bytes = 0;  // Of unreleased_bytes_.
-    SharedStreamId stream_id;
+    size_t entry_count = 0;      // Of unflushed_entries_.
+    size_t partition_bytes = 0;  // Of unreleased_bytes_.
+    SharedPartitionId partition_id;
     MonotonicTime start_time;
   };
 
-  bool send_record(const StreamRecord& record);
+  bool send_record(const PartitionRecord& record);
   bool try_shared_write(const WriteLog& write);
-  void update_stream();
-  void open_stream();
-  void close_obsolete_streams();
-  SharedStreamId get_usable_stream_id() const;
+  void update_partition();
+  void open_partition();
+  void close_obsolete_partitions();
+  SharedPartitionId get_usable_partition_id() const;
   MonotonicTime get_flush_time() const;
   void advance_requests();
   void start_directory_write(WriteLog write);
@@ -85,10 +85,10 @@ class SharedLogClient final : public DiskQueue {
   bool needs_maintenance_ = false;
 
   uint64_t attachment_number_ = 0;
-  SharedStreamId stream_id_;  // Opened under the present attachment.
+  SharedPartitionId partition_id_;  // Opened under the present attachment.
   uint64_t open_record_number_ = 0;
-  SharedStreamId stored_stream_id_;
-  std::vector<SharedStreamId> obsolete_stream_ids_;
+  SharedPartitionId stored_partition_id_;
+  std::vector<SharedPartitionId> obsolete_partition_ids_;
   MonotonicTime last_sharing_time_;
   std::function<std::optional<StreamOwner>()> find_owner_ = [] { return std::nullopt; };
   RetryBackoff refusal_backoff_{1s, 60s};

@@ -25,35 +25,36 @@ Status SharedLogWriter::prepare_files() {
   return {};
 }
 
-Status SharedLogWriter::add_record(const StreamRecord& record, std::string_view encoded_record) {
-  SLOTKV_RETURN_IF_ERROR(contents_.streams.apply_record(record));
+Status SharedLogWriter::add_record(const PartitionRecord& record, std::string_view encoded_record) {
+  SLOTKV_RETURN_IF_ERROR(contents_.partitions.apply_record(record));
   records_.append(encoded_record);
   return {};
 }
 
-void SharedLogWriter::evict_streams(const std::function<bool(SharedStreamId)>& is_attached) {
-  constexpr size_t kMinStreamBytes = 256;
-  const SharedStreamTable& streams = contents_.streams;
-  std::vector<SharedStreamId> ids = streams.list_stream_ids();
-  // An emptied directory never closes its stream, so each node's latest stream is kept longest.
-  std::map<NodeId, SharedStreamId> latest_ids;
-  for (const SharedStreamId id : ids) {
-    latest_ids[streams.find_stream(id)->owner.node_id] = id;
+void SharedLogWriter::evict_partitions(const std::function<bool(SharedPartitionId)>& is_attached) {
+  constexpr size_t kMinPartitionBytes = 256;
+  const SharedPartitionTable& partitions = contents_.partitions;
+  std::vector<SharedPartitionId> ids = partitions.list_partition_ids();
+  // An emptied directory never closes its partition, so each node's latest partition is kept
+  // longest.
+  std::map<NodeId, SharedPartitionId> latest_ids;
+  for (const SharedPartitionId id : ids) {
+    latest_ids[partitions.find_partition(id)->owner.node_id] = id;
   }
-  std::ranges::sort(ids, {}, [&](SharedStreamId id) {
-    const SharedStream& stream = *streams.find_stream(id);
-    return std::pair(latest_ids.at(stream.owner.node_id) == id, stream.open_order);
+  std::ranges::sort(ids, {}, [&](SharedPartitionId id) {
+    const SharedPartition& partition = *partitions.find_partition(id);
+    return std::pair(latest_ids.at(partition.owner.node_id) == id, partition.open_order);
   });
   uint64_t kept_bytes = 0;
-  for (const SharedStreamId id : std::views::reverse(ids)) {
+  for (const SharedPartitionId id : std::views::reverse(ids)) {
     if (is_attached(id)) {
       continue;
     }
-    kept_bytes += std::max(streams.find_stream(id)->bytes.size(), kMinStreamBytes);
+    kept_bytes += std::max(partitions.find_partition(id)->bytes.size(), kMinPartitionBytes);
     if (kept_bytes > std::max<uint64_t>(file_bytes_ / 3, kMiB)) {
-      log_warning("dropping stream {:x} from the shared log, because its node has not returned",
+      log_warning("dropping partition {:x} from the shared log, because its node has not returned",
                   id.value);
-      const StreamRecord record{StreamOperation::kClose, id};
+      const PartitionRecord record{PartitionOperation::kClose, id};
       SLOTKV_CHECK(add_record(record, encode_value(record)));
     }
   }
@@ -67,7 +68,7 @@ void SharedLogWriter::start_write() {
   } else {
     write_ = {(contents_.file_index + 1) % kSharedLogFileCount, 0};
     records_.clear();
-    contents_.streams.append_snapshot(records_);
+    contents_.partitions.append_snapshot(records_);
   }
   encode_shared_batch(contents_.log_id, contents_.sequence + 1, records_.get_view(), block_bytes,
                       batch_);

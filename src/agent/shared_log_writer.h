@@ -22,8 +22,8 @@ class SharedLogDevice {
 
 // Gathers the records of all nodes into one synced batch at a time.
 //
-// The two files are used in turn, and each begins with a snapshot of the unreleased bytes. Streams
-// are small, so a dead or paused node costs a copy per turn and never pins the log.
+// The two files are used in turn, and each begins with a snapshot of the unreleased bytes.
+// Partitions are small, so a dead or paused node costs a copy per turn and never pins the log.
 class SharedLogWriter {
  public:
   // `new_log_id` is used if `contents` has none.
@@ -31,12 +31,12 @@ class SharedLogWriter {
                   uint64_t file_bytes, uint64_t new_log_id);
 
   Status prepare_files();
-  const SharedStreamTable& get_streams() const { return contents_.streams; }
+  const SharedPartitionTable& get_partitions() const { return contents_.partitions; }
 
   // `encoded_record` is the encoding of `record`. A failure changes nothing.
-  Status add_record(const StreamRecord& record, std::string_view encoded_record);
-  // Closes the oldest streams that fail `is_attached`, while those take over a third of a file.
-  void evict_streams(const std::function<bool(SharedStreamId)>& is_attached);
+  Status add_record(const PartitionRecord& record, std::string_view encoded_record);
+  // Closes the oldest partitions that fail `is_attached`, while those take over a third of a file.
+  void evict_partitions(const std::function<bool(SharedPartitionId)>& is_attached);
 
   bool is_writing() const { return write_.has_value(); }
   bool can_start_write() const { return are_files_prepared_ && !write_; }

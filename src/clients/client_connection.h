@@ -30,7 +30,7 @@ enum class WaitEvent : uint8_t {
   kLogEntryBarrier,
   kLogCapacity,  // One while the log accepts proposals.
   kImportCapacity,
-  kStreamCapacity,  // One unless a stream is behind.
+  kCopierCapacity,  // One unless a copier is behind.
   kReplication,     // The log index that `replica_count` replicas hold.
   kFreeOutput,      // The bytes that are left below the output limit.
   kOwnOutput,       // Has no level. The connection's next send wakes it.

@@ -21,7 +21,7 @@ bool awaits_input(const ClientConnection& connection) {
 
 bool has_large_waiting_write(const ClientConnection* connection) {
   return (connection->wait.reason == WaitReason::kLog ||
-          connection->wait.reason == WaitReason::kStreams) &&
+          connection->wait.reason == WaitReason::kCopiers) &&
          connection->input.size() >= kSmallBufferBytes;
 }
 

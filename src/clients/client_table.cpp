@@ -81,11 +81,11 @@ ClientConnection& ClientTable::add_connection(ClientId id, std::string remote_ad
 }
 
 // After a failover, the clients of all proxies can be waiting for one node.
-ClientConnection& ClientTable::open_stream(ClientId id, std::string remote_address) {
-  constexpr size_t kMaxStreamsPerClient = 8;
+ClientConnection& ClientTable::open_circuit(ClientId id, std::string remote_address) {
+  constexpr size_t kMaxCircuitsPerClient = 8;
   ClientConnection& connection = add_connection(id, std::move(remote_address));
   connection.session.is_proxied = true;
-  if (++stream_count_ > kMaxStreamsPerClient * settings_.clients.max_client_count) {
+  if (++circuit_count_ > kMaxCircuitsPerClient * settings_.clients.max_client_count) {
     ++statistics_.rejected_connection_count;
     close_with_error(connection, "ERR max number of proxied clients reached");
   }
@@ -255,7 +255,7 @@ std::vector<ClientSummary> ClientTable::list_clients() const {
 }
 
 ClientTotals ClientTable::get_totals() const {
-  return {.client_count = open_count_ + stream_count_,
+  return {.client_count = open_count_ + circuit_count_,
           .buffer_bytes = memory_.get_total_bytes() + import_flow_.get_buffer_bytes()};
 }
 
@@ -312,7 +312,7 @@ void ClientTable::update_connection(ClientConnection& connection,
 
   if (!connection.is_closed && (connection.is_aborted || is_finished(connection))) {
     connection.is_closed = true;
-    --(connection.session.is_proxied ? stream_count_ : open_count_);
+    --(connection.session.is_proxied ? circuit_count_ : open_count_);
     unauthenticated_.update_connection(connection, now_);
     connection.session.subscriber.reset();
     subscriptions_.get_feeds().erase(id);

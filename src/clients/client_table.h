@@ -34,8 +34,8 @@ class ClientTable final : private ConnectionControl {
 
   // Events of the sockets. See Node.
   void open_connection(ClientId id, std::string remote_address);
-  // The same for a stream of a proxy's link.
-  ClientConnection& open_stream(ClientId id, std::string remote_address);
+  // The same for a circuit of a proxy's link.
+  ClientConnection& open_circuit(ClientId id, std::string remote_address);
   std::span<char> prepare_input(ClientId id);
   void commit_input(ClientId id, size_t byte_count);
   void receive_input(ClientId id, std::string_view bytes);
@@ -129,8 +129,8 @@ class ClientTable final : private ConnectionControl {
   ClientIo& io_;
   MonotonicTime now_;
 
-  size_t open_count_ = 0;  // Without the streams.
-  size_t stream_count_ = 0;
+  size_t open_count_ = 0;  // Without the circuits.
+  size_t circuit_count_ = 0;
 
   ScheduleList ready_;
   ConnectionList<&ClientConnection::update_hook> updated_;

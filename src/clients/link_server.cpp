@@ -9,15 +9,15 @@
 namespace slotkv {
 namespace {
 
-// A stream's ClientId is this bit, a sequence number, the link's index and the stream's index.
-constexpr uint64_t kStreamIdBit = uint64_t{1} << 62;
+// A circuit's ClientId is this bit, a sequence number, the link's index and the circuit's index.
+constexpr uint64_t kCircuitIdBit = uint64_t{1} << 62;
 constexpr int kIndexBits = 16;
 constexpr size_t kMaxLinkCount = size_t{1} << kIndexBits;
 
-// Streams take turns above this, which bounds what a small reply waits for.
+// Circuits take turns above this, which bounds what a small reply waits for.
 constexpr size_t kMaxLinkOutputBytes = 512 * kKiB;
 
-bool is_stream_id(ClientId id) { return (id.value & kStreamIdBit) != 0; }
+bool is_circuit_id(ClientId id) { return (id.value & kCircuitIdBit) != 0; }
 
 }  // namespace
 
@@ -54,7 +54,7 @@ void LinkServer::finish_input(Link& link, bool is_valid) {
   }
   // Only the answers to pings and closes can take the output this far.
   if (!is_valid || link.channel.count_unsent_bytes() >= 32 * kMaxLinkOutputBytes ||
-      link.channel.count_partial_frame_bytes() >= sizeof(FrameHeader) + kStreamWindowBytes)
+      link.channel.count_partial_frame_bytes() >= sizeof(FrameHeader) + kCircuitWindowBytes)
       [[unlikely]] {
     log_warning("closing the link of the proxy at {}: it sent an invalid frame",
                 link.remote_address);
@@ -65,13 +65,13 @@ void LinkServer::finish_input(Link& link, bool is_valid) {
 void LinkServer::abort_link(Link& link) {
   links_by_token_.erase(std::exchange(link.token, 0));
   clients_.abort_connection(link.socket_id);
-  abort_streams(link);
+  abort_circuits(link);
 }
 
-void LinkServer::abort_streams(const Link& link) {
-  for (const Stream& stream : link.streams) {
-    if (stream.connection != nullptr) {
-      clients_.abort_connection(stream.connection->session.id);
+void LinkServer::abort_circuits(const Link& link) {
+  for (const Circuit& circuit : link.circuits) {
+    if (circuit.connection != nullptr) {
+      clients_.abort_connection(circuit.connection->session.id);
     }
   }
 }
@@ -111,27 +111,27 @@ LinkServer::Link& LinkServer::get_link(const Session& session) {
   return *link;
 }
 
-LinkServer::StreamAddress LinkServer::get_address(ClientId stream_id) {
-  return {*links_[static_cast<uint16_t>(stream_id.value >> kIndexBits)],
-          static_cast<uint16_t>(stream_id.value)};
+LinkServer::CircuitAddress LinkServer::get_address(ClientId circuit_id) {
+  return {*links_[static_cast<uint16_t>(circuit_id.value >> kIndexBits)],
+          static_cast<uint16_t>(circuit_id.value)};
 }
 
 bool LinkServer::handle_frame(Link& link, const Frame& frame) {
   const FrameHeader& header = frame.header;
-  if (header.stream_index >= link.streams.size()) [[unlikely]] {
-    if (header.stream_index > link.streams.size()) {
+  if (header.circuit_index >= link.circuits.size()) [[unlikely]] {
+    if (header.circuit_index > link.circuits.size()) {
       return false;
     }
-    link.streams.emplace_back();
+    link.circuits.emplace_back();
   }
-  const StreamAddress address{link, header.stream_index};
+  const CircuitAddress address{link, header.circuit_index};
   switch (header.kind) {
     case FrameKind::kData:
       return handle_data(address, frame);
     case FrameKind::kCredit:
-      if (Stream& stream = address.get_stream(); stream.connection != nullptr) {
-        stream.send_credit += std::min(header.value, kStreamWindowBytes - stream.send_credit);
-        clients_.resume_sending(stream.connection->session.id);
+      if (Circuit& circuit = address.get_circuit(); circuit.connection != nullptr) {
+        circuit.send_credit += std::min(header.value, kCircuitWindowBytes - circuit.send_credit);
+        clients_.resume_sending(circuit.connection->session.id);
       }
       return true;
     case FrameKind::kClose:
@@ -174,24 +174,24 @@ bool LinkServer::handle_frame(Link& link, const Frame& frame) {
   return false;
 }
 
-bool LinkServer::handle_data(StreamAddress address, const Frame& frame) {
+bool LinkServer::handle_data(CircuitAddress address, const Frame& frame) {
   const FrameHeader& header = frame.header;
-  Stream& stream = address.get_stream();
-  if (stream.connection == nullptr) [[unlikely]] {
-    if (stream.awaits_close) {
+  Circuit& circuit = address.get_circuit();
+  if (circuit.connection == nullptr) [[unlikely]] {
+    if (circuit.awaits_close) {
       return true;
     }
-    const uint64_t sequence_bits = (++opened_stream_count_ << 2 * kIndexBits) % kStreamIdBit;
-    const ClientId id{kStreamIdBit | sequence_bits | address.link.index << kIndexBits |
+    const uint64_t sequence_bits = (++opened_circuit_count_ << 2 * kIndexBits) % kCircuitIdBit;
+    const ClientId id{kCircuitIdBit | sequence_bits | address.link.index << kIndexBits |
                       address.index};
-    stream.connection = &clients_.open_stream(id, address.link.remote_address);
+    circuit.connection = &clients_.open_circuit(id, address.link.remote_address);
   }
-  Session& session = stream.connection->session;
-  if (stream.user_index != header.user_index) [[unlikely]] {
+  Session& session = circuit.connection->session;
+  if (circuit.user_index != header.user_index) [[unlikely]] {
     if (header.user_index >= address.link.users.size()) {
       return false;
     }
-    stream.user_index = header.user_index;
+    circuit.user_index = header.user_index;
     session.user_name = address.link.users[header.user_index].name;
     session.permissions = address.link.users[header.user_index].permissions;
   }
@@ -200,27 +200,27 @@ bool LinkServer::handle_data(StreamAddress address, const Frame& frame) {
   // Requests that have yet to run keep their requirement and their view.
   session.min_read_position =
       std::max(ReadPosition{header.value},
-               stream.connection->input.empty() ? ReadPosition{} : session.min_read_position);
-  if (session.proxy_view != address.link.view && stream.connection->input.empty() &&
+               circuit.connection->input.empty() ? ReadPosition{} : session.min_read_position);
+  if (session.proxy_view != address.link.view && circuit.connection->input.empty() &&
       !session.transaction.is_open()) [[unlikely]] {
     session.proxy_view = address.link.view;
   }
-  // Successive clients of one stream would look like one client in lockstep.
-  stream.connection->lockstep = {};
+  // Successive clients of one circuit would look like one client in lockstep.
+  circuit.connection->lockstep = {};
   statistics_.lockstep_request_count += header.is_in_lockstep ? 1 : 0;
-  clients_.receive_input(*stream.connection, frame.payload);
-  stream.uncredited_bytes += frame.payload.size();
+  clients_.receive_input(*circuit.connection, frame.payload);
+  circuit.uncredited_bytes += frame.payload.size();
   return_credit(address);
-  return stream.uncredited_bytes <= kStreamWindowBytes;
+  return circuit.uncredited_bytes <= kCircuitWindowBytes;
 }
 
-void LinkServer::handle_close(StreamAddress address) {
-  Stream& stream = address.get_stream();
-  if (stream.connection != nullptr) {
-    stream.is_closed_by_proxy = true;
-    return clients_.abort_connection(stream.connection->session.id);
+void LinkServer::handle_close(CircuitAddress address) {
+  Circuit& circuit = address.get_circuit();
+  if (circuit.connection != nullptr) {
+    circuit.is_closed_by_proxy = true;
+    return clients_.abort_connection(circuit.connection->session.id);
   }
-  stream = {};
+  circuit = {};
 }
 
 void LinkServer::resume_sending(ClientId id) {
@@ -232,28 +232,28 @@ void LinkServer::resume_sending(ClientId id) {
 }
 
 size_t LinkServer::send_to_client(ClientId id, std::string_view bytes) {
-  if (!is_stream_id(id)) {
+  if (!is_circuit_id(id)) {
     return sockets_.send_to_client(id, bytes);
   }
-  const StreamAddress address = get_address(id);
-  Stream& stream = address.get_stream();
+  const CircuitAddress address = get_address(id);
+  Circuit& circuit = address.get_circuit();
   if (address.link.channel.count_unsent_bytes() >= kMaxLinkOutputBytes) [[unlikely]] {
-    if (!std::exchange(stream.is_blocked, true)) {
-      address.link.blocked_stream_indexes.push_back(address.index);
+    if (!std::exchange(circuit.is_blocked, true)) {
+      address.link.blocked_circuit_indexes.push_back(address.index);
     }
     return 0;
   }
-  bytes = bytes.substr(0, stream.send_credit);
-  stream.send_credit -= bytes.size();
+  bytes = bytes.substr(0, circuit.send_credit);
+  circuit.send_credit -= bytes.size();
   if (!bytes.empty()) {
-    send_frame(address.link, {.stream_index = address.index, .value = state_.position.value},
+    send_frame(address.link, {.circuit_index = address.index, .value = state_.position.value},
                bytes);
   }
   return bytes.size();
 }
 
 size_t LinkServer::send_parts_to_client(ClientId id, std::span<const std::string_view> parts) {
-  if (!is_stream_id(id)) {
+  if (!is_circuit_id(id)) {
     return sockets_.send_parts_to_client(id, parts);
   }
   size_t total_bytes = 0;
@@ -264,37 +264,37 @@ size_t LinkServer::send_parts_to_client(ClientId id, std::span<const std::string
 }
 
 void LinkServer::set_client_reading(ClientId id, bool is_enabled) {
-  if (!is_stream_id(id)) {
+  if (!is_circuit_id(id)) {
     return sockets_.set_client_reading(id, is_enabled);
   }
-  const StreamAddress address = get_address(id);
-  address.get_stream().is_reading = is_enabled;
+  const CircuitAddress address = get_address(id);
+  address.get_circuit().is_reading = is_enabled;
   return_credit(address);
 }
 
-// A proxy forwards only complete requests, so a paused stream stalls only if its link does.
+// A proxy forwards only complete requests, so a paused circuit stalls only if its link does.
 bool LinkServer::has_unread_input(ClientId id) {
-  if (!is_stream_id(id)) {
+  if (!is_circuit_id(id)) {
     return sockets_.has_unread_input(id);
   }
-  const StreamAddress address = get_address(id);
-  const Stream& stream = address.get_stream();
-  return !stream.is_reading && (stream.uncredited_bytes >= kMinCreditBytes ||
-                                state_.now - address.link.last_input_time < kClientStallTimeout);
+  const CircuitAddress address = get_address(id);
+  const Circuit& circuit = address.get_circuit();
+  return !circuit.is_reading && (circuit.uncredited_bytes >= kMinCreditBytes ||
+                                 state_.now - address.link.last_input_time < kClientStallTimeout);
 }
 
-void LinkServer::return_credit(StreamAddress address) {
-  if (Stream& stream = address.get_stream();
-      stream.uncredited_bytes >= kMinCreditBytes && stream.is_reading) {
+void LinkServer::return_credit(CircuitAddress address) {
+  if (Circuit& circuit = address.get_circuit();
+      circuit.uncredited_bytes >= kMinCreditBytes && circuit.is_reading) {
     send_frame(address.link, {.kind = FrameKind::kCredit,
-                              .stream_index = address.index,
-                              .value = std::exchange(stream.uncredited_bytes, 0)});
+                              .circuit_index = address.index,
+                              .value = std::exchange(circuit.uncredited_bytes, 0)});
   }
 }
 
 void LinkServer::close_client(ClientId id) {
-  if (is_stream_id(id)) {
-    return close_stream(get_address(id));
+  if (is_circuit_id(id)) {
+    return close_circuit(get_address(id));
   }
   sockets_.close_client(id);
   const auto entry = links_by_socket_.find(id);
@@ -306,19 +306,19 @@ void LinkServer::close_client(ClientId id) {
   links_by_token_.erase(link.token);
   link.is_closed = true;
   schedule_flush(link);
-  abort_streams(link);
+  abort_circuits(link);
 }
 
-void LinkServer::close_stream(StreamAddress address) {
-  Stream& stream = address.get_stream();
-  const ClientConnection& connection = *stream.connection;
+void LinkServer::close_circuit(CircuitAddress address) {
+  Circuit& circuit = address.get_circuit();
+  const ClientConnection& connection = *circuit.connection;
   if (!connection.session.refused_slots.is_empty() && !connection.is_aborted) {
     push_slot_owners(address.link, connection.session.refused_slots);
   }
   send_frame(address.link, {.kind = FrameKind::kClose,
-                            .stream_index = address.index,
+                            .circuit_index = address.index,
                             .value = connection.is_aborted ? 0U : 1U});
-  stream = {.awaits_close = !stream.is_closed_by_proxy};
+  circuit = {.awaits_close = !circuit.is_closed_by_proxy};
 }
 
 void LinkServer::send_frame(Link& link, FrameHeader header, std::string_view payload) {
@@ -334,7 +334,7 @@ void LinkServer::schedule_flush(Link& link) {
 
 std::vector<ClientId> LinkServer::flush_connections(const LinkedNodeState& state) {
   state_ = state;
-  has_resumed_streams_ = false;
+  has_resumed_circuits_ = false;
   if (pushed_map_version_ != map_.get_version() || pushed_shard_id_ != state.shard_id)
       [[unlikely]] {
     push_map_changes();
@@ -371,13 +371,13 @@ void LinkServer::flush_link(Link& link) {
   if (link.channel.count_unsent_bytes() >= kMaxLinkOutputBytes) {
     return;
   }
-  for (const uint16_t index : link.blocked_stream_indexes) {
-    if (Stream& stream = link.streams[index]; std::exchange(stream.is_blocked, false)) {
-      clients_.resume_sending(stream.connection->session.id);
-      has_resumed_streams_ = true;
+  for (const uint16_t index : link.blocked_circuit_indexes) {
+    if (Circuit& circuit = link.circuits[index]; std::exchange(circuit.is_blocked, false)) {
+      clients_.resume_sending(circuit.connection->session.id);
+      has_resumed_circuits_ = true;
     }
   }
-  link.blocked_stream_indexes.clear();
+  link.blocked_circuit_indexes.clear();
 }
 
 void LinkServer::send_output(Link& link) {

@@ -19,9 +19,9 @@ struct LinkedNodeState {
   const TransferManager* transfers = nullptr;
 };
 
-// The node's end of the links from proxies. It turns each stream into a connection of the
+// The node's end of the links from proxies. It turns each circuit into a connection of the
 // ClientTable, so that waits, scheduling and memory limits apply to each of the proxy's clients
-// separately. A proxy reuses its idle streams, so these connections are few and stay in the cache.
+// separately. A proxy reuses its idle circuits, so these connections are few and stay in the cache.
 //
 // It is the table's ClientIo, and passes the calls for sockets on.
 class LinkServer final : public ClientIo {
@@ -47,7 +47,7 @@ class LinkServer final : public ClientIo {
   // Like ClientTable::flush_connections. Also pushes the changes of the map.
   std::vector<ClientId> flush_connections(const LinkedNodeState& state);
   // Whether the last flush has made room for replies that need another.
-  bool needs_flush() const { return has_resumed_streams_; }
+  bool needs_flush() const { return has_resumed_circuits_; }
 
   size_t send_to_client(ClientId id, std::string_view bytes) override;
   size_t send_parts_to_client(ClientId id, std::span<const std::string_view> parts) override;
@@ -56,9 +56,9 @@ class LinkServer final : public ClientIo {
   void close_client(ClientId id) override;
 
  private:
-  struct Stream {
+  struct Circuit {
     ClientConnection* connection = nullptr;  // Null unless it is open.
-    uint32_t send_credit = kStreamWindowBytes;
+    uint32_t send_credit = kCircuitWindowBytes;
     uint32_t uncredited_bytes = 0;  // Received since the last kCredit.
     uint16_t user_index = UINT16_MAX;
     bool is_reading = true;
@@ -87,41 +87,41 @@ class LinkServer final : public ClientIo {
     bool is_socket_full = false;
     bool needs_own_shard = true;
     bool is_scheduled = false;  // For the next flush.
-    bool is_closed = false;     // It is destroyed once its streams are closed.
-    std::vector<Stream> streams;
-    std::vector<uint16_t> blocked_stream_indexes;  // They wait for room in `channel`.
+    bool is_closed = false;     // It is destroyed once its circuits are closed.
+    std::vector<Stream> circuits;
+    std::vector<uint16_t> blocked_circuit_indexes;  // They wait for room in `channel`.
     std::vector<User> users;
     size_t credential_bytes = 0;
     std::optional<MapDigest> subscribed_digest;       // Of the map as it was last pushed.
     std::map<ShardId, uint64_t> pushed_map_versions;  // At which each owner's slots were sent.
   };
-  struct StreamAddress {
+  struct CircuitAddress {
     Link& link;
     uint16_t index;
 
-    Stream& get_stream() const { return link.streams[index]; }
+    Circuit& get_circuit() const { return link.circuits[index]; }
   };
 
   Link& get_link(const Session& session);
-  StreamAddress get_address(ClientId stream_id);
+  CircuitAddress get_address(ClientId circuit_id);
   void finish_input(Link& link, bool is_valid);
   // These return false if the proxy violates the protocol.
   bool handle_frame(Link& link, const Frame& frame);
-  bool handle_data(StreamAddress address, const Frame& frame);
+  bool handle_data(CircuitAddress address, const Frame& frame);
   bool identify_link(Link& link, std::string_view encoded_identity);
   bool add_user(Link& link, std::string_view encoded_user);
-  void handle_close(StreamAddress address);
+  void handle_close(CircuitAddress address);
   // No further request of the link runs.
   void abort_link(Link& link);
-  void abort_streams(const Link& link);
+  void abort_circuits(const Link& link);
 
   PermissionSet verify_user(const LinkUser& user) const;
   void send_user_access(Link& link, size_t user_index);
 
   void send_frame(Link& link, FrameHeader header, std::string_view payload = {});
   void schedule_flush(Link& link);
-  void return_credit(StreamAddress address);
-  void close_stream(StreamAddress address);
+  void return_credit(CircuitAddress address);
+  void close_circuit(CircuitAddress address);
   void flush_link(Link& link);
   void send_output(Link& link);
 
@@ -139,8 +139,8 @@ class LinkServer final : public ClientIo {
   ClientIo& sockets_;
   SegmentRelay* relay_ = nullptr;
   LinkedNodeState state_;
-  uint64_t opened_stream_count_ = 0;
-  bool has_resumed_streams_ = false;
+  uint64_t opened_circuit_count_ = 0;
+  bool has_resumed_circuits_ = false;
 
   uint64_t pushed_map_version_ = 0;
   ShardId pushed_shard_id_;

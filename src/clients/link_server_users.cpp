@@ -46,17 +46,17 @@ void LinkServer::verify_users() {
     }
     const auto reader = std::ranges::find_if(
         link->users, [](const User& user) { return user.permissions.contains(Permission::kRead); });
-    for (Stream& stream : link->streams) {
-      if (stream.connection == nullptr) {
+    for (Circuit& circuit : link->circuits) {
+      if (circuit.connection == nullptr) {
         continue;
       }
-      Session& session = stream.connection->session;
+      Session& session = circuit.connection->session;
       // A feed serves the subscribers of all users, so it lasts while any of them may read.
       if (session.is_feed && reader != link->users.end()) {
-        stream.user_index = static_cast<uint16_t>(reader - link->users.begin());
+        circuit.user_index = static_cast<uint16_t>(reader - link->users.begin());
         session.user_name = reader->name;
         session.permissions = reader->permissions;
-      } else if (session.is_feed || changed_indexes.contains(stream.user_index)) {
+      } else if (session.is_feed || changed_indexes.contains(circuit.user_index)) {
         clients_.abort_connection(session.id);
       }
     }

@@ -71,8 +71,8 @@ WaitCondition WaitQueue::select_condition(const ClientConnection& connection) co
   if (wait.reason == WaitReason::kImportRate) {
     return {.event = WaitEvent::kImportCapacity, .threshold = 1};
   }
-  if (wait.reason == WaitReason::kStreams) {
-    return {.event = WaitEvent::kStreamCapacity, .threshold = 1};
+  if (wait.reason == WaitReason::kCopiers) {
+    return {.event = WaitEvent::kCopierCapacity, .threshold = 1};
   }
   if (wait.reason == WaitReason::kLog && role_.role == ServingRole::kPrimary &&
       !node_.log.has_proposal_capacity()) {
@@ -133,8 +133,8 @@ uint64_t WaitQueue::get_level(const WaitCondition& condition) const {
       return log.get_completed_barrier(BarrierKind::kLogEntry).value;
     case WaitEvent::kLogCapacity:
       return log.has_proposal_capacity() ? 1 : 0;
-    case WaitEvent::kStreamCapacity:
-      return node_.keyspace.is_stream_backlogged() ? 0 : 1;
+    case WaitEvent::kCopierCapacity:
+      return node_.keyspace.is_copier_backlogged() ? 0 : 1;
     case WaitEvent::kImportCapacity:
       return node_.transfers.find_import_resume_time() ? 0 : 1;
     case WaitEvent::kReplication:

@@ -11,7 +11,7 @@ namespace slotkv {
 class WriteMeter {
  public:
   // Reports a turn that has written. Slow requests count by their duration too, because a small
-  // effect, such as a COPY, can cost a stream as much as a large one.
+  // effect, such as a COPY, can cost a copier as much as a large one.
   void record_turn(size_t effect_bytes, size_t request_count, Duration duration,
                    MonotonicTime now) {
     const bool is_slow = duration >= kSlowRequestDuration * static_cast<int64_t>(request_count);

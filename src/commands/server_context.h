@@ -82,7 +82,7 @@ struct NodeServices {
   uint64_t unlogged_publication_count = 0;           // See FeedReply.
   std::array<CachedReply, 2> cluster_slots_replies;  // RESP2 and RESP3.
   SlowLog slow_log;
-  std::weak_ptr<BackupStream> backup;              // Owned by the session that reads it.
+  std::weak_ptr<BackupCopier> backup;              // Owned by the session that reads it.
   ProcessControl* process = nullptr;               // Null in a simulation.
   std::optional<MonotonicTime> restart_mark_time;  // See CLUSTER MARKRESTART.
 };

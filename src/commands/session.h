@@ -16,7 +16,7 @@
 
 namespace slotkv {
 
-class BackupStream;
+class BackupCopier;
 
 // A pending WAIT. It ends once `replica_count` replicas hold the entry at `index`.
 struct ReplicationWait {
@@ -33,7 +33,7 @@ struct Session {
   bool allows_replica_reads = false;            // READONLY.
   bool is_closing = false;                      // Close once the replies so far are sent.
   bool is_link = false;                         // Its input is a proxy's frames.
-  bool is_proxied = false;                      // It is a stream of a link.
+  bool is_proxied = false;                      // It is a circuit of a link.
   ReadPosition min_read_position;               // A replica that is behind it first catches up.
   std::shared_ptr<const ProxyView> proxy_view;  // Only with link version 2.
   const CommandSpec* last_command = nullptr;
@@ -46,7 +46,7 @@ struct Session {
   UnixTime reported_time;  // The last shard time that TIME has returned.
   TransactionQueue transaction;
   std::optional<ReplicationWait> replication_wait;
-  std::shared_ptr<BackupStream> backup;
+  std::shared_ptr<BackupCopier> backup;
   SlotSet refused_slots;  // Of a proxied request. The proxy learns their owners.
 
   std::string remote_address;

@@ -85,7 +85,7 @@ enum class WaitReason : uint8_t {
   kLogEntryBarrier,
   kLog,         // Log capacity, memory that a commit frees, or the end of the membership check.
   kHandler,     // A ServerHandler has asked for a retry.
-  kStreams,     // The streams that this connection's writes have left behind.
+  kCopiers,     // The copiers that this connection's writes have left behind.
   kOutput,      // Room for the reply.
   kImportRate,  // The node's share of host-transfer-rate.
 };

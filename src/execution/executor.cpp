@@ -13,7 +13,7 @@ namespace {
 constexpr size_t kQueueReserveDivisor = 8;
 constexpr size_t kMaxSmallQueueBytes = 16 * kKiB;
 
-// While a stream is behind, a write of this size is rolled back and waits, even if its connection
+// While a copier is behind, a write of this size is rolled back and waits, even if its connection
 // is new or one of a large pool, and so has not been recognized as a heavy writer.
 constexpr size_t kMinHeavyWriteBytes = 64 * kKiB;
 
@@ -369,11 +369,11 @@ ExecutionResult Executor::execute_unit(Unit& unit, Attempt& attempt) {
                   : Admission{.refusal = make_reply_limit_error(attempt.max_reply_bytes)};
   } else if (may_write && exceeds_data_limit(admission_state_, *writer_) && outcome.is_granted()) {
     outcome = refuse_for_memory();
-  } else if (keyspace_.is_stream_backlogged() && outcome.is_granted() && !reply.has_error() &&
+  } else if (keyspace_.is_copier_backlogged() && outcome.is_granted() && !reply.has_error() &&
              !flags.requires_primary &&
              keyspace_.get_open_effects().size() + keyspace_.get_padding_bytes() >=
                  unit.savepoint.effect_bytes + old_padding_bytes + kMinHeavyWriteBytes) {
-    outcome = {WaitReason::kStreams};
+    outcome = {WaitReason::kCopiers};
   } else if (!writer_ && reader_->get_expiry_dependency().earliest_live <=
                              bound_request_time(attempt.progress)) {
     // The key may have expired, or a renewal may be in flight. Only the primary knows which. For a

@@ -11,9 +11,9 @@ namespace {
 
 constexpr Duration kFlushTimeout = 3s;
 
-std::optional<StreamOwner> find_stream_owner(const ReplicatedLog& log) {
+std::optional<StreamOwner> find_partition_owner(const ReplicatedLog& log) {
   const Membership& membership = log.get_committed_membership();
-  StreamOwner owner{log.get_node_id()};
+  PartitionOwner owner{log.get_node_id()};
   for (const Member& member : membership.members) {
     if (member.id != owner.node_id) {
       owner.peer_ids.push_back(member.id);
@@ -51,7 +51,7 @@ EventLoop::EventLoop(Node& node, AgentClient& agent, LoopHost& host)
       host_(host),
       services_(node.get_services()),
       monitor_(services_.settings.replication.heartbeat_interval, services_.settings.busy_timeout) {
-  agent_.get_log().set_owner_finder([&log = services_.log] { return find_stream_owner(log); });
+  agent_.get_log().set_owner_finder([&log = services_.log] { return find_partition_owner(log); });
   node_.set_segment_relay(agent_.get_relay());
 }
 

@@ -1,6 +1,6 @@
 #include "node/keyspace_state_machine.h"
 
-#include "storage/effects/slot_stream.h"
+#include "storage/effects/slot_copier.h"
 #include "util/sha1.h"
 
 namespace slotkv {
@@ -9,17 +9,17 @@ namespace {
 class KeyspaceSnapshot : public SnapshotSource {
  public:
   KeyspaceSnapshot(Keyspace& keyspace, size_t max_backlog_bytes, FormatVersion format_version)
-      : stream_(keyspace, max_backlog_bytes, format_version) {}
+      : copier_(keyspace, max_backlog_bytes, format_version) {}
 
   void read_chunk(size_t target_bytes, ByteBuffer& chunk) override {
-    stream_.read_chunk(target_bytes, chunk);
+    copier_.read_chunk(target_bytes, chunk);
   }
-  size_t get_catch_up_bytes() const override { return stream_.get_catch_up_bytes(); }
-  bool is_caught_up() const override { return stream_.is_caught_up(); }
-  Status get_status() const override { return stream_.get_status(); }
+  size_t get_catch_up_bytes() const override { return copier_.get_catch_up_bytes(); }
+  bool is_caught_up() const override { return copier_.is_caught_up(); }
+  Status get_status() const override { return copier_.get_status(); }
 
  private:
-  SlotStream stream_;
+  SlotCopier copier_;
 };
 
 }  // namespace

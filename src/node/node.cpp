@@ -3,7 +3,7 @@
 #include <algorithm>
 
 #include "clients/link_server.h"
-#include "commands/backup_stream.h"
+#include "commands/backup_copier.h"
 #include "node/background_jobs.h"
 #include "node/handoff_survey.h"
 #include "node/handoff_verifier.h"
@@ -183,24 +183,24 @@ struct Node::Components final : NodeControl {
   }
   // Returns a time in the past unless a backup pauses writes.
   MonotonicTime get_backup_pause_end() const {
-    const std::shared_ptr<BackupStream> backup = services.backup.lock();
+    const std::shared_ptr<BackupCopier> backup = services.backup.lock();
     return backup ? backup->get_pause_end_time() : MonotonicTime::min();
   }
   void advance_backup() {
-    if (const std::shared_ptr<BackupStream> backup = services.backup.lock();
+    if (const std::shared_ptr<BackupCopier> backup = services.backup.lock();
         backup && log.get_serving_role() == ServingRole::kPrimary) {
-      backup->advance_stream(keyspace, log.get_state_time());
+      backup->advance_copy(keyspace, log.get_state_time());
     }
     log.set_proposals_paused(services.now.monotonic < get_backup_pause_end());
   }
-  void pace_streams() {
-    if (keyspace.has_open_streams()) [[unlikely]] {
+  void pace_copiers() {
+    if (keyspace.has_open_copiers()) [[unlikely]] {
       const Duration duration = read_batch_duration();
-      keyspace.pace_streams(
+      keyspace.pace_copiers(
           {services.now.monotonic + duration, duration, pipeline.get_oldest_held_time()});
     }
     keyspace.set_replica_backlogged(log.has_backlogged_member());
-    log.set_stream_backlogged(keyspace.is_stream_backlogged());
+    log.set_copier_backlogged(keyspace.is_copier_backlogged());
   }
   bool is_primary() const { return executor.get_admission_state().role == ServingRole::kPrimary; }
   bool can_propose() const { return is_primary() && log.has_proposal_capacity(); }
@@ -395,7 +395,7 @@ void Node::run_batch() {
   components.transfers.finish_client_batch();
   reclaim_expired_keys();
   seal_batch();
-  components.pace_streams();
+  components.pace_copiers();
 
   components.registrar.run_timers(now,
                                   components.can_propose() && components.is_confirmed_primary());
@@ -575,7 +575,7 @@ void Node::replace_credentials(const NodeSettings& settings) {
   for (const ClientSummary& client : components_->list_clients()) {
     const Session& session = *client.session;
     // A proxy's link serves all of its users, and verify_users has closed the revoked ones'
-    // streams.
+    // circuits.
     if (session.is_link
             ? !revoked_names.empty() && !components_->links.has_verified_user(session.id)
             : session.is_authenticated() && revoked_names.contains(session.user_name)) {

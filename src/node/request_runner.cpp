@@ -242,9 +242,9 @@ ExecutionResult RequestRunner::attempt_request(ClientConnection& connection, con
   if (!is_primary && !connection.held_replies.empty()) [[unlikely]] {
     return {WaitReason::kLog};
   }
-  if (node_.keyspace.is_stream_backlogged() && may_write(request) &&
+  if (node_.keyspace.is_copier_backlogged() && may_write(request) &&
       connection.write_meter.is_heavy(node_.now.monotonic)) [[unlikely]] {
-    return {WaitReason::kStreams};
+    return {WaitReason::kCopiers};
   }
   const bool is_import_command = request.command == import_apply_command_;
   if (is_import_command && node_.transfers.find_import_resume_time()) [[unlikely]] {

@@ -1,6 +1,6 @@
 #pragma once
 
-// A *link* is a proxy's connection to a node. It carries many *streams*, each of which the node
+// A *link* is a proxy's connection to a node. It carries many *circuits*, each of which the node
 // serves as a client connection of its own. docs/formats.md describes the protocol.
 
 #include <cstdint>
@@ -16,19 +16,20 @@ namespace slotkv {
 
 inline constexpr int64_t kLinkVersion = 2;
 
-// The bytes that either end may send on a stream before the other returns credit.
-inline constexpr size_t kStreamWindowBytes = 256 * kKiB;
-inline constexpr size_t kMinCreditBytes = kStreamWindowBytes / 4;
-inline constexpr size_t kMaxStreamCount = size_t{1} << 16;
+// The bytes that either end may send on a circuit before the other returns credit.
+inline constexpr size_t kCircuitWindowBytes = 256 * kKiB;
+inline constexpr size_t kMinCreditBytes = kCircuitWindowBytes / 4;
+inline constexpr size_t kMaxCircuitCount = size_t{1} << 16;
 inline constexpr size_t kMaxLinkUserCount = size_t{1} << 13;
 
 // Replaces the '-' of an error which says that the request has not run and belongs on another node.
-// No command can write it. The node then closes the stream, so no later request overtakes this one.
+// No command can write it. The node then closes the circuit, so no later request overtakes this
+// one.
 inline constexpr char kRefusalMarker = '?';
 
 enum class FrameKind : uint8_t {
-  kData,    // RESP bytes of a stream. `value` is a ReadPosition.
-  kCredit,  // The stream may send `value` more bytes.
+  kData,    // RESP bytes of a circuit. `value` is a ReadPosition.
+  kCredit,  // The circuit may send `value` more bytes.
   // Each end sends one, after which the index is free. From a node, a `value` of one says that no
   // unanswered request has run.
   kClose,
@@ -52,9 +53,9 @@ enum class FrameKind : uint8_t {
 struct FrameHeader {
   FrameKind kind : 8 = FrameKind::kData;
   uint32_t payload_bytes : 24 = 0;
-  uint16_t stream_index = 0;
+  uint16_t circuit_index = 0;
   // The state of the client, in a proxy's kData. It applies to all unanswered requests of the
-  // stream.
+  // circuit.
   uint16_t user_index : 13 = 0;
   bool is_resp3 : 1 = false;
   bool allows_replica_reads : 1 = false;

@@ -145,7 +145,7 @@ void LinkTable::remove_unlisted_links() {
   links_by_id_.clear();
   for (auto entry = links_.begin(); entry != links_.end();) {
     NodeLink& link = entry->second;
-    if (endpoints.contains(entry->first) || (link.is_usable() && link.has_open_streams())) {
+    if (endpoints.contains(entry->first) || (link.is_usable() && link.has_open_copiers())) {
       index_link(link);
       ++entry;
     } else {

@@ -8,8 +8,8 @@ constexpr Duration kMaxBroadcastSilence = 500ms;
 }  // namespace
 
 NodeBroadcast::NodeCall::~NodeCall() {
-  if (stream != nullptr) {
-    stream->link.close_stream(*stream);
+  if (circuit != nullptr) {
+    circuit->link.close_circuit(*circuit);
   }
 }
 
@@ -26,14 +26,14 @@ NodeBroadcast::NodeBroadcast(ProxyServices& proxy, ClientConnection& connection,
 void NodeBroadcast::send_missing_calls() {
   for (const NodeRecord* member : proxy_.routes.list_members()) {
     const auto entry = proxy_.links.get_links().find(member->address.get_client_endpoint());
-    if (entry == proxy_.links.get_links().end() || !entry->second.can_open_stream()) {
+    if (entry == proxy_.links.get_links().end() || !entry->second.can_open_circuit()) {
       continue;
     }
     auto& [endpoint, link] = *entry;
-    if (NodeCall& call = calls_[endpoint]; call.stream == nullptr && !call.has_reply()) {
+    if (NodeCall& call = calls_[endpoint]; call.circuit == nullptr && !call.has_reply()) {
       call.reply.clear();
-      call.stream = &link.open_stream(call);
-      link.send_data(*call.stream,
+      call.circuit = &link.open_circuit(call);
+      link.send_data(*call.circuit,
                      {.user_index = static_cast<uint16_t>(connection_.session.credential_index)},
                      command_);
     }
@@ -50,8 +50,8 @@ std::optional<std::string_view> NodeBroadcast::find_reply() const {
     if (call != nullptr && call->has_reply()) {
       reply = reply.starts_with('-') ? reply : call->reply;
       has_succeeded |= !call->reply.starts_with('-');
-    } else if (!member->is_down || (call != nullptr && call->stream != nullptr &&
-                                    call->stream->link.get_silence() < kMaxBroadcastSilence)) {
+    } else if (!member->is_down || (call != nullptr && call->circuit != nullptr &&
+                                    call->circuit->link.get_silence() < kMaxBroadcastSilence)) {
       is_complete = false;
     }
   }

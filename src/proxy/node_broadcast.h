@@ -21,22 +21,22 @@ class NodeBroadcast {
   void check_completion();
 
  private:
-  struct NodeCall final : StreamReceiver {
+  struct NodeCall final : CircuitReceiver {
     NodeCall() = default;
     NodeCall(const NodeCall&) = delete;
     NodeCall& operator=(const NodeCall&) = delete;
     ~NodeCall();
 
-    void handle_stream_data(LinkStream& source, std::string_view bytes,
-                            ReadPosition /*position*/) override {
+    void handle_circuit_data(LinkCircuit& source, std::string_view bytes,
+                             ReadPosition /*position*/) override {
       if (!source.link.is_alias()) {  // Otherwise the reply may be from another node.
         reply += bytes;
       }
     }
-    void handle_stream_closed(bool /*is_clean*/) override { stream = nullptr; }
+    void handle_circuit_closed(bool /*is_clean*/) override { circuit = nullptr; }
     bool has_reply() const { return reply.ends_with("\r\n"); }
 
-    LinkStream* stream = nullptr;
+    LinkCircuit* circuit = nullptr;
     std::string reply;
   };
 

@@ -10,16 +10,16 @@ constexpr Duration kFeedRetryDelay = 100ms;
 constexpr Duration kMinPositionRequestInterval = 4ms;
 // A reply follows the backlog of the feed, but the node needs a new filter at once.
 constexpr Duration kMinPipelinedRequestInterval = 100ms;
-// To a silent node. Their filters fit into the window of the stream.
+// To a silent node. Their filters fit into the window of the circuit.
 constexpr size_t kMaxUnansweredRequestCount = 100;
 
 }  // namespace
 
 void NodeFeed::update_filter(NodeLink& link, const CountingFilter& filter) {
-  if (stream_ == nullptr && link.can_open_stream() &&
+  if (circuit_ == nullptr && link.can_open_circuit() &&
       (now_ >= retry_time_ || link.get_id() != opened_link_id_)) {
     opened_link_id_ = link.get_id();
-    stream_ = &link.open_stream(*this);
+    circuit_ = &link.open_circuit(*this);
   }
   const bool is_position_due = (std::exchange(needs_position_, false) || is_overtaken()) &&
                                now_ - request_time_ >= kMinPositionRequestInterval;
@@ -30,7 +30,7 @@ void NodeFeed::update_filter(NodeLink& link, const CountingFilter& filter) {
   const bool is_request_due = requests_.empty()
                                   ? has_new_filter || is_position_due || is_behind_ != was_behind_
                                   : has_new_filter && is_pipelined_request_due();
-  if (stream_ != nullptr && is_request_due) {
+  if (circuit_ != nullptr && is_request_due) {
     request_time_ = now_;
     sent_version_ = filter.get_version();
     credential_index_ %= count_credentials();
@@ -41,7 +41,7 @@ void NodeFeed::update_filter(NodeLink& link, const CountingFilter& filter) {
     requests_.push_back({sent_version_, now_, credential_index_});
     was_behind_ = is_behind_;
     const std::string encoded_filter = encode_value(filter.get_filter());
-    link.send_data(*stream_, {.user_index = static_cast<uint16_t>(credential_index_)},
+    link.send_data(*circuit_, {.user_index = static_cast<uint16_t>(credential_index_)},
                    is_behind_ ? encode_command({"PUBSUB", "FEED", encoded_filter, "BEHIND"})
                               : encode_command({"PUBSUB", "FEED", encoded_filter}));
   }
@@ -59,7 +59,7 @@ void NodeFeed::record_promise(uint64_t filter_version) {
     return;
   }
   start_position_ = kNoStartPosition;
-  if (stream_ != nullptr) {
+  if (circuit_ != nullptr) {
     promises_.push_back({filter_version, now_});
   }
 }
@@ -91,10 +91,10 @@ void NodeFeed::discard_batch() {
   pop_batch();
 }
 
-void NodeFeed::handle_stream_data(LinkStream& stream, std::string_view bytes,
-                                  ReadPosition /*position*/) {
-  // The node may have announced its endpoint after the stream was opened.
-  if (!stream.link.is_canonical()) [[unlikely]] {
+void NodeFeed::handle_circuit_data(LinkCircuit& circuit, std::string_view bytes,
+                                   ReadPosition /*position*/) {
+  // The node may have announced its endpoint after the circuit was opened.
+  if (!circuit.link.is_canonical()) [[unlikely]] {
     return close_feed();
   }
   has_input_ = true;
@@ -105,7 +105,7 @@ void NodeFeed::handle_stream_data(LinkStream& stream, std::string_view bytes,
   }
   if (!frame_bytes) {
     close_feed();
-  } else if (input_.empty() && input_.capacity() > 2 * kStreamWindowBytes) {
+  } else if (input_.empty() && input_.capacity() > 2 * kCircuitWindowBytes) {
     input_ = {};
   }
 }
@@ -180,7 +180,7 @@ void NodeFeed::receive_reply(std::string_view reply) {
   is_version3_ = fields.has_value();
   const auto [origin, unlogged_count, omission_age] = fields.value_or(FeedReply{});
   const bool is_same_link =
-      std::exchange(link_id_, stream_->link.get_id()) == stream_->link.get_id();
+      std::exchange(link_id_, circuit_->link.get_id()) == circuit_->link.get_id();
   const bool has_published = std::exchange(unlogged_count_, unlogged_count) != unlogged_count;
   has_lost_messages_ |= confirmed_version_ == 0 && is_same_link && (has_published || !fields);
   if (!promises_.empty() &&
@@ -209,9 +209,9 @@ void NodeFeed::queue_batch(const FeedBatch& batch) {
   queued_bytes_ += sizeof(QueuedBatch) + batch.effects.size();
 }
 
-void NodeFeed::handle_stream_closed(bool /*is_clean*/) {
+void NodeFeed::handle_circuit_closed(bool /*is_clean*/) {
   has_input_ = true;
-  stream_ = nullptr;
+  circuit_ = nullptr;
   sent_version_ = confirmed_version_ = 0;
   requests_.clear();
   promises_.clear();
@@ -225,9 +225,9 @@ void NodeFeed::handle_stream_closed(bool /*is_clean*/) {
 }
 
 void NodeFeed::close_feed() {
-  if (stream_ != nullptr) {
-    stream_->link.close_stream(*stream_);
-    handle_stream_closed(/*is_clean=*/true);
+  if (circuit_ != nullptr) {
+    circuit_->link.close_circuit(*circuit_);
+    handle_circuit_closed(/*is_clean=*/true);
   }
 }
 

@@ -10,12 +10,12 @@
 
 namespace slotkv {
 
-// One stream that has sent PUBSUB FEED to a node. It queues the batches that arrive.
+// One circuit that has sent PUBSUB FEED to a node. It queues the batches that arrive.
 //
 // A version of the filter is *promised* once a subscription that needs it is confirmed. A node that
 // has an older one may omit messages. Its batches then cover no entries, and its replies say
 // whether it has omitted an unlogged message since the promise.
-class NodeFeed final : private StreamReceiver {
+class NodeFeed final : private CircuitReceiver {
  public:
   static constexpr LogPosition kNoStartPosition{Term{UINT64_MAX}, LogIndex{}};
 
@@ -34,7 +34,7 @@ class NodeFeed final : private StreamReceiver {
   NodeFeed& operator=(const NodeFeed&) = delete;
   ~NodeFeed() { close_feed(); }
 
-  // Opens the stream if necessary, and sends `filter` unless the node has it.
+  // Opens the circuit if necessary, and sends `filter` unless the node has it.
   void update_filter(NodeLink& link, const CountingFilter& filter);
   // The queued batches remain.
   void close_feed();
@@ -116,9 +116,9 @@ class NodeFeed final : private StreamReceiver {
   };
 
   bool is_pipelined_request_due() const;
-  void handle_stream_data(LinkStream& stream, std::string_view bytes,
-                          ReadPosition position) override;
-  void handle_stream_closed(bool is_clean) override;
+  void handle_circuit_data(LinkCircuit& circuit, std::string_view bytes,
+                           ReadPosition position) override;
+  void handle_circuit_closed(bool is_clean) override;
   // Returns the size of the reply or batch at the start of `input`, or zero if it is incomplete.
   Result<size_t> receive_frame(std::string_view input);
   // Returns false once the node has refused every credential.
@@ -133,7 +133,7 @@ class NodeFeed final : private StreamReceiver {
   const ProxySettings& settings_;
   const MonotonicTime& now_;
   bool& has_input_;
-  LinkStream* stream_ = nullptr;
+  LinkCircuit* circuit_ = nullptr;
   size_t credential_index_ = 0;  // It advances until the node permits the command.
   size_t refusal_count_ = 0;     // Of credentials, since the last reply.
   // Of the last reply.
@@ -142,9 +142,9 @@ class NodeFeed final : private StreamReceiver {
   bool has_lost_messages_ = false;
   std::optional<uint64_t> first_late_version_;
   LinkId opened_link_id_;
-  MonotonicTime retry_time_;  // For another stream on that link.
+  MonotonicTime retry_time_;  // For another circuit on that link.
   uint64_t promised_version_ = 0;
-  std::deque<Promise> promises_;  // Made while the stream was open, and not confirmed by the node.
+  std::deque<Promise> promises_;  // Made while the circuit was open, and not confirmed by the node.
   uint64_t sent_version_ = 0;
   uint64_t confirmed_version_ = 0;
   bool needs_position_ = false;
@@ -157,7 +157,7 @@ class NodeFeed final : private StreamReceiver {
   MessageOrigin discarded_origin_;
   LogPosition overtaken_position_;
   MessageOrigin last_origin_;
-  SharedDependencies dependencies_;  // The last that the stream has carried.
+  SharedDependencies dependencies_;  // The last that the circuit has carried.
   bool has_received_end_ = false;
   ByteBuffer input_;
   MonotonicTime last_batch_time_;

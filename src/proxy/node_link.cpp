@@ -30,33 +30,34 @@ Duration NodeLink::get_silence() const {
                     : Duration{};
 }
 
-LinkStream& NodeLink::open_stream(StreamReceiver& owner) {
-  std::vector<LinkStream*>& free_streams = idle_streams_.empty() ? closed_streams_ : idle_streams_;
-  if (free_streams.empty()) [[unlikely]] {
-    SLOTKV_CHECK(streams_.size() < kMaxStreamCount);
-    streams_.push_back({*this, static_cast<uint16_t>(streams_.size())});
-    free_streams.push_back(&streams_.back());
+LinkCircuit& NodeLink::open_circuit(CircuitReceiver& owner) {
+  std::vector<LinkCircuit*>& free_circuits =
+      idle_circuits_.empty() ? closed_circuits_ : idle_circuits_;
+  if (free_circuits.empty()) [[unlikely]] {
+    SLOTKV_CHECK(circuits_.size() < kMaxCircuitCount);
+    circuits_.push_back({*this, static_cast<uint16_t>(circuits_.size())});
+    free_circuits.push_back(&circuits_.back());
   }
-  LinkStream& stream = *free_streams.back();
-  free_streams.pop_back();
-  min_idle_count_ = std::min(min_idle_count_, idle_streams_.size());
-  stream.owner = &owner;
-  return stream;
+  LinkCircuit& circuit = *free_circuits.back();
+  free_circuits.pop_back();
+  min_idle_count_ = std::min(min_idle_count_, idle_circuits_.size());
+  circuit.owner = &owner;
+  return circuit;
 }
 
-void NodeLink::send_data(LinkStream& stream, FrameHeader header, std::string_view bytes) {
-  header.stream_index = stream.index;
+void NodeLink::send_data(LinkCircuit& circuit, FrameHeader header, std::string_view bytes) {
+  header.circuit_index = circuit.index;
   header.user_index += environment_.settings.retired_user_count;
   last_request_time_ = environment_.now;
   environment_.ticks.record_request(environment_.now, environment_.now < ticked_until_);
   first_send_time_ = first_send_time_.value_or(environment_.now);
-  if (bytes.size() <= stream.send_credit) [[likely]] {
-    stream.send_credit -= bytes.size();
+  if (bytes.size() <= circuit.send_credit) [[likely]] {
+    circuit.send_credit -= bytes.size();
     return send_frame(header, bytes);
   }
-  stream.unsent_header = header;
-  stream.unsent.append(bytes);
-  send_unsent(stream);
+  circuit.unsent_header = header;
+  circuit.unsent.append(bytes);
+  send_unsent(circuit);
 }
 
 void NodeLink::send_view(const ViewVersion& version, const ProxyView& view) {
@@ -64,53 +65,53 @@ void NodeLink::send_view(const ViewVersion& version, const ProxyView& view) {
   send_frame({.kind = FrameKind::kView}, encode_value(view));
 }
 
-void NodeLink::send_unsent(LinkStream& stream) {
-  const std::string_view bytes = stream.unsent.get_view().substr(0, stream.send_credit);
+void NodeLink::send_unsent(LinkCircuit& circuit) {
+  const std::string_view bytes = circuit.unsent.get_view().substr(0, circuit.send_credit);
   if (bytes.empty()) {
     return;
   }
-  stream.send_credit -= bytes.size();
-  send_frame(stream.unsent_header, bytes);
-  stream.unsent.consume_front(bytes.size());
-  if (stream.unsent.empty()) {
-    stream.unsent = {};
+  circuit.send_credit -= bytes.size();
+  send_frame(circuit.unsent_header, bytes);
+  circuit.unsent.consume_front(bytes.size());
+  if (circuit.unsent.empty()) {
+    circuit.unsent = {};
   }
 }
 
-void NodeLink::set_stream_reading(LinkStream& stream, bool is_enabled) {
-  stream.is_reading = is_enabled;
-  return_credit(stream);
+void NodeLink::set_circuit_reading(LinkCircuit& circuit, bool is_enabled) {
+  circuit.is_reading = is_enabled;
+  return_credit(circuit);
 }
 
-void NodeLink::return_credit(LinkStream& stream) {
-  if (stream.uncredited_bytes >= kMinCreditBytes && stream.is_reading && !stream.is_closing) {
+void NodeLink::return_credit(LinkCircuit& circuit) {
+  if (circuit.uncredited_bytes >= kMinCreditBytes && circuit.is_reading && !circuit.is_closing) {
     send_frame({.kind = FrameKind::kCredit,
-                .stream_index = stream.index,
-                .value = std::exchange(stream.uncredited_bytes, 0)});
+                .circuit_index = circuit.index,
+                .value = std::exchange(circuit.uncredited_bytes, 0)});
   }
 }
 
-void NodeLink::release_stream(LinkStream& stream) {
-  stream.owner = nullptr;
-  set_stream_reading(stream, true);
-  idle_streams_.push_back(&stream);
+void NodeLink::release_circuit(LinkCircuit& circuit) {
+  circuit.owner = nullptr;
+  set_circuit_reading(circuit, true);
+  idle_circuits_.push_back(&circuit);
 }
 
-void NodeLink::close_stream(LinkStream& stream) {
-  stream.owner = nullptr;
-  stream.is_closing = true;
-  stream.unsent = {};
-  send_frame({.kind = FrameKind::kClose, .stream_index = stream.index});
+void NodeLink::close_circuit(LinkCircuit& circuit) {
+  circuit.owner = nullptr;
+  circuit.is_closing = true;
+  circuit.unsent = {};
+  send_frame({.kind = FrameKind::kClose, .circuit_index = circuit.index});
 }
 
-void NodeLink::close_unused_streams() {
-  const auto end = idle_streams_.begin() +
-                   static_cast<ptrdiff_t>(std::min(min_idle_count_, idle_streams_.size()));
-  for (LinkStream* stream : std::span(idle_streams_.begin(), end)) {
-    close_stream(*stream);
+void NodeLink::close_unused_circuits() {
+  const auto end = idle_circuits_.begin() +
+                   static_cast<ptrdiff_t>(std::min(min_idle_count_, idle_circuits_.size()));
+  for (LinkCircuit* circuit : std::span(idle_circuits_.begin(), end)) {
+    close_circuit(*circuit);
   }
-  idle_streams_.erase(idle_streams_.begin(), end);
-  min_idle_count_ = idle_streams_.size();
+  idle_circuits_.erase(idle_circuits_.begin(), end);
+  min_idle_count_ = idle_circuits_.size();
   trim_time_ = environment_.now;
 }
 
@@ -223,9 +224,9 @@ void NodeLink::run_timers() {
     return disconnect("the node does not answer");
   }
   if (now - trim_time_ >= kTrimInterval) {
-    close_unused_streams();
+    close_unused_circuits();
   }
-  const Duration ping_interval = !has_open_streams() ? kUnusedPingInterval
+  const Duration ping_interval = !has_open_copiers() ? kUnusedPingInterval
                                  : now - last_request_time_ < kIdlePingInterval ? kBusyPingInterval
                                                                                 : kIdlePingInterval;
   if (!ping_time_ &&
@@ -365,24 +366,24 @@ Status NodeLink::handle_frame(const Frame& frame) {
     round_trip_ = std::min(sample, round_trip_ + round_trip_ / 4 + 100us);
     return {};
   }
-  if (frame.header.stream_index >= streams_.size()) [[unlikely]] {
-    return make_error("it sent a frame for the unknown stream {}", frame.header.stream_index);
+  if (frame.header.circuit_index >= circuits_.size()) [[unlikely]] {
+    return make_error("it sent a frame for the unknown circuit {}", frame.header.circuit_index);
   }
-  return handle_stream_frame(streams_[frame.header.stream_index], frame);
+  return handle_circuit_frame(circuits_[frame.header.circuit_index], frame);
 }
 
-Status NodeLink::handle_stream_frame(LinkStream& stream, const Frame& frame) {
+Status NodeLink::handle_circuit_frame(LinkCircuit& circuit, const Frame& frame) {
   if (frame.header.kind == FrameKind::kData) [[likely]] {
-    stream.uncredited_bytes += frame.payload.size();
-    if (stream.owner != nullptr) {
-      stream.owner->handle_stream_data(stream, frame.payload, {frame.header.value});
+    circuit.uncredited_bytes += frame.payload.size();
+    if (circuit.owner != nullptr) {
+      circuit.owner->handle_circuit_data(circuit, frame.payload, {frame.header.value});
     }
-    return_credit(stream);
+    return_credit(circuit);
   } else if (frame.header.kind == FrameKind::kCredit) {
-    stream.send_credit += frame.header.value;
-    send_unsent(stream);
+    circuit.send_credit += frame.header.value;
+    send_unsent(circuit);
   } else if (frame.header.kind == FrameKind::kClose) {
-    handle_close(stream, frame.header.value != 0);
+    handle_close(circuit, frame.header.value != 0);
   } else {
     return make_error("it sent a frame of kind {}", static_cast<int>(frame.header.kind));
   }
@@ -445,21 +446,21 @@ Status NodeLink::handle_departures(std::string_view payload) {
   return {};
 }
 
-void NodeLink::handle_close(LinkStream& stream, bool is_clean) {
-  StreamReceiver* owner = stream.owner;
-  if (owner == nullptr && !stream.is_closing) {
-    std::erase(idle_streams_, &stream);
+void NodeLink::handle_close(LinkCircuit& circuit, bool is_clean) {
+  CircuitReceiver* owner = circuit.owner;
+  if (owner == nullptr && !circuit.is_closing) {
+    std::erase(idle_circuits_, &circuit);
   }
-  closed_streams_.push_back(&stream);
-  if (!stream.is_closing) {
-    close_stream(stream);
+  closed_circuits_.push_back(&circuit);
+  if (!circuit.is_closing) {
+    close_circuit(circuit);
   }
-  stream.is_closing = false;
-  stream.is_reading = true;
-  stream.send_credit = kStreamWindowBytes;
-  stream.uncredited_bytes = 0;
+  circuit.is_closing = false;
+  circuit.is_reading = true;
+  circuit.send_credit = kCircuitWindowBytes;
+  circuit.uncredited_bytes = 0;
   if (owner != nullptr) {
-    owner->handle_stream_closed(is_clean);
+    owner->handle_circuit_closed(is_clean);
   }
 }
 
@@ -477,14 +478,14 @@ void NodeLink::disconnect(std::string_view reason) {
   environment_.io.close_link(std::exchange(id_, {}));
   state_ = State::kDisconnected;
   backoff_.record_failure(environment_.now);
-  for (LinkStream& stream : streams_) {
-    if (StreamReceiver* owner = std::exchange(stream.owner, nullptr)) {
-      owner->handle_stream_closed(/*is_clean=*/false);
+  for (LinkCircuit& circuit : circuits_) {
+    if (CircuitReceiver* owner = std::exchange(circuit.owner, nullptr)) {
+      owner->handle_circuit_closed(/*is_clean=*/false);
     }
   }
-  streams_.clear();
-  idle_streams_.clear();
-  closed_streams_.clear();
+  circuits_.clear();
+  idle_circuits_.clear();
+  closed_circuits_.clear();
   loaded_scripts_.clear();
   view_version_ = {};
   denied_user_indexes_.clear();

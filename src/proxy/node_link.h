@@ -18,31 +18,31 @@
 namespace slotkv {
 
 class NodeLink;
-struct LinkStream;
+struct LinkCircuit;
 
-// The user of a stream. It may release or close any stream during either call.
-class StreamReceiver {
+// The user of a circuit. It may release or close any circuit during either call.
+class CircuitReceiver {
  public:
   // `bytes` continue the output of the node's connection, and may end anywhere. `position` covers
   // all that they have observed.
-  virtual void handle_stream_data(LinkStream& stream, std::string_view bytes,
-                                  ReadPosition position) = 0;
-  // The owner no longer has the stream. If `is_clean`, no unanswered request has run or will run.
-  virtual void handle_stream_closed(bool is_clean) = 0;
+  virtual void handle_circuit_data(LinkCircuit& circuit, std::string_view bytes,
+                                   ReadPosition position) = 0;
+  // The owner no longer has the circuit. If `is_clean`, no unanswered request has run or will run.
+  virtual void handle_circuit_closed(bool is_clean) = 0;
 
  protected:
-  ~StreamReceiver() = default;
+  ~CircuitReceiver() = default;
 };
 
 // One client connection at the node.
-struct LinkStream {
+struct LinkCircuit {
   NodeLink& link;
   uint16_t index = 0;
   bool is_reading = true;
   bool is_closing = false;  // The node has yet to answer this proxy's kClose.
-  uint32_t send_credit = kStreamWindowBytes;
+  uint32_t send_credit = kCircuitWindowBytes;
   uint32_t uncredited_bytes = 0;
-  StreamReceiver* owner = nullptr;
+  CircuitReceiver* owner = nullptr;
   FrameHeader unsent_header;
   ByteBuffer unsent;  // Beyond the window.
 };
@@ -103,8 +103,8 @@ class NodeLink {
   bool is_starting() const { return !is_ready() && logged_reason_.empty(); }
   // Whether it is ready and answers. Requests to a silent node are held, so that they can go
   // elsewhere.
-  bool is_usable() const { return !is_unresponsive_ && can_open_stream(); }
-  bool can_open_stream() const { return is_ready() && count_open_streams() < kMaxStreamCount; }
+  bool is_usable() const { return !is_unresponsive_ && can_open_circuit(); }
+  bool can_open_circuit() const { return is_ready() && count_open_circuits() < kMaxCircuitCount; }
   bool serves_shard(ShardId shard_id) const { return is_usable() && shard_id_ == shard_id; }
   ShardId get_shard_id() const { return shard_id_; }
   // Whether the node has announced another endpoint than that of the link.
@@ -118,7 +118,7 @@ class NodeLink {
   Duration get_silence() const;
   // What a healthy node needs for a request, with the waits for ticks.
   Duration get_expected_latency() const { return 2 * (round_trip_ + tick_interval_); }
-  bool has_open_streams() const { return count_open_streams() > 0; }
+  bool has_open_copiers() const { return count_open_circuits() > 0; }
   size_t count_unsent_bytes() const { return channel_.count_unsent_bytes(); }
   // The Script::id of each script that the node is known to have.
   boost::unordered_flat_set<uint64_t>& get_loaded_scripts() { return loaded_scripts_; }
@@ -135,16 +135,16 @@ class NodeLink {
   // `view` applies to the data that is sent from now on.
   void send_view(const ViewVersion& version, const ProxyView& view);
 
-  // Requires can_open_stream. The owner must send something on the stream at once.
-  LinkStream& open_stream(StreamReceiver& owner);
+  // Requires can_open_circuit. The owner must send something on the circuit at once.
+  LinkCircuit& open_circuit(CircuitReceiver& owner);
   // `header` has the client's state and position.
-  void send_data(LinkStream& stream, FrameHeader header, std::string_view bytes);
+  void send_data(LinkCircuit& circuit, FrameHeader header, std::string_view bytes);
   // Without reading, at most a window of further data arrives.
-  void set_stream_reading(LinkStream& stream, bool is_enabled);
-  // For a stream that has no unanswered request and no state at the node. Another owner reuses it.
-  void release_stream(LinkStream& stream);
-  // For any other stream. Its owner gets no further call.
-  void close_stream(LinkStream& stream);
+  void set_circuit_reading(LinkCircuit& circuit, bool is_enabled);
+  // For a circuit that has no unanswered request and no state at the node. Another owner reuses it.
+  void release_circuit(LinkCircuit& circuit);
+  // For any other circuit. Its owner gets no further call.
+  void close_circuit(LinkCircuit& circuit);
 
   void set_subscribed(bool is_subscribed);
   // Must follow each change of the credentials.
@@ -170,7 +170,7 @@ class NodeLink {
   MonotonicTime get_flush_time() const { return flush_time_; }
   // Returns the host link that has taken the output and needs a flush, or null.
   HostLink* flush_output();
-  // Closes the connection and its streams.
+  // Closes the connection and its circuits.
   void disconnect(std::string_view reason);
 
  private:
@@ -183,19 +183,19 @@ class NodeLink {
   void finish_input(bool is_valid);
   Status handle_frame(const Frame& frame);
   Status handle_schedule(std::string_view payload);
-  Status handle_stream_frame(LinkStream& stream, const Frame& frame);
+  Status handle_circuit_frame(LinkCircuit& circuit, const Frame& frame);
   Status handle_map_frame(std::string_view payload);
   Status handle_departures(std::string_view payload);
-  void handle_close(LinkStream& stream, bool is_clean);
-  void send_unsent(LinkStream& stream);
-  void return_credit(LinkStream& stream);
+  void handle_close(LinkCircuit& circuit, bool is_clean);
+  void send_unsent(LinkCircuit& circuit);
+  void return_credit(LinkCircuit& circuit);
   void send_frame(FrameHeader header, std::string_view payload = {});
   MonotonicTime select_flush_time() const;
   void schedule_flush(MonotonicTime time);
   void send_ping();
-  void close_unused_streams();
-  size_t count_open_streams() const {
-    return streams_.size() - idle_streams_.size() - closed_streams_.size();
+  void close_unused_circuits();
+  size_t count_open_circuits() const {
+    return circuits_.size() - idle_circuits_.size() - closed_circuits_.size();
   }
 
   const LinkEnvironment& environment_;
@@ -214,10 +214,10 @@ class NodeLink {
   Duration latency_{};
   Duration tick_interval_{};
   LinkChannel channel_;
-  std::deque<LinkStream> streams_;
-  std::vector<LinkStream*> idle_streams_;    // The most recently used is last.
-  std::vector<LinkStream*> closed_streams_;  // The node has no connection for them.
-  size_t min_idle_count_ = 0;                // Since `trim_time_`.
+  std::deque<LinkCircuit> circuits_;
+  std::vector<LinkCircuit*> idle_circuits_;    // The most recently used is last.
+  std::vector<LinkCircuit*> closed_circuits_;  // The node has no connection for them.
+  size_t min_idle_count_ = 0;                  // Since `trim_time_`.
   MonotonicTime trim_time_;
 
   MonotonicTime last_input_time_;

@@ -11,15 +11,15 @@
 
 namespace slotkv {
 
-class ShardStream;
+class ShardCircuit;
 
 // The keys that a client watches, from its first WATCH until its EXEC. The node holds them.
 struct WatchState {
   std::string first_key;
   Slot slot;
-  uint64_t stream_number = 0;  // Of the ShardStream that holds them. Zero before the first reply.
-  bool is_refused = false;     // The first WATCH has failed, so no key is watched.
-  bool is_lost = false;        // The transaction must fail as if a key had changed.
+  uint64_t circuit_number = 0;  // Of the ShardCircuit that holds them. Zero before the first reply.
+  bool is_refused = false;      // The first WATCH has failed, so no key is watched.
+  bool is_lost = false;         // The transaction must fail as if a key had changed.
 };
 
 // The reply to a request that the proxy has generated.
@@ -81,16 +81,16 @@ struct PendingRequest {
   enum class State : uint8_t { kWaiting, kSent, kAnswered };
 
   std::unique_ptr<PendingRequest> next;  // Of the same client.
-  PendingRequest* next_in_stream = nullptr;
-  ShardStream* stream = nullptr;  // While it is sent.
-  ShardLinks* shard = nullptr;    // Where it is sent, or has or may have run.
-  uint64_t number = 0;            // Increases in the client's order.
-  uint64_t stream_number = 0;     // Of the last ShardStream on which it was sent.
+  PendingRequest* next_in_circuit = nullptr;
+  ShardCircuit* circuit = nullptr;  // While it is sent.
+  ShardLinks* shard = nullptr;      // Where it is sent, or has or may have run.
+  uint64_t number = 0;              // Increases in the client's order.
+  uint64_t circuit_number = 0;      // Of the last ShardCircuit on which it was sent.
   State state = State::kWaiting;
-  bool is_refused = false;  // In its present stream.
+  bool is_refused = false;  // In its present circuit.
   bool is_retried = false;
   bool is_hedged = false;
-  bool loads_scripts = false;      // In its present stream.
+  bool loads_scripts = false;      // In its present circuit.
   bool has_partial_reply = false;  // The start of the reply was output or dropped.
   bool has_missed_script = false;
   bool discards_reply = false;

@@ -83,8 +83,8 @@ void Proxy::run_iteration() {
   feeds_.update_if_due();
   links_.flush_links();  // The nodes work while the replies are sent.
   connections_.flush_connections();
-  links_.flush_links();  // Closing a client closes its streams.
-  if (!services_.streams.empty() || !services_.waiting_client_ids.empty()) {
+  links_.flush_links();  // Closing a client closes its circuits.
+  if (!services_.circuits.empty() || !services_.waiting_client_ids.empty()) {
     maintenance_time_ = std::min(maintenance_time_, now_ + kBusyMaintenanceInterval);
   }
 }
@@ -103,7 +103,7 @@ void Proxy::flush_overdue_links() {
 void Proxy::run_maintenance() {
   maintenance_time_ = now_ + kIdleMaintenanceInterval;
   links_.maintain_links();
-  check_streams();
+  check_circuits();
   check_ended_clients();
   feeds_.handle_route_change();
   services_.wake_collecting_client();
@@ -116,15 +116,15 @@ void Proxy::run_maintenance() {
   }
 }
 
-// A check can destroy and create streams.
-void Proxy::check_streams() {
-  AutoUnlinkList<ShardStream> unchecked;
-  unchecked.swap(services_.streams);
+// A check can destroy and create circuits.
+void Proxy::check_circuits() {
+  AutoUnlinkList<ShardCircuit> unchecked;
+  unchecked.swap(services_.circuits);
   while (!unchecked.empty()) {
-    ShardStream& stream = unchecked.front();
+    ShardCircuit& circuit = unchecked.front();
     unchecked.pop_front();
-    services_.streams.push_back(stream);
-    stream.pipeline.check_stream(stream);
+    services_.circuits.push_back(circuit);
+    circuit.pipeline.check_circuit(circuit);
   }
 }
 

@@ -78,7 +78,7 @@ class Proxy final : public ClientReceiver, private ClientIo, private ClientDirec
   }
   void flush_overdue_links();
   void run_maintenance();
-  void check_streams();
+  void check_circuits();
   void check_ended_clients();
   void run_ready_clients();
   void close_denied_subscribers();

@@ -327,7 +327,7 @@ bool ProxyClient::route_to_written_shard(RequestRoute& route) const {
 
 bool ProxyClient::run_watch(const Request& request, size_t request_bytes) {
   // Its shard depends on whether the first WATCH succeeds.
-  if (watch_ && watch_->stream_number == 0 && !pipeline_.is_empty()) {
+  if (watch_ && watch_->circuit_number == 0 && !pipeline_.is_empty()) {
     return false;
   }
   if (!watch_) {

@@ -4,7 +4,7 @@
 
 #include "clients/client_table.h"
 #include "proxy/script_registry.h"
-#include "proxy/shard_stream.h"
+#include "proxy/shard_circuit.h"
 
 namespace slotkv {
 
@@ -31,8 +31,8 @@ struct ProxyServices {
   const MonotonicTime& now;
 
   bool is_stopping = false;  // No further request starts.
-  uint64_t last_stream_number = 0;
-  AutoUnlinkList<ShardStream> streams;
+  uint64_t last_circuit_number = 0;
+  AutoUnlinkList<ShardCircuit> circuits;
   std::vector<NodeBroadcast*> broadcasts;
   std::vector<ClientId> waiting_client_ids;  // They have a request that no node accepts yet.
   std::vector<ClientId> yielded_client_ids;  // They continue in the next iteration.

@@ -9,7 +9,7 @@ using State = PendingRequest::State;
 
 constexpr size_t kMaxRequestCount = 2048;
 constexpr size_t kMaxRequestBytes = kMiB;
-// Beyond this much unsent output, a client's streams get no more credit.
+// Beyond this much unsent output, a client's circuits get no more credit.
 constexpr size_t kMaxReplyBytes = 2 * kMiB;
 
 // Before a request returns to the node that has refused it.
@@ -24,16 +24,16 @@ constexpr std::string_view kUnknownOutcomeReply =
 
 // A former primary that is cut off from its shard still answers pings, but holds requests for
 // seconds in case it learns their outcome.
-bool is_held_by_isolated_node(const ShardStream& stream, const PendingRequest& request,
+bool is_held_by_isolated_node(const ShardCircuit& circuit, const PendingRequest& request,
                               MonotonicTime now) {
-  return stream.was_primary && stream.is_reading() && !request.has_partial_reply &&
-         now - std::max(request.send_time, stream.last_progress_time) >= kMaxPrimarySilence &&
-         !stream.shard.is_member_up(stream.link);
+  return circuit.was_primary && circuit.is_reading() && !request.has_partial_reply &&
+         now - std::max(request.send_time, circuit.last_progress_time) >= kMaxPrimarySilence &&
+         !circuit.shard.is_member_up(circuit.link);
 }
 
-bool has_expensive_request(const ShardStream& stream) {
-  for (const PendingRequest* request = stream.find_first_request(); request != nullptr;
-       request = request->next_in_stream) {
+bool has_expensive_request(const ShardCircuit& circuit) {
+  for (const PendingRequest* request = circuit.find_first_request(); request != nullptr;
+       request = request->next_in_circuit) {
     if (request->route.is_expensive || request->input_bytes > kSmallBufferBytes) {
       return true;
     }
@@ -159,8 +159,8 @@ void RequestPipeline::advance() {
     dispatch_waiting_requests();
   }
   output_replies();
-  if (has_paused_stream_) [[unlikely]] {
-    resume_streams();
+  if (has_paused_circuit_) [[unlikely]] {
+    resume_circuits();
   }
   if ((request_count_ + waiting_count_ < old_count || (was_blocked && !is_blocked_)) &&
       connection_.has_backlog()) {
@@ -178,7 +178,7 @@ void RequestPipeline::output_replies() {
   // A large reply passes through in parts. It can then no longer be retried.
   if (PendingRequest* request = first_request_.get();
       request != nullptr && request->reply.size() >= kSmallBufferBytes &&
-      request->capture == nullptr && !request->stream->is_refusing) [[unlikely]] {
+      request->capture == nullptr && !request->circuit->is_refusing) [[unlikely]] {
     connection_.output.append(take_reply(*request).get_view());
     request->has_partial_reply = true;
   }
@@ -219,43 +219,43 @@ void RequestPipeline::handle_reply(PendingRequest& request, std::string_view las
     joined_parts = take_reply(request);
     reply = joined_parts.get_view();
   }
-  ShardStream& stream = *request.stream;
+  ShardCircuit& circuit = *request.circuit;
   if (request.has_partial_reply) [[unlikely]] {
-    stream.last_answer_time = proxy_.now;
+    circuit.last_answer_time = proxy_.now;
     return finish_request(request, reply);
   }
-  stream.link.record_latency(proxy_.now - request.send_time);
+  circuit.link.record_latency(proxy_.now - request.send_time);
   if (reply.front() == kRefusalMarker) [[unlikely]] {
     return handle_refusal(request, reply);
   }
   // A deposed primary can refuse a request that it has run, and still answer a later one.
-  if (stream.is_refusing && !request.route.may_write) [[unlikely]] {
+  if (circuit.is_refusing && !request.route.may_write) [[unlikely]] {
     request.is_refused = true;
     return;
   }
-  stream.last_answer_time = proxy_.now;
+  circuit.last_answer_time = proxy_.now;
   if (request.watch && !request.ends_watch && reply.starts_with("-OOM")) [[unlikely]] {
     // As on a node, the watch begins, and its keys count as changed.
-    request.watch->stream_number = stream.number;
+    request.watch->circuit_number = circuit.number;
     request.watch->is_lost = true;
   }
-  if (request.watch && request.watch->stream_number == 0 && reply.front() == '-') [[unlikely]] {
+  if (request.watch && request.watch->circuit_number == 0 && reply.front() == '-') [[unlikely]] {
     return fail_request(request, reply);
   }
   if (request.loads_scripts && reply.front() != '-') {
-    proxy_.scripts.mark_loaded(request.script_digests, stream.link);
+    proxy_.scripts.mark_loaded(request.script_digests, circuit.link);
   }
   // The reply to SPUBLISH awaits no commit, so it shows nothing about the shard's state.
-  if (ShardLinks& shard = stream.shard;
+  if (ShardLinks& shard = circuit.shard;
       reply.front() != '-' && request.route.reads_keys && !request.receiver_count) {
-    shard.is_down &= !stream.was_primary;
-    shards_[shard.index].has_unknown_write &= !stream.was_primary;
+    shard.is_down &= !circuit.was_primary;
+    shards_[shard.index].has_unknown_write &= !circuit.was_primary;
     if (shard.min_position == kUnknownReadPosition &&
         request.last_map_version >= shard.gain_version) {
       shard.min_position = position;
     }
     if (request.watch) {
-      request.watch->stream_number = stream.number;
+      request.watch->circuit_number = circuit.number;
     }
   }
   if (request.receiver_count > 0 && reply.front() == ':') [[unlikely]] {
@@ -266,15 +266,15 @@ void RequestPipeline::handle_reply(PendingRequest& request, std::string_view las
 }
 
 void RequestPipeline::handle_refusal(PendingRequest& request, std::string_view reply) {
-  ShardStream& stream = *request.stream;
-  stream.is_refusing = true;
+  ShardCircuit& circuit = *request.circuit;
+  circuit.is_refusing = true;
   if (reply.substr(1).starts_with("NOSCRIPT") || reply.substr(1).starts_with("EXECABORT")) {
     return handle_missing_script(request, reply);
   }
   request.is_refused = true;
   request.last_error = reply;
   request.last_error.front() = '-';
-  request.refusing_link_id = stream.link_id;
+  request.refusing_link_id = circuit.link_id;
   request.retry_time = proxy_.now + kRetryDelay;
   request.route.allows_replica = false;
   // The redirect may name the slot of a script's undeclared key.
@@ -289,35 +289,35 @@ void RequestPipeline::handle_refusal(PendingRequest& request, std::string_view r
 
 // A node loses a loaded script through SCRIPT FLUSH, or when its cache is full.
 void RequestPipeline::handle_missing_script(PendingRequest& request, std::string_view reply) {
-  // Each of these would close the stream again if nobody has its script.
-  for (PendingRequest* later = request.next_in_stream; later != nullptr;
-       later = later->next_in_stream) {
+  // Each of these would close the circuit again if nobody has its script.
+  for (PendingRequest* later = request.next_in_circuit; later != nullptr;
+       later = later->next_in_circuit) {
     later->is_exclusive |= later->route.has_script && later->script_digests.empty();
   }
   if (request.script_digests.empty() || std::exchange(request.has_missed_script, true)) {
     return fail_request(request, "-" + std::string(reply.substr(1)));
   }
-  request.stream->link.get_loaded_scripts().clear();
+  request.circuit->link.get_loaded_scripts().clear();
   request.is_refused = true;
 }
 
-void RequestPipeline::finish_stream_input(ShardStream& stream, ReadPosition position) {
-  ShardState& state = shards_[stream.shard.index];
+void RequestPipeline::finish_circuit_input(ShardCircuit& circuit, ReadPosition position) {
+  ShardState& state = shards_[circuit.shard.index];
   state.position = std::max(state.position, position);
-  stream.last_progress_time = proxy_.now;
-  stream.size_probe.reset();
-  if (stream.find_first_request() == nullptr && !stream.watch && !stream.is_refusing) {
-    state.get_stream(stream.is_internal).reset();
-  } else if (!should_read(stream)) [[unlikely]] {
-    stream.set_reading(false);
-    has_paused_stream_ = true;
+  circuit.last_progress_time = proxy_.now;
+  circuit.size_probe.reset();
+  if (circuit.find_first_request() == nullptr && !circuit.watch && !circuit.is_refusing) {
+    state.get_circuit(circuit.is_internal).reset();
+  } else if (!should_read(circuit)) [[unlikely]] {
+    circuit.set_reading(false);
+    has_paused_circuit_ = true;
   }
   advance();
 }
 
-bool RequestPipeline::should_read(const ShardStream& stream) const {
+bool RequestPipeline::should_read(const ShardCircuit& circuit) const {
   // An operation bounds its own replies, and other clients' operations may be queued behind it.
-  if (stream.is_internal) {
+  if (circuit.is_internal) {
     return true;
   }
   const size_t max_bytes = proxy_.clients.get_memory_limiter().has_output_pressure()
@@ -325,52 +325,52 @@ bool RequestPipeline::should_read(const ShardStream& stream) const {
                                : kMaxReplyBytes;
   // Buffered replies cannot leave before the first one.
   const bool is_blocking =
-      !is_empty() && (first_request_->stream == &stream ||
-                      (stream.is_awaited && first_request_->state == State::kWaiting));
+      !is_empty() && (first_request_->circuit == &circuit ||
+                      (circuit.is_awaited && first_request_->state == State::kWaiting));
   return connection_.output.size() + (is_blocking ? 0 : connection_.forwarded_bytes) < max_bytes;
 }
 
-void RequestPipeline::resume_streams() {
-  has_paused_stream_ = false;
+void RequestPipeline::resume_circuits() {
+  has_paused_circuit_ = false;
   for (const ShardState& state : shards_) {
-    for (const std::unique_ptr<ShardStream>& stream : state.streams) {
-      if (stream && !stream->is_reading()) {
-        if (should_read(*stream)) {
-          stream->set_reading(true);
-          stream->resume_time = proxy_.now;
+    for (const std::unique_ptr<ShardCircuit>& circuit : state.circuits) {
+      if (circuit && !circuit->is_reading()) {
+        if (should_read(*circuit)) {
+          circuit->set_reading(true);
+          circuit->resume_time = proxy_.now;
         }
-        stream->last_progress_time = proxy_.now;
-        has_paused_stream_ |= !stream->is_reading();
+        circuit->last_progress_time = proxy_.now;
+        has_paused_circuit_ |= !circuit->is_reading();
       }
     }
   }
-  if (has_paused_stream_) {
+  if (has_paused_circuit_) {
     connection_.wait.reason = WaitReason::kOutput;  // The next send wakes the client.
   }
 }
 
-void RequestPipeline::abandon_stream(ShardStream& stream, bool is_clean) {
+void RequestPipeline::abandon_circuit(ShardCircuit& circuit, bool is_clean) {
   std::vector<PendingRequest*> requests;
   for (PendingRequest* request = first_request_.get(); request != nullptr;
        request = request->next.get()) {
-    if (request->stream == &stream) {
+    if (request->circuit == &circuit) {
       requests.push_back(request);
     }
   }
   // A replica that still owns the slot is cut off or withdrawn.
-  if (stream.is_refusing && !stream.was_primary && !requests.empty() &&
-      requests.front()->refusing_link_id == stream.link_id &&
+  if (circuit.is_refusing && !circuit.was_primary && !requests.empty() &&
+      requests.front()->refusing_link_id == circuit.link_id &&
       proxy_.routes.find_owner(requests.front()->route.slot.value_or(home_slot_)) ==
-          &stream.shard) {
-    RoutingTable::avoid_replica(stream.shard, stream.link, proxy_.now);
+          &circuit.shard) {
+    RoutingTable::avoid_replica(circuit.shard, circuit.link, proxy_.now);
   }
-  const bool is_shard_refusing = stream.shard.is_down && stream.was_primary && !requests.empty() &&
-                                 requests.front()->is_refused &&
+  const bool is_shard_refusing = circuit.shard.is_down && circuit.was_primary &&
+                                 !requests.empty() && requests.front()->is_refused &&
                                  requests.front()->last_error.starts_with("-CLUSTERDOWN");
   const std::string cause =
       !requests.empty() && requests.front()->is_refused && !requests.front()->last_error.empty()
           ? std::string(requests.front()->get_last_error_message())
-          : "no reply from " + format_endpoint(stream.link.get_endpoint());
+          : "no reply from " + format_endpoint(circuit.link.get_endpoint());
   for (PendingRequest* request : requests) {
     take_reply(*request);
     if (request->has_partial_reply) {
@@ -383,14 +383,14 @@ void RequestPipeline::abandon_stream(ShardStream& stream, bool is_clean) {
       fail_request(*request, request->last_error);  // The node has closed it within a transaction.
     } else {
       requeue_request(*request, cause);
-      if (is_shard_refusing) {  // The node would refuse each in turn, on a new stream.
-        request->refusing_link_id = stream.link_id;
+      if (is_shard_refusing) {  // The node would refuse each in turn, on a new circuit.
+        request->refusing_link_id = circuit.link_id;
         request->last_error = requests.front()->last_error;
         request->retry_time = proxy_.now + kRetryDelay;
       }
     }
   }
-  shards_[stream.shard.index].get_stream(stream.is_internal).reset();
+  shards_[circuit.shard.index].get_circuit(circuit.is_internal).reset();
   advance();
 }
 
@@ -399,7 +399,7 @@ void RequestPipeline::finish_request(PendingRequest& request, std::string_view r
     shards_[request.shard->index].has_unknown_write = true;
   }
   if (request.capture != nullptr) [[unlikely]] {
-    request.capture->shard = request.stream != nullptr ? &request.stream->shard : nullptr;
+    request.capture->shard = request.circuit != nullptr ? &request.circuit->shard : nullptr;
     request.capture->bytes.append(*request.capture->available_bytes > 0
                                       ? reply
                                       : "-ERR the reply exceeds half of max-output-memory\r\n");
@@ -412,7 +412,7 @@ void RequestPipeline::finish_request(PendingRequest& request, std::string_view r
   waiting_count_ -= request.state == State::kWaiting ? 1 : 0;
   unanswered_watch_ = unanswered_watch_ == &request ? nullptr : unanswered_watch_;
   request.state = State::kAnswered;
-  request.stream = nullptr;
+  request.circuit = nullptr;
   if (&request == exclusive_request_) [[unlikely]] {
     exclusive_request_ = nullptr;
   }
@@ -424,65 +424,65 @@ void RequestPipeline::fail_request(PendingRequest& request, std::string_view rep
     return;
   }
   request.watch->is_lost = true;
-  request.watch->is_refused |= !request.ends_watch && request.watch->stream_number == 0;
+  request.watch->is_refused |= !request.ends_watch && request.watch->circuit_number == 0;
   for (ShardState& state : shards_) {
-    if (ShardStream* stream = state.get_stream(/*is_internal=*/false).get();
-        stream != nullptr && stream->watch == request.watch) {
-      stream->watch.reset();
-      stream->has_stale_watch = true;
+    if (ShardCircuit* circuit = state.get_circuit(/*is_internal=*/false).get();
+        circuit != nullptr && circuit->watch == request.watch) {
+      circuit->watch.reset();
+      circuit->has_stale_watch = true;
     }
   }
 }
 
-void RequestPipeline::check_stream(ShardStream& stream) {
-  const PendingRequest* first = stream.find_first_request();
-  if (first == nullptr && stream.has_stale_watch && !stream.is_refusing) {
-    return abandon_stream(stream, /*is_clean=*/true);
+void RequestPipeline::check_circuit(ShardCircuit& circuit) {
+  const PendingRequest* first = circuit.find_first_request();
+  if (first == nullptr && circuit.has_stale_watch && !circuit.is_refusing) {
+    return abandon_circuit(circuit, /*is_clean=*/true);
   }
-  if (&stream.link == stream.shard.primary) {
+  if (&circuit.link == circuit.shard.primary) {
     return;
   }
-  if (is_silent_for_too_long(stream) ||
-      (first != nullptr && is_held_by_isolated_node(stream, *first, proxy_.now))) {
-    return abandon_stream(stream, /*is_clean=*/false);
+  if (is_silent_for_too_long(circuit) ||
+      (first != nullptr && is_held_by_isolated_node(circuit, *first, proxy_.now))) {
+    return abandon_circuit(circuit, /*is_clean=*/false);
   }
-  if (first == nullptr || !should_hedge(stream, *first)) {
+  if (first == nullptr || !should_hedge(circuit, *first)) {
     return;
   }
   for (PendingRequest* request = first_request_.get(); request != nullptr;
        request = request->next.get()) {
-    if (request->stream == &stream) {
+    if (request->circuit == &circuit) {
       request->is_hedged = true;
       ++proxy_.statistics.hedged_request_count;
     }
   }
-  abandon_stream(stream, /*is_clean=*/false);
+  abandon_circuit(circuit, /*is_clean=*/false);
 }
 
 // A replica that its primary still hears may be busy with these very requests. They would then
 // occupy the next member too, and two busy members commit nothing.
-bool RequestPipeline::is_silent_for_too_long(ShardStream& stream) const {
-  const Duration silence = stream.link.get_silence();
-  if (stream.was_primary) {
+bool RequestPipeline::is_silent_for_too_long(ShardCircuit& circuit) const {
+  const Duration silence = circuit.link.get_silence();
+  if (circuit.was_primary) {
     return silence >= kMaxPrimarySilence;
   }
   if (silence < kMaxReplicaSilence) {
     return false;
   }
-  const PendingRequest* first = stream.find_first_request();
+  const PendingRequest* first = circuit.find_first_request();
   return silence >= kMaxReplicaSilence + proxy_.settings.common.execution_timeout ||
-         first == nullptr || !stream.shard.is_member_up(stream.link) ||
-         !(first->is_hedged || has_expensive_request(stream) || may_read_large_key(stream));
+         first == nullptr || !circuit.shard.is_member_up(circuit.link) ||
+         !(first->is_hedged || has_expensive_request(circuit) || may_read_large_key(circuit));
 }
 
-bool RequestPipeline::may_read_large_key(ShardStream& stream) const {
-  if (stream.size_probe) {
-    return stream.size_probe->may_have_large_key();
+bool RequestPipeline::may_read_large_key(ShardCircuit& circuit) const {
+  if (circuit.size_probe) {
+    return circuit.size_probe->may_have_large_key();
   }
   RequestParser parser;
   RequestList requests;
-  for (const PendingRequest* request = stream.find_first_request(); request != nullptr;
-       request = request->next_in_stream) {
+  for (const PendingRequest* request = circuit.find_first_request(); request != nullptr;
+       request = request->next_in_circuit) {
     parse_commands(*request, parser, requests);
   }
   std::vector<SlotKey> keys;
@@ -493,28 +493,28 @@ bool RequestPipeline::may_read_large_key(ShardStream& stream) const {
     }
   }
   // The other replica may be silent for the same reason as this one.
-  NodeLink* primary = stream.shard.primary;
-  if (keys.empty() || primary == nullptr || !primary->serves_shard(stream.shard.id)) {
+  NodeLink* primary = circuit.shard.primary;
+  if (keys.empty() || primary == nullptr || !primary->serves_shard(circuit.shard.id)) {
     return false;
   }
-  stream.size_probe =
+  circuit.size_probe =
       std::make_unique<SizeProbe>(*primary, connection_.session.credential_index, keys);
   return true;
 }
 
-bool RequestPipeline::should_hedge(ShardStream& stream, const PendingRequest& request) const {
+bool RequestPipeline::should_hedge(ShardCircuit& circuit, const PendingRequest& request) const {
   const Duration delay = proxy_.settings.hedge_delay;
-  if (stream.was_primary || delay == Duration{} || request.is_hedged || request.route.has_script ||
-      request.has_partial_reply || !request.reply.empty() || !stream.is_reading() ||
-      proxy_.now - std::max(request.send_time, stream.last_progress_time) <
-          delay + stream.link.get_expected_latency() ||
-      has_expensive_request(stream) ||
-      !RoutingTable::avoid_replica(stream.shard, stream.link, proxy_.now)) {
+  if (circuit.was_primary || delay == Duration{} || request.is_hedged || request.route.has_script ||
+      request.has_partial_reply || !request.reply.empty() || !circuit.is_reading() ||
+      proxy_.now - std::max(request.send_time, circuit.last_progress_time) <
+          delay + circuit.link.get_expected_latency() ||
+      has_expensive_request(circuit) ||
+      !RoutingTable::avoid_replica(circuit.shard, circuit.link, proxy_.now)) {
     return false;
   }
-  const NodeLink* other_link = RoutingTable::select_reader(stream.shard, proxy_.now);
-  return other_link != nullptr && other_link->serves_shard(stream.shard.id) &&
-         !may_read_large_key(stream);
+  const NodeLink* other_link = RoutingTable::select_reader(circuit.shard, proxy_.now);
+  return other_link != nullptr && other_link->serves_shard(circuit.shard.id) &&
+         !may_read_large_key(circuit);
 }
 
 }  // namespace slotkv

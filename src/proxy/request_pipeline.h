@@ -15,9 +15,9 @@ inline bool uses_replicas(const Session& session) {
 // One client's unanswered requests. It sends each to a node, retries those that are refused, and
 // outputs the replies in order.
 //
-// All unanswered requests for one shard are on one stream, which the node runs in order and closes
-// at its first refusal. A request that needs another member of the shard waits until that stream is
-// idle.
+// All unanswered requests for one shard are on one circuit, which the node runs in order and closes
+// at its first refusal. A request that needs another member of the shard waits until that circuit
+// is idle.
 //
 // A request is never sent where a later one has run. It gets TRYAGAIN instead, unless the later
 // ones are reads that can be repeated. So that this is rare, each unanswered request *reserves* the
@@ -48,22 +48,22 @@ class RequestPipeline {
   void advance();
   // For a client in ProxyServices::waiting_client_ids, which the caller removes from there.
   void retry_requests();
-  // Gives up `stream` if its node is silent or late, and another can take over. That may destroy
-  // any stream of this pipeline.
-  void check_stream(ShardStream& stream);
+  // Gives up `circuit` if its node is silent or late, and another can take over. That may destroy
+  // any circuit of this pipeline.
+  void check_circuit(ShardCircuit& circuit);
 
-  // Events of the streams.
+  // Events of the circuits.
   void handle_partial_reply(PendingRequest& request, std::string_view part);
   void handle_reply(PendingRequest& request, std::string_view last_part, ReadPosition position);
-  void finish_stream_input(ShardStream& stream, ReadPosition position);
-  // Destroys `stream`. If `is_clean`, none of its unanswered requests has run.
-  void abandon_stream(ShardStream& stream, bool is_clean);
+  void finish_circuit_input(ShardCircuit& circuit, ReadPosition position);
+  // Destroys `circuit`. If `is_clean`, none of its unanswered requests has run.
+  void abandon_circuit(ShardCircuit& circuit, bool is_clean);
 
  private:
   struct ShardState {
     ReadPosition position;  // Covers all that the client has seen of the shard.
     // The second is internal, so that the proxy's own transactions never end the client's watch.
-    std::array<std::unique_ptr<ShardStream>, 2> streams;
+    std::array<std::unique_ptr<ShardCircuit>, 2> circuits;
     uint64_t last_sent_number = 0;    // The highest PendingRequest::number.
     uint64_t reservation_number = 0;  // It is reserved while this is `reservation_number_`.
     // The client's input before it was pipelined behind a request that the primary refused until
@@ -73,8 +73,8 @@ class RequestPipeline {
     // Only a reply of the primary shows that such a write cannot still take effect.
     bool has_unknown_write = false;
 
-    std::unique_ptr<ShardStream>& get_stream(bool is_internal) {
-      return streams[is_internal ? 1 : 0];
+    std::unique_ptr<ShardCircuit>& get_circuit(bool is_internal) {
+      return circuits[is_internal ? 1 : 0];
     }
   };
 
@@ -82,14 +82,14 @@ class RequestPipeline {
   void dispatch_waiting_requests();
   bool dispatch_request(PendingRequest& request);
   bool dispatch_to_shard(PendingRequest& request, ShardLinks& shard);
-  bool finish_without_watch(PendingRequest& request, const ShardStream* stream);
+  bool finish_without_watch(PendingRequest& request, const ShardCircuit* circuit);
   bool is_shard_usable(const ShardLinks& shard);
   ShardLinks* select_message_shard();
   Slot select_home_slot();
   NodeLink* select_link(const PendingRequest& request, const ShardLinks& shard,
-                        const ShardStream* stream) const;
+                        const ShardCircuit* circuit) const;
   void record_write(const RequestRoute& route, ShardState& state);
-  void send_request(PendingRequest& request, ShardStream& stream);
+  void send_request(PendingRequest& request, ShardCircuit& circuit);
   void register_as_waiting();
   std::string_view get_request_bytes(const PendingRequest& request) const;
   // Appends to `requests`, whose arguments may refer to `parser`.
@@ -112,7 +112,7 @@ class RequestPipeline {
                                                 const ShardLinks& shard);
   // Whether all later requests that have been sent are reads that may run again.
   static bool can_repeat_later_reads(const PendingRequest& request);
-  // Discards their replies and streams. Requires that `request` is the first unanswered one.
+  // Discards their replies and circuits. Requires that `request` is the first unanswered one.
   void repeat_later_reads(const PendingRequest& request);
   bool is_first_unanswered(const PendingRequest& request) const;
   // The reservations cover the requests that were passed to reserve_shards since they were cleared.
@@ -132,12 +132,12 @@ class RequestPipeline {
   void fail_request(PendingRequest& request, std::string_view reply);
   ByteBuffer take_reply(PendingRequest& request);
   void output_replies();
-  bool should_read(const ShardStream& stream) const;
-  void resume_streams();
-  bool should_hedge(ShardStream& stream, const PendingRequest& request) const;
-  bool is_silent_for_too_long(ShardStream& stream) const;
-  // Asks the primary at the first call after the stream's last progress.
-  bool may_read_large_key(ShardStream& stream) const;
+  bool should_read(const ShardCircuit& circuit) const;
+  void resume_circuits();
+  bool should_hedge(ShardCircuit& circuit, const PendingRequest& request) const;
+  bool is_silent_for_too_long(ShardCircuit& circuit) const;
+  // Asks the primary at the first call after the circuit's last progress.
+  bool may_read_large_key(ShardCircuit& circuit) const;
 
   ProxyServices& proxy_;
   ClientConnection& connection_;
@@ -159,7 +159,7 @@ class RequestPipeline {
   MonotonicTime blocked_input_time_;
   size_t operation_bytes_ = 0;
   std::unique_ptr<std::bitset<kSlotCount>> written_slots_;
-  bool has_paused_stream_ = false;
+  bool has_paused_circuit_ = false;
   bool is_registered_as_waiting_ = false;
   Slot home_slot_;                       // For requests without keys.
   ShardLinks* message_shard_ = nullptr;  // Of the last of them that publishes.

@@ -77,8 +77,8 @@ bool RequestPipeline::dispatch_to_shard(PendingRequest& request, ShardLinks& sha
       repeat_later_reads(request);
       return dispatch_to_shard(request, shard);
     }
-    if (later->stream != nullptr) {  // The node may yet refuse it.
-      later->stream->is_awaited = true;
+    if (later->circuit != nullptr) {  // The node may yet refuse it.
+      later->circuit->is_awaited = true;
       return false;
     }
     ++proxy_.statistics.overtaken_request_count;
@@ -86,8 +86,8 @@ bool RequestPipeline::dispatch_to_shard(PendingRequest& request, ShardLinks& sha
     return true;
   }
   const bool is_internal = request.capture != nullptr;
-  std::unique_ptr<ShardStream>& stream = get_state(shard).get_stream(is_internal);
-  NodeLink* link = is_split ? shard.primary : select_link(request, shard, stream.get());
+  std::unique_ptr<ShardCircuit>& circuit = get_state(shard).get_circuit(is_internal);
+  NodeLink* link = is_split ? shard.primary : select_link(request, shard, circuit.get());
   if (link == nullptr || !link->serves_shard(shard.id)) [[unlikely]] {
     return wait_for_route(request, &shard);
   }
@@ -106,27 +106,27 @@ bool RequestPipeline::dispatch_to_shard(PendingRequest& request, ShardLinks& sha
       return wait_for_route(request, &shard);
     }
   }
-  if (stream && (&stream->link != link || stream->is_refusing || stream->has_stale_watch))
+  if (circuit && (&circuit->link != link || circuit->is_refusing || circuit->has_stale_watch))
       [[unlikely]] {
-    if (stream->find_first_request() != nullptr || stream->is_refusing) {
-      if (request.route.may_write && !stream->was_primary) {
+    if (circuit->find_first_request() != nullptr || circuit->is_refusing) {
+      if (request.route.may_write && !circuit->was_primary) {
         prefers_primary_until_ = proxy_.now + kPrimaryPreferenceDuration;
       }
-      stream->is_awaited = true;
+      circuit->is_awaited = true;
       return false;
     }
-    stream.reset();
+    circuit.reset();
   }
-  if (request.watch && finish_without_watch(request, stream.get())) [[unlikely]] {
+  if (request.watch && finish_without_watch(request, circuit.get())) [[unlikely]] {
     return true;
   }
-  if (!stream) {
-    stream = std::make_unique<ShardStream>(*this, shard, *link, ++proxy_.last_stream_number,
-                                           is_internal);
-    stream->sticky_until = proxy_.now + kStickyDuration;
-    proxy_.streams.push_back(*stream);
+  if (!circuit) {
+    circuit = std::make_unique<ShardCircuit>(*this, shard, *link, ++proxy_.last_circuit_number,
+                                             is_internal);
+    circuit->sticky_until = proxy_.now + kStickyDuration;
+    proxy_.circuits.push_back(*circuit);
   }
-  send_request(request, *stream);
+  send_request(request, *circuit);
   return true;
 }
 
@@ -136,11 +136,11 @@ void RequestPipeline::register_as_waiting() {
   }
 }
 
-// The watched keys end with their stream. Any of them may have changed since.
-bool RequestPipeline::finish_without_watch(PendingRequest& request, const ShardStream* stream) {
+// The watched keys end with their circuit. Any of them may have changed since.
+bool RequestPipeline::finish_without_watch(PendingRequest& request, const ShardCircuit* circuit) {
   WatchState& watch = *request.watch;
   watch.is_lost |=
-      watch.stream_number != 0 && (stream == nullptr || stream->number != watch.stream_number);
+      watch.circuit_number != 0 && (circuit == nullptr || circuit->number != watch.circuit_number);
   if (!watch.is_lost || !request.ends_watch) {
     return false;
   }
@@ -150,7 +150,7 @@ bool RequestPipeline::finish_without_watch(PendingRequest& request, const ShardS
 }
 
 bool RequestPipeline::is_shard_usable(const ShardLinks& shard) {
-  return get_state(shard).get_stream(/*is_internal=*/false) ||
+  return get_state(shard).get_circuit(/*is_internal=*/false) ||
          (shard.primary != nullptr && shard.primary->serves_shard(shard.id));
 }
 
@@ -179,12 +179,12 @@ Slot RequestPipeline::select_home_slot() {
 }
 
 NodeLink* RequestPipeline::select_link(const PendingRequest& request, const ShardLinks& shard,
-                                       const ShardStream* stream) const {
+                                       const ShardCircuit* circuit) const {
   if (!request.route.allows_replica || shards_[shard.index].has_unknown_write) {
     return shard.primary;
   }
-  if (stream != nullptr && (stream->watch || proxy_.now < stream->sticky_until)) {
-    return stream->was_primary ? shard.primary : &stream->link;
+  if (circuit != nullptr && (circuit->watch || proxy_.now < circuit->sticky_until)) {
+    return circuit->was_primary ? shard.primary : &circuit->link;
   }
   return proxy_.now < prefers_primary_until_ ? shard.primary
                                              : RoutingTable::select_reader(shard, proxy_.now);
@@ -198,34 +198,34 @@ void RequestPipeline::record_write(const RequestRoute& route, ShardState& state)
   route.visit_slots([this](Slot slot) { written_slots_->set(slot.value); });
 }
 
-void RequestPipeline::send_request(PendingRequest& request, ShardStream& stream) {
-  ShardState& state = shards_[stream.shard.index];
+void RequestPipeline::send_request(PendingRequest& request, ShardCircuit& circuit) {
+  ShardState& state = shards_[circuit.shard.index];
   const Session& session = connection_.session;
   const FrameHeader header{.user_index = static_cast<uint16_t>(session.credential_index),
                            .is_resp3 = session.resp_version == RespVersion::kResp3,
                            .allows_replica_reads = uses_replicas(session),
                            .is_in_lockstep = connection_.lockstep.is_in_lockstep(),
-                           .value = std::max(state.position, stream.shard.min_position).value};
-  proxy_.routes.send_view(stream.shard, stream.link);
+                           .value = std::max(state.position, circuit.shard.min_position).value};
+  proxy_.routes.send_view(circuit.shard, circuit.link);
   request.skipped_reply_count = request.preceding_reply_count;
   if (!request.script_digests.empty()) {
-    // The node cannot ask for a source without closing the stream, and so ending the watch.
-    const bool sends_all = stream.watch != nullptr || !stream.link.supports_views();
+    // The node cannot ask for a source without closing the circuit, and so ending the watch.
+    const bool sends_all = circuit.watch != nullptr || !circuit.link.supports_views();
     for (const std::string& load :
-         proxy_.scripts.encode_missing_scripts(request.script_digests, stream.link, sends_all)) {
-      stream.send_bytes(header, load);
+         proxy_.scripts.encode_missing_scripts(request.script_digests, circuit.link, sends_all)) {
+      circuit.send_bytes(header, load);
       ++request.skipped_reply_count;
     }
     request.loads_scripts = request.skipped_reply_count > request.preceding_reply_count;
   }
-  stream.send_bytes(header, get_request_bytes(request));
-  stream.await_reply(request);
+  circuit.send_bytes(header, get_request_bytes(request));
+  circuit.await_reply(request);
 
   --waiting_count_;
   request.state = PendingRequest::State::kSent;
-  request.stream = &stream;
-  request.shard = &stream.shard;
-  request.stream_number = stream.number;
+  request.circuit = &circuit;
+  request.shard = &circuit.shard;
+  request.circuit_number = circuit.number;
   state.last_sent_number = std::max(state.last_sent_number, request.number);
   request.send_time = proxy_.now;
   request.last_map_version = proxy_.routes.get_version();
@@ -234,21 +234,21 @@ void RequestPipeline::send_request(PendingRequest& request, ShardStream& stream)
     record_write(request.route, state);
   }
   if (request.route.is_keyless_message()) [[unlikely]] {
-    message_shard_ = &stream.shard;
+    message_shard_ = &circuit.shard;
   }
   if (!request.route.allows_replica) {
-    stream.sticky_until = proxy_.now + kStickyDuration;
+    circuit.sticky_until = proxy_.now + kStickyDuration;
   }
   if (request.watch || request.ends_watch) {
     // A retried transaction can follow a later WATCH, whose keys the node then forgets.
-    if (stream.watch && stream.watch != request.watch) {
-      stream.watch->is_lost = true;
+    if (circuit.watch && circuit.watch != request.watch) {
+      circuit.watch->is_lost = true;
     }
-    stream.watch = request.ends_watch ? nullptr : request.watch;
+    circuit.watch = request.ends_watch ? nullptr : request.watch;
     unanswered_watch_ = request.ends_watch ? unanswered_watch_ : &request;
   }
-  ++(stream.was_primary ? proxy_.statistics.primary_request_count
-                        : proxy_.statistics.replica_request_count);
+  ++(circuit.was_primary ? proxy_.statistics.primary_request_count
+                         : proxy_.statistics.replica_request_count);
 }
 
 std::string_view RequestPipeline::get_request_bytes(const PendingRequest& request) const {

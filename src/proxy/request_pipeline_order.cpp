@@ -27,7 +27,7 @@ const PendingRequest* RequestPipeline::find_overtaking_request(const PendingRequ
   // A script can reach a slot that a later request has used on that slot's former owner.
   const bool may_reach_gained_slot =
       request.route.has_script && shard.gain_version > request.first_map_version;
-  if (get_state(shard).last_sent_number <= request.number && request.stream_number == 0 &&
+  if (get_state(shard).last_sent_number <= request.number && request.circuit_number == 0 &&
       !may_reach_gained_slot) [[likely]] {
     return nullptr;
   }
@@ -35,7 +35,7 @@ const PendingRequest* RequestPipeline::find_overtaking_request(const PendingRequ
   for (const PendingRequest* later = request.next.get(); later != nullptr;
        later = later->next.get()) {
     if (later->shard != nullptr && must_precede(request.route, later->route) &&
-        (later->shard == &shard || later->stream_number == request.stream_number ||
+        (later->shard == &shard || later->circuit_number == request.circuit_number ||
          (may_reach_gained_slot && later->route.has_slot_that(is_owned)))) {
       return later;
     }
@@ -48,7 +48,7 @@ bool RequestPipeline::can_repeat_later_reads(const PendingRequest& request) {
   for (const PendingRequest* later = request.next.get(); later != nullptr;
        later = later->next.get()) {
     if (later->shard != nullptr && (later->route.may_write || later->watch ||
-                                    (later->stream != nullptr && later->stream->watch))) {
+                                    (later->circuit != nullptr && later->circuit->watch))) {
       return false;
     }
   }
@@ -61,7 +61,7 @@ void RequestPipeline::repeat_later_reads(const PendingRequest& request) {
       continue;
     }
     if (later->state == State::kSent) {
-      get_state(*later->shard).get_stream(/*is_internal=*/false).reset();
+      get_state(*later->shard).get_circuit(/*is_internal=*/false).reset();
     }
     take_reply(*later);
     mark_as_waiting(*later);
@@ -100,7 +100,7 @@ bool RequestPipeline::is_reserved(const ShardLinks& shard) {
   return get_state(shard).reservation_number == reservation_number_;
 }
 
-// A node orders a message behind the earlier writes of its stream.
+// A node orders a message behind the earlier writes of its circuit.
 bool RequestPipeline::may_message_overtake_write(const ShardLinks& shard) const {
   return has_writes_on_several_shards_ || (write_shard_ != nullptr && write_shard_ != &shard);
 }
@@ -120,8 +120,8 @@ bool RequestPipeline::is_first_unanswered(const PendingRequest& request) const {
 // A WATCH that is unanswered elsewhere can still end up on `shard`, unannounced.
 bool RequestPipeline::may_overtake_watch(const PendingRequest& request,
                                          const ShardLinks& shard) const {
-  const ShardStream* stream = unanswered_watch_ != nullptr ? unanswered_watch_->stream : nullptr;
-  return stream != nullptr && &stream->shard != &shard &&
+  const ShardCircuit* circuit = unanswered_watch_ != nullptr ? unanswered_watch_->circuit : nullptr;
+  return circuit != nullptr && &circuit->shard != &shard &&
          unanswered_watch_->number < request.number;
 }
 

@@ -3,7 +3,7 @@
 // An unanswered request is on a node, behind an earlier request of its client, or in
 // wait_for_route. It returns from a node only through requeue_request. These two functions add to
 // its `retry_duration`, and fail it at the retry timeout. The duration restarts only when a node
-// answers an earlier request of the same stream, and their number is finite.
+// answers an earlier request of the same circuit, and their number is finite.
 
 #include <algorithm>
 
@@ -68,16 +68,16 @@ bool RequestPipeline::wait_for_route(PendingRequest& request, ShardLinks* shard)
 }
 
 void RequestPipeline::requeue_request(PendingRequest& request, std::string_view cause) {
-  const ShardStream& stream = *request.stream;
-  ShardLinks& shard = stream.shard;
-  const bool is_refused_by_primary = request.is_refused && &stream.link == shard.primary;
+  const ShardCircuit& circuit = *request.circuit;
+  ShardLinks& shard = circuit.shard;
+  const bool is_refused_by_primary = request.is_refused && &circuit.link == shard.primary;
   mark_as_waiting(request);
-  if (stream.last_answer_time > request.send_time) {
+  if (circuit.last_answer_time > request.send_time) {
     request.retry_duration = {};
   }
   if (std::exchange(request.is_retried, true)) {
     const MonotonicTime start_time =
-        std::max({request.send_time, stream.last_answer_time, stream.resume_time});
+        std::max({request.send_time, circuit.last_answer_time, circuit.resume_time});
     // A node that keeps a request for longer has accepted it, as it does with WAIT.
     request.retry_duration +=
         std::min(proxy_.now - start_time, proxy_.settings.common.unavailable_timeout);
@@ -95,7 +95,7 @@ void RequestPipeline::requeue_request(PendingRequest& request, std::string_view 
 void RequestPipeline::mark_as_waiting(PendingRequest& request) {
   ++waiting_count_;
   request.state = PendingRequest::State::kWaiting;
-  request.stream = nullptr;
+  request.circuit = nullptr;
   request.shard = nullptr;
   request.is_refused = false;
   request.queue_time = proxy_.now;

@@ -41,14 +41,14 @@ void ScriptClassifier::request_source(const Request& request, size_t credential_
       request.keys.empty() ? Slot{} : request.keys.front().get_slot());
   if (shard != nullptr && shard->primary != nullptr && shard->primary->is_usable()) {
     source_request_ = SourceRequest{std::string(request.arguments[1])};
-    shard->primary->send_data(shard->primary->open_stream(*this),
+    shard->primary->send_data(shard->primary->open_circuit(*this),
                               {.user_index = static_cast<uint16_t>(credential_index)},
                               encode_command({"SCRIPT", "SHOW", request.arguments[1]}));
   }
 }
 
-void ScriptClassifier::handle_stream_data(LinkStream& stream, std::string_view bytes,
-                                          ReadPosition /*position*/) {
+void ScriptClassifier::handle_circuit_data(LinkCircuit& circuit, std::string_view bytes,
+                                           ReadPosition /*position*/) {
   if (bytes.empty()) {
     return;
   }
@@ -59,7 +59,7 @@ void ScriptClassifier::handle_stream_data(LinkStream& stream, std::string_view b
       store_result(std::move(request.digest), request.reply);
     }
     source_request_.reset();
-    stream.link.close_stream(stream);
+    circuit.link.close_circuit(circuit);
   }
 }
 

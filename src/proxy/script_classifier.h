@@ -10,7 +10,7 @@
 namespace slotkv {
 
 // Applies may_script_publish to the script of a request, and caches the results.
-class ScriptClassifier final : private StreamReceiver {
+class ScriptClassifier final : private CircuitReceiver {
  public:
   explicit ScriptClassifier(LinkTable& links) : links_(links) {}
 
@@ -21,9 +21,9 @@ class ScriptClassifier final : private StreamReceiver {
   void store_result(std::string digest, std::string_view source);
   void request_source(const Request& request, size_t credential_index);
 
-  void handle_stream_data(LinkStream& stream, std::string_view bytes,
-                          ReadPosition position) override;
-  void handle_stream_closed(bool /*is_clean*/) override { source_request_.reset(); }
+  void handle_circuit_data(LinkCircuit& circuit, std::string_view bytes,
+                           ReadPosition position) override;
+  void handle_circuit_closed(bool /*is_clean*/) override { source_request_.reset(); }
 
   struct SourceRequest {
     std::string digest;

@@ -54,12 +54,12 @@ void ScriptRegistry::broadcast_script(const Script& script, size_t credential_in
 
 bool ScriptRegistry::try_send_script(const Script& script, size_t credential_index,
                                      NodeLink& link) {
-  if (!link.is_usable() || link.count_unsent_bytes() >= kStreamWindowBytes) {
+  if (!link.is_usable() || link.count_unsent_bytes() >= kCircuitWindowBytes) {
     return false;
   }
   const LoadKey key{link.get_id(), script.id};
   if (const auto [entry, is_new] = pending_loads_.try_emplace(key, *this, key); is_new) {
-    link.send_data(link.open_stream(entry->second),
+    link.send_data(link.open_circuit(entry->second),
                    {.user_index = static_cast<uint16_t>(credential_index)},
                    encode_command({"SCRIPT", "LOAD", script.source}));
   }

@@ -40,17 +40,17 @@ class ScriptRegistry {
   using LoadKey = std::pair<LinkId, uint64_t>;  // With the Script::id.
 
   // A broadcast SCRIPT LOAD that one node has yet to answer.
-  struct PendingLoad final : StreamReceiver {
+  struct PendingLoad final : CircuitReceiver {
     PendingLoad(ScriptRegistry& owner, LoadKey load_key)
         : registry(owner), key(std::move(load_key)) {}
 
-    void handle_stream_data(LinkStream& stream, std::string_view /*bytes*/,
-                            ReadPosition /*position*/) override {
-      stream.link.close_stream(stream);
-      handle_stream_closed(/*is_clean=*/true);
+    void handle_circuit_data(LinkCircuit& circuit, std::string_view /*bytes*/,
+                             ReadPosition /*position*/) override {
+      circuit.link.close_circuit(circuit);
+      handle_circuit_closed(/*is_clean=*/true);
     }
     // Destroys this object.
-    void handle_stream_closed(bool /*is_clean*/) override {
+    void handle_circuit_closed(bool /*is_clean*/) override {
       registry.pending_loads_.erase(LoadKey(key));
     }
 

@@ -5,26 +5,26 @@
 namespace slotkv {
 
 SizeProbe::SizeProbe(NodeLink& link, size_t credential_index, std::span<const SlotKey> keys)
-    : stream_(&link.open_stream(*this)), missing_reply_count_(keys.size()) {
+    : circuit_(&link.open_circuit(*this)), missing_reply_count_(keys.size()) {
   std::string requests;
   for (const SlotKey& key : keys) {
     requests += encode_command({"MEMORY", "USAGE", key.get_name()});
   }
   link.send_data(
-      *stream_,
+      *circuit_,
       {.user_index = static_cast<uint16_t>(credential_index), .allows_replica_reads = true},
       requests);
 }
 
 SizeProbe::~SizeProbe() {
-  if (stream_ != nullptr) {
-    stream_->link.close_stream(*stream_);
+  if (circuit_ != nullptr) {
+    circuit_->link.close_circuit(*circuit_);
   }
 }
 
 // Each reply is one line.
-void SizeProbe::handle_stream_data(LinkStream& /*stream*/, std::string_view bytes,
-                                   ReadPosition /*position*/) {
+void SizeProbe::handle_circuit_data(LinkCircuit& /*circuit*/, std::string_view bytes,
+                                    ReadPosition /*position*/) {
   // Reading all of such a key takes some tens of milliseconds.
   constexpr int64_t kMinLargeKeyBytes = 16 * kMiB;
   for (const char byte : bytes) {

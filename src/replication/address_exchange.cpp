@@ -63,10 +63,10 @@ void AddressExchange::handle_notice(const ShardPeer& sender, const AddressNotice
     if (notice.is_tentative && !recovery_ && (awaits_election || moved.id != sender.id)) {
       continue;
     }
-    const AppendStream* stream = leader != nullptr ? leader->find_stream(moved.id) : nullptr;
+    const Replicator* replicator = leader != nullptr ? leader->find_replicator(moved.id) : nullptr;
     const bool has_other_leader =
         remote_leader != nullptr && remote_leader->incarnation != sender.incarnation;
-    if ((stream != nullptr && stream->get_last_reply() && stream->is_responsive()) ||
+    if ((replicator != nullptr && replicator->get_last_reply() && replicator->is_responsive()) ||
         (has_other_leader && remote_leader->id == moved.id)) {
       refuse_move(sender, moved);
     } else if (moved.id != log_.get_node_id() && has_other_leader) {

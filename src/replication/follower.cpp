@@ -54,8 +54,8 @@ void RaftFollower::handle_append(const Endpoint& sender, const AppendRequest& re
     session_.round_trip = request.clock_echo->round_trip;
   }
   session_.round = std::max(session_.round, request.round);
-  if (request.stream_id > session_.stream_id) {
-    session_.stream_id = request.stream_id;
+  if (request.exchange_id > session_.exchange_id) {
+    session_.exchange_id = request.exchange_id;
     session_.is_rejected = false;
   }
   if (request.send_time) {
@@ -145,7 +145,7 @@ void RaftFollower::accept_entries(const AppendRequest& request, std::span<LogEnt
       log_.get_writer().submit_early_request(clock_.get_time());
     }
     log_.commit_through(std::min(request.commit_index, session_.match_index));
-  } else if (request.stream_id == session_.stream_id) {
+  } else if (request.exchange_id == session_.exchange_id) {
     session_.is_rejected = session_.needs_reply = true;
   }
 }
@@ -204,7 +204,7 @@ void RaftFollower::flush_output(bool is_serving) {
   const std::optional<ClockReport> clock_report =
       session_.send_time ? std::optional(shard_clock_.make_report()) : std::nullopt;
   const AppendReply reply{
-      .stream_id = session_.stream_id,
+      .exchange_id = session_.exchange_id,
       .is_rejected = std::exchange(session_.is_rejected, false),
       .match_index = match_index,
       .durable_index = durable_index,
@@ -222,7 +222,7 @@ void RaftFollower::flush_output(bool is_serving) {
       .is_serving = is_serving,
       .requests_leadership = clock_.get_time() < session_.leadership_request_deadline,
       .clock_report = clock_report,
-      .is_stream_backlogged = resources_.is_stream_backlogged,
+      .is_copier_backlogged = resources_.is_copier_backlogged,
       .profile = take_due_profile()};
   held_index ? messenger_.send_after_write(session_.leader, reply)
              : messenger_.send_message(session_.leader, reply);

@@ -16,7 +16,7 @@ namespace slotkv {
 // What a member reports to its leader, which limits the shard's writes accordingly.
 struct MemberResources {
   MemoryLimits memory_limits;
-  bool is_stream_backlogged = false;
+  bool is_copier_backlogged = false;
   NodeProfile profile;
 };
 
@@ -75,7 +75,7 @@ class RaftFollower {
     Duration round_trip{};  // As the leader last measured it.
     MonotonicTime last_reply_time;
     MonotonicTime next_profile_time = MonotonicTime::min();
-    ExchangeId stream_id;
+    ExchangeId exchange_id;
     LogIndex match_index;  // In memory.
     LogIndex reported_index;
     QuorumRound round;

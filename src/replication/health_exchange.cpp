@@ -66,9 +66,10 @@ void HealthExchange::take_sample(RaftLeader* leader, const Member* primary) {
                        .endpoint = member.address.get_client_endpoint(),
                        .is_voter = member.is_voter,
                        .is_primary = primary != nullptr && primary->id == member.id});
-    if (const AppendStream* stream = leader != nullptr ? leader->find_stream(member.id) : nullptr) {
-      members.back().queueing_delay = compute_bulk_delay(stream->count_inflight_bytes());
-      detector_.record_symptom(stream->get_detector().get_reply_delay());
+    if (const Replicator* replicator =
+            leader != nullptr ? leader->find_replicator(member.id) : nullptr) {
+      members.back().queueing_delay = compute_bulk_delay(replicator->count_inflight_bytes());
+      detector_.record_symptom(replicator->get_detector().get_reply_delay());
     }
   }
   detector_.set_members(local_id, members);

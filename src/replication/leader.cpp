@@ -13,7 +13,7 @@ constexpr Duration kMaxFirstEntryAge = 1s;
 // A member's memory limits bind the shard through a short pause, but not once it is down.
 constexpr Duration kMemoryLimitLifetime = 2s;
 
-NodeId get_member_id(const AppendStream& stream) { return stream.get_peer().id; }
+NodeId get_member_id(const Replicator& replicator) { return replicator.get_peer().id; }
 
 }  // namespace
 
@@ -34,36 +34,36 @@ RaftLeader::RaftLeader(const ReplicationConfig& config, const ObserverClock& clo
   disk_health_.begin_term();
   shard_clock_.advance_to(log_.get_last_time());
   shard_clock_.begin_leading();
-  update_streams();
+  update_replicators();
   update_trim_index();
   append_empty_entry();
 }
 
-AppendStream* RaftLeader::find_stream(NodeId id) {
-  const auto stream = std::ranges::find(streams_, id, get_member_id);
-  return stream == streams_.end() ? nullptr : &*stream;
+Replicator* RaftLeader::find_replicator(NodeId id) {
+  const auto replicator = std::ranges::find(replicators_, id, get_member_id);
+  return replicator == replicators_.end() ? nullptr : &*replicator;
 }
 
-const AppendStream& RaftLeader::get_stream(NodeId id) const {
-  const auto stream = std::ranges::find(streams_, id, get_member_id);
-  SLOTKV_CHECK(stream != streams_.end());
-  return *stream;
+const Replicator& RaftLeader::get_replicator(NodeId id) const {
+  const auto replicator = std::ranges::find(replicators_, id, get_member_id);
+  SLOTKV_CHECK(replicator != replicators_.end());
+  return *replicator;
 }
 
-// A removed member keeps its stream while it answers, until it knows of its removal.
-void RaftLeader::update_streams() {
+// A removed member keeps its replicator while it answers, until it knows of its removal.
+void RaftLeader::update_replicators() {
   const Membership& committed = log_.get_committed_membership();
-  streams_.remove_if([&](const AppendStream& stream) {
-    if (const Member* member = log_.find_member(get_member_id(stream))) {
-      return member->address.get_peer_endpoint() != stream.get_peer().endpoint;
+  replicators_.remove_if([&](const Replicator& replicator) {
+    if (const Member* member = log_.find_member(get_member_id(replicator))) {
+      return member->address.get_peer_endpoint() != replicator.get_peer().endpoint;
     }
-    const std::optional<AppendReply>& reply = stream.get_last_reply();
-    return !stream.is_responsive() || (reply && reply->commit >= committed.position);
+    const std::optional<AppendReply>& reply = replicator.get_last_reply();
+    return !replicator.is_responsive() || (reply && reply->commit >= committed.position);
   });
   for (const Membership* membership : {&committed, &log_.get_latest_membership()}) {
     for (const Member& member : membership->members) {
-      if (member.id != log_.get_node_id() && find_stream(member.id) == nullptr) {
-        streams_.emplace_back(config_, clock_, log_, messenger_, shard_clock_, status_, member);
+      if (member.id != log_.get_node_id() && find_replicator(member.id) == nullptr) {
+        replicators_.emplace_back(config_, clock_, log_, messenger_, shard_clock_, status_, member);
       }
     }
   }
@@ -93,9 +93,9 @@ bool RaftLeader::has_active_quorum() const {
     if (id == log_.get_node_id()) {
       return true;
     }
-    const AppendStream& stream = get_stream(id);
-    return !stream.get_detector().is_down() &&
-           !(stream.is_sending_snapshot() && log_.has_proposals());
+    const Replicator& replicator = get_replicator(id);
+    return !replicator.get_detector().is_down() &&
+           !(replicator.is_sending_snapshot() && log_.has_proposals());
   });
 }
 
@@ -112,7 +112,7 @@ Status RaftLeader::check_write_progress() {
 
 LogIndex RaftLeader::compute_remote_quorum_index() const {
   return compute_quorum_value(log_, [&](NodeId id) {
-    return id == log_.get_node_id() ? LogIndex{} : get_stream(id).get_match_index();
+    return id == log_.get_node_id() ? LogIndex{} : get_replicator(id).get_match_index();
   });
 }
 
@@ -121,31 +121,33 @@ bool RaftLeader::is_behind_quorum() const {
 }
 
 bool RaftLeader::has_backlogged_member() const {
-  return std::ranges::any_of(streams_, [this](const AppendStream& stream) {
+  return std::ranges::any_of(replicators_, [this](const Replicator& replicator) {
     // After another voter's failure, every commit would wait until this one has caught up.
-    if (stream.is_lagging() && log_.get_committed_membership().has_voter(get_member_id(stream))) {
+    if (replicator.is_lagging() &&
+        log_.get_committed_membership().has_voter(get_member_id(replicator))) {
       return true;
     }
-    const std::optional<AppendReply>& reply = stream.get_last_reply();
-    return reply && reply->is_stream_backlogged && reply->is_disk_healthy && stream.is_serving();
+    const std::optional<AppendReply>& reply = replicator.get_last_reply();
+    return reply && reply->is_copier_backlogged && reply->is_disk_healthy &&
+           replicator.is_serving();
   });
 }
 
 bool RaftLeader::is_waiting_for_snapshot() const {
-  return !is_established() && std::ranges::any_of(streams_, &AppendStream::is_sending_snapshot);
+  return !is_established() && std::ranges::any_of(replicators_, &Replicator::is_sending_snapshot);
 }
 
 bool RaftLeader::has_lagging_member() const {
-  return std::ranges::any_of(streams_, &AppendStream::is_lagging);
+  return std::ranges::any_of(replicators_, &Replicator::is_lagging);
 }
 
 bool RaftLeader::is_member_serving(NodeId id) const {
   return id == log_.get_node_id() ||
-         (log_.find_member(id) != nullptr && get_stream(id).is_serving());
+         (log_.find_member(id) != nullptr && get_replicator(id).is_serving());
 }
 
 MemberHealth RaftLeader::get_member_health(NodeId id) const {
-  if (id != log_.get_node_id() && !get_stream(id).is_responsive()) {
+  if (id != log_.get_node_id() && !get_replicator(id).is_responsive()) {
     return MemberHealth::kDown;
   }
   return health_.get_detector().is_slow(id) ? MemberHealth::kSlow : MemberHealth::kHealthy;
@@ -165,9 +167,9 @@ std::vector<MemberProgress> RaftLeader::list_member_progress() const {
     if (member.id == log_.get_node_id()) {
       progress.push_back({member, log_.get_writer().get_durable_index(), true});
     } else {
-      const AppendStream& stream = get_stream(member.id);
-      progress.push_back({member, stream.get_match_index(), stream.is_serving(),
-                          stream.get_detector().get_silence(), stream.get_profile()});
+      const Replicator& replicator = get_replicator(member.id);
+      progress.push_back({member, replicator.get_match_index(), replicator.is_serving(),
+                          replicator.get_detector().get_silence(), replicator.get_profile()});
     }
     progress.back().health = get_member_health(member.id);
     if (const auto change = health_changes_.find(member.id);
@@ -181,9 +183,9 @@ std::vector<MemberProgress> RaftLeader::list_member_progress() const {
 MemoryLimits RaftLeader::compute_memory_limits(const MemoryLimits& local_limits) const {
   uint64_t serving_bytes = local_limits.get_serving_bytes();
   uint64_t import_bytes = local_limits.import_budget_bytes;
-  for (const AppendStream& stream : streams_) {
-    const std::optional<AppendReply>& reply = stream.get_last_reply();
-    if (reply && stream.get_detector().get_silence() < kMemoryLimitLifetime) {
+  for (const Replicator& replicator : replicators_) {
+    const std::optional<AppendReply>& reply = replicator.get_last_reply();
+    if (reply && replicator.get_detector().get_silence() < kMemoryLimitLifetime) {
       serving_bytes = std::min(serving_bytes, reply->memory_limits.get_serving_bytes());
       import_bytes = std::min(import_bytes, reply->memory_limits.import_budget_bytes);
     }
@@ -201,7 +203,8 @@ void RaftLeader::update_confirmed_round() {
     return;
   }
   const QuorumRound round = compute_quorum_value(log_, [&](NodeId id) {
-    return id == log_.get_node_id() ? status_.last_round : get_stream(id).get_acknowledged_round();
+    return id == log_.get_node_id() ? status_.last_round
+                                    : get_replicator(id).get_acknowledged_round();
   });
   confirmed_round_ = std::clamp(round, confirmed_round_, status_.last_round);
 }
@@ -209,7 +212,7 @@ void RaftLeader::update_confirmed_round() {
 void RaftLeader::advance_commit() {
   const LogIndex durable_index = log_.get_writer().get_durable_index();
   const LogIndex quorum_index = compute_quorum_value(log_, [&](NodeId id) {
-    return id == log_.get_node_id() ? durable_index : get_stream(id).get_match_index();
+    return id == log_.get_node_id() ? durable_index : get_replicator(id).get_match_index();
   });
   const LogIndex index = std::min(durable_index, quorum_index);
   if (index >= first_index_ && !shard_clock_.is_pause_suspected()) {
@@ -218,12 +221,12 @@ void RaftLeader::advance_commit() {
 }
 
 void RaftLeader::handle_reply(const ReplicationHeader& header, const AppendReply& reply) {
-  AppendStream* stream = find_stream(header.sender_id);
-  if (stream == nullptr) {
+  Replicator* replicator = find_replicator(header.sender_id);
+  if (replicator == nullptr) {
     return;
   }
-  const LogIndex old_match_index = stream->get_match_index();
-  if (!stream->handle_reply(header.sender_incarnation, reply)) {
+  const LogIndex old_match_index = replicator->get_match_index();
+  if (!replicator->handle_reply(header.sender_incarnation, reply)) {
     return;
   }
   // After the faster replica fails, the next commit waits until the slower one has caught up.
@@ -241,17 +244,17 @@ void RaftLeader::handle_reply(const ReplicationHeader& header, const AppendReply
   }
   record_clock_sample(header, reply);
   if (shard_clock_.is_confirmed()) {
-    stream->grant_barrier(reply.barrier);
+    replicator->grant_barrier(reply.barrier);
   }
   advance_commit();
   update_confirmed_round();
-  const AppendStream& fastest = streams_.front();
-  if (stream->get_match_index() > fastest.get_match_index() ||
-      stream->get_acknowledged_round() > fastest.get_acknowledged_round()) {
-    streams_.splice(streams_.begin(), streams_,
-                    std::ranges::find(streams_, header.sender_id, get_member_id));
+  const Replicator& fastest = replicators_.front();
+  if (replicator->get_match_index() > fastest.get_match_index() ||
+      replicator->get_acknowledged_round() > fastest.get_acknowledged_round()) {
+    replicators_.splice(replicators_.begin(), replicators_,
+                        std::ranges::find(replicators_, header.sender_id, get_member_id));
   }
-  if (reply.requests_leadership && is_serving() && is_eligible_successor(*stream)) {
+  if (reply.requests_leadership && is_serving() && is_eligible_successor(*replicator)) {
     requested_successor_id_ = header.sender_id;
   }
 }
@@ -282,9 +285,9 @@ void RaftLeader::record_clock_sample(const ReplicationHeader& header, const Appe
 // quorum, no later leader existed then, so this node's commit position covers every earlier commit.
 void RaftLeader::handle_read_index_request(const ShardPeer& sender,
                                            const ReadIndexRequest& request) {
-  AppendStream* stream = find_stream(sender.id);
+  Replicator* replicator = find_replicator(sender.id);
   const auto is_in_term = [&](NodeId id) { return id == log_.get_node_id() || id == sender.id; };
-  if (stream == nullptr || !status_.is_established || !has_quorum(log_, is_in_term)) {
+  if (replicator == nullptr || !status_.is_established || !has_quorum(log_, is_in_term)) {
     return;
   }
   if (request.wall_time) {
@@ -297,24 +300,24 @@ void RaftLeader::handle_read_index_request(const ShardPeer& sender,
     return;
   }
   const LogPosition commit = log_.get_commit();
-  stream->set_read_index(commit.index);
+  replicator->set_read_index(commit.index);
   messenger_.send_message(sender, ReadIndexReply{request.barrier, commit, shard_clock_.get_time()});
 }
 
 void RaftLeader::handle_disconnect(const Endpoint& endpoint) {
-  for (AppendStream& stream : streams_) {
-    if (stream.get_peer().endpoint == endpoint) {
-      stream.handle_disconnect();
+  for (Replicator& replicator : replicators_) {
+    if (replicator.get_peer().endpoint == endpoint) {
+      replicator.handle_disconnect();
     }
   }
 }
 
 void RaftLeader::handle_busy_member(const Endpoint& endpoint) {
-  for (AppendStream& stream : streams_) {
-    if (stream.get_peer().endpoint != endpoint) {
+  for (Replicator& replicator : replicators_) {
+    if (replicator.get_peer().endpoint != endpoint) {
       continue;
     }
-    stream.record_activity();
+    replicator.record_activity();
     disk_health_.postpone_commit_stall();
   }
 }
@@ -335,23 +338,23 @@ Status RaftLeader::request_membership(Membership membership) {
   return {};
 }
 
-bool RaftLeader::is_eligible_successor(const AppendStream& stream) const {
-  const NodeId id = get_member_id(stream);
+bool RaftLeader::is_eligible_successor(const Replicator& replicator) const {
+  const NodeId id = get_member_id(replicator);
   return log_.get_committed_membership().has_voter(id) &&
-         log_.get_latest_membership().has_voter(id) && stream.is_serving() &&
-         stream.get_last_reply()->is_disk_healthy;
+         log_.get_latest_membership().has_voter(id) && replicator.is_serving() &&
+         replicator.get_last_reply()->is_disk_healthy;
 }
 
 std::vector<SuccessorCandidate> RaftLeader::list_successor_candidates() const {
   std::vector<SuccessorCandidate> candidates;
-  for (const AppendStream& stream : streams_) {
-    if (is_eligible_successor(stream)) {
+  for (const Replicator& replicator : replicators_) {
+    if (is_eligible_successor(replicator)) {
       candidates.push_back(
-          {.id = get_member_id(stream),
-           .impairment = health_.get_impairment(get_member_id(stream)),
-           .is_caught_up = stream.get_match_index() >= selection_commit_index_ &&
-                           !health_.get_detector().has_bad_samples(get_member_id(stream)),
-           .match_index = stream.get_match_index().value});
+          {.id = get_member_id(replicator),
+           .impairment = health_.get_impairment(get_member_id(replicator)),
+           .is_caught_up = replicator.get_match_index() >= selection_commit_index_ &&
+                           !health_.get_detector().has_bad_samples(get_member_id(replicator)),
+           .match_index = replicator.get_match_index().value});
     }
   }
   return candidates;
@@ -370,14 +373,14 @@ Status RaftLeader::request_leadership_transfer(NodeId successor_id) {
   }
   const std::vector<SuccessorCandidate> candidates = list_successor_candidates();
   const SuccessorCandidate* best = select_successor(candidates, health_.get_advice());
-  const AppendStream* stream =
-      find_stream(successor_id || best == nullptr ? successor_id : best->id);
-  if (stream == nullptr || !is_eligible_successor(*stream)) {
+  const Replicator* replicator =
+      find_replicator(successor_id || best == nullptr ? successor_id : best->id);
+  if (replicator == nullptr || !is_eligible_successor(*replicator)) {
     return successor_id ? make_error("ERR node {} is not a healthy voter of this shard",
                                      format_identifier(successor_id))
                         : make_error("ERR this shard has no other healthy voter");
   }
-  requested_successor_id_ = get_member_id(*stream);
+  requested_successor_id_ = get_member_id(*replicator);
   return {};
 }
 
@@ -392,9 +395,9 @@ bool RaftLeader::has_failed_disk() const {
     return log_.get_committed_membership().format_version < kFormatVersion2 &&
            !disk_health_.is_healthy() && is_behind_quorum();
   }
-  return std::ranges::any_of(streams_, [this](const AppendStream& stream) {
-    return is_eligible_successor(stream) &&
-           stream.get_match_index() > log_.get_writer().get_durable_index();
+  return std::ranges::any_of(replicators_, [this](const Replicator& replicator) {
+    return is_eligible_successor(replicator) &&
+           replicator.get_match_index() > log_.get_writer().get_durable_index();
   });
 }
 
@@ -407,9 +410,9 @@ bool RaftLeader::must_leave_at_once() const {
 bool RaftLeader::needs_disk_probe() const {
   const SlowMemberDetector& detector = health_.get_detector();
   return detector.is_disk_suspected(log_.get_node_id()) ||
-         std::ranges::any_of(streams_, [&](const AppendStream& stream) {
-           return stream.get_match_index() == log_.get_last().index &&
-                  detector.is_disk_suspected(get_member_id(stream));
+         std::ranges::any_of(replicators_, [&](const Replicator& replicator) {
+           return replicator.get_match_index() == log_.get_last().index &&
+                  detector.is_disk_suspected(get_member_id(replicator));
          });
 }
 
@@ -446,8 +449,8 @@ void RaftLeader::advance_leadership_transfer() {
   if (!leadership_transfer_) {
     return;
   }
-  AppendStream* stream = find_stream(leadership_transfer_->successor_id);
-  if (stream == nullptr || !is_eligible_successor(*stream) ||
+  Replicator* replicator = find_replicator(leadership_transfer_->successor_id);
+  if (replicator == nullptr || !is_eligible_successor(*replicator) ||
       clock_.get_time() >= leadership_transfer_->deadline) {
     log_warning("node {} did not take over leadership",
                 format_identifier(leadership_transfer_->successor_id));
@@ -458,10 +461,10 @@ void RaftLeader::advance_leadership_transfer() {
   const LogIndex last_index = log_.get_last().index;
   const bool is_drained =
       log_.get_commit().index == last_index && confirmed_round_ == status_.last_round;
-  if (!leadership_transfer_->is_successor_ready && stream->get_match_index() == last_index &&
+  if (!leadership_transfer_->is_successor_ready && replicator->get_match_index() == last_index &&
       (is_drained || must_leave_at_once())) {
     leadership_transfer_->is_successor_ready = true;
-    stream->request_heartbeat();
+    replicator->request_heartbeat();
   }
 }
 
@@ -479,9 +482,9 @@ void RaftLeader::confirm_shard_time() {
     return;
   }
   if (std::exchange(clock_wait_start_time_, std::nullopt) && is_serving()) {
-    for (AppendStream& stream : streams_) {
-      if (const std::optional<AppendReply>& reply = stream.get_last_reply()) {
-        stream.grant_barrier(reply->barrier);
+    for (Replicator& replicator : replicators_) {
+      if (const std::optional<AppendReply>& reply = replicator.get_last_reply()) {
+        replicator.grant_barrier(reply->barrier);
       }
     }
     append_empty_entry();  // Its commit wakes the waiting requests.
@@ -517,11 +520,11 @@ void RaftLeader::run_timers() {
   }
   if (is_heartbeat_due()) {
     heartbeat_time_ = clock_.get_time() + config_.heartbeat_interval;
-    update_streams();
+    update_replicators();
     if (is_serving() && needs_disk_probe()) {
       append_empty_entry();
     }
-    std::ranges::for_each(streams_, &AppendStream::request_heartbeat);
+    std::ranges::for_each(replicators_, &Replicator::request_heartbeat);
     record_member_health();
     is_selection_due_ = true;
   }
@@ -558,13 +561,13 @@ void RaftLeader::append_required_entries() {
     log_info("changing the membership: member_count={} voter_count={}",
              log_.get_latest_membership().members.size(),
              log_.get_latest_membership().count_voters());
-    update_streams();
+    update_replicators();
   }
   if (log_.get_latest_membership().format_version < kLatestFormatVersion) [[unlikely]] {
     raise_format_version();
   }
-  const bool has_barrier = std::ranges::any_of(streams_, [&](const AppendStream& stream) {
-    return stream.get_barrier_index() > log_.get_last().index;
+  const bool has_barrier = std::ranges::any_of(replicators_, [&](const Replicator& replicator) {
+    return replicator.get_barrier_index() > log_.get_last().index;
   });
   // A restarted node needs the former voters until its disk shows that the change is committed.
   if (has_barrier || log_.get_committed_membership().position.index > recorded_commit_index_) {
@@ -575,30 +578,30 @@ void RaftLeader::append_required_entries() {
 // A member that needs entries which are already gone will get a snapshot, and retains nothing.
 void RaftLeader::update_trim_index() {
   status_.trim_index = log_.get_commit().index;
-  for (const AppendStream& stream : streams_) {
-    if (stream.get_resume_index() >= log_.get_entries().get_base().index) {
-      status_.trim_index = std::min(status_.trim_index, stream.get_resume_index());
+  for (const Replicator& replicator : replicators_) {
+    if (replicator.get_resume_index() >= log_.get_entries().get_base().index) {
+      status_.trim_index = std::min(status_.trim_index, replicator.get_resume_index());
     }
   }
 }
 
 // The fastest voters that form a quorum with this node get every message at once. The others are
 // not needed unless one of those keeps this node waiting for coalescing_interval.
-void RaftLeader::flush_streams() {
+void RaftLeader::flush_replicators() {
   const Membership& membership = log_.get_committed_membership();
   const bool needs_every_member = !is_serving() || log_.has_pending_membership();
   size_t missing_count = membership.count_voters() / 2;
   MonotonicTime hedge_time = MonotonicTime::max();
-  for (AppendStream& stream : streams_) {
-    const bool is_in_quorum =
-        missing_count > 0 && stream.is_replicating() && membership.has_voter(get_member_id(stream));
+  for (Replicator& replicator : replicators_) {
+    const bool is_in_quorum = missing_count > 0 && replicator.is_replicating() &&
+                              membership.has_voter(get_member_id(replicator));
     missing_count -= is_in_quorum ? 1 : 0;
-    stream.set_eager(
-        is_in_quorum || needs_every_member || messenger_.is_link_shared(stream.get_peer()),
+    replicator.set_eager(
+        is_in_quorum || needs_every_member || messenger_.is_link_shared(replicator.get_peer()),
         missing_count == 0 ? hedge_time : clock_.get_time());
-    stream.flush_output(leadership_transfer_ && leadership_transfer_->is_successor_ready &&
-                        leadership_transfer_->successor_id == get_member_id(stream));
-    if (const auto start_time = stream.get_wait_start_time(); is_in_quorum && start_time) {
+    replicator.flush_output(leadership_transfer_ && leadership_transfer_->is_successor_ready &&
+                            leadership_transfer_->successor_id == get_member_id(replicator));
+    if (const auto start_time = replicator.get_wait_start_time(); is_in_quorum && start_time) {
       hedge_time = std::min(hedge_time, *start_time + config_.coalescing_interval);
     }
   }
@@ -620,14 +623,14 @@ void RaftLeader::flush_output() {
     selection_commit_index_ = log_.get_commit().index;
   }
   advance_leadership_transfer();
-  flush_streams();
+  flush_replicators();
   update_trim_index();
 }
 
 MonotonicTime RaftLeader::get_next_wakeup() const {
   MonotonicTime wakeup = heartbeat_time_;
-  for (const AppendStream& stream : streams_) {
-    wakeup = std::min(wakeup, stream.get_next_wakeup());
+  for (const Replicator& replicator : replicators_) {
+    wakeup = std::min(wakeup, replicator.get_next_wakeup());
   }
   return wakeup;
 }

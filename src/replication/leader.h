@@ -8,10 +8,10 @@
 
 #include "health/disk_health_monitor.h"
 #include "health/observer_clock.h"
-#include "replication/append_stream.h"
 #include "replication/health_exchange.h"
 #include "replication/local_log.h"
 #include "replication/replication_config.h"
+#include "replication/replicator.h"
 #include "replication/shard_clock.h"
 #include "replication/shard_messenger.h"
 
@@ -45,8 +45,8 @@ class RaftLeader {
 
   QuorumRound request_round();
   void expedite_entry(LogIndex index) {
-    for (AppendStream& stream : streams_) {
-      stream.set_read_index(index);
+    for (Replicator& replicator : replicators_) {
+      replicator.set_read_index(index);
     }
   }
   const LeaderStatus& get_status() const { return status_; }
@@ -66,7 +66,7 @@ class RaftLeader {
   // `membership` is a modified copy of get_target_membership.
   Status request_membership(Membership membership);
 
-  AppendStream* find_stream(NodeId id);
+  Replicator* find_replicator(NodeId id);
   void handle_reply(const ReplicationHeader& header, const AppendReply& reply);
   void handle_read_index_request(const ShardPeer& sender, const ReadIndexRequest& request);
   void handle_disconnect(const Endpoint& endpoint);
@@ -89,18 +89,18 @@ class RaftLeader {
     MonotonicTime time;
   };
 
-  const AppendStream& get_stream(NodeId id) const;
+  const Replicator& get_replicator(NodeId id) const;
   bool is_sole_voter() const;
   void update_confirmed_round();
   void try_establish();
   void confirm_shard_time();
   void record_clock_sample(const ReplicationHeader& header, const AppendReply& reply);
-  void update_streams();
+  void update_replicators();
   void update_trim_index();
   void append_empty_entry();
   void append_required_entries();
   void raise_format_version();
-  bool is_eligible_successor(const AppendStream& stream) const;
+  bool is_eligible_successor(const Replicator& replicator) const;
   std::vector<SuccessorCandidate> list_successor_candidates() const;
   // Returns the last index that is durable on a quorum without this node.
   LogIndex compute_remote_quorum_index() const;
@@ -112,7 +112,7 @@ class RaftLeader {
   void check_primary_selection();
   MemberHealth get_member_health(NodeId id) const;
   void record_member_health();
-  void flush_streams();
+  void flush_replicators();
   void advance_leadership_transfer();
 
   const ReplicationConfig& config_;
@@ -123,7 +123,7 @@ class RaftLeader {
   DiskHealthMonitor& disk_health_;
   HealthExchange& health_;
   // One for each other member, and for those just removed. The fastest come first.
-  std::list<AppendStream> streams_;
+  std::list<Replicator> replicators_;
   MonotonicTime heartbeat_time_;
   LogIndex first_index_;
   LogIndex recorded_commit_index_;  // The commit index in the last empty entry.

@@ -32,7 +32,7 @@ Status request_members(RaftLeader& leader, std::vector<Member> members, NodeId c
 
 // Returns `membership` unchanged while the replacement must wait for `new_member`, which is null
 // only if that member leads.
-Membership plan_replacement_step(Membership membership, const AppendStream* new_member) {
+Membership plan_replacement_step(Membership membership, const Replicator* new_member) {
   MemberReplacement& replacement = *membership.replacement;
   if (membership.has_voter(replacement.new_id)) {
     erase_member(membership.members, replacement.old_id);
@@ -141,7 +141,7 @@ void advance_replacement(RaftLeader& leader, NodeId leader_id) {
     return;
   }
   const Status status = leader.request_membership(
-      plan_replacement_step(membership, leader.find_stream(membership.replacement->new_id)));
+      plan_replacement_step(membership, leader.find_replicator(membership.replacement->new_id)));
   SLOTKV_CHECK(status);
 }
 

@@ -18,12 +18,12 @@
 
 namespace slotkv {
 
-// Identifies a campaign, a snapshot transfer or an append stream. Increases within an incarnation.
+// Identifies a campaign, a snapshot transfer or a run of appends. Increases within an incarnation.
 using ExchangeId = Ordinal<struct ExchangeIdTag>;
 
 // From the leader. Followed by the entries after `previous`, if any.
 struct AppendRequest {
-  ExchangeId stream_id;  // Changes whenever the leader rewinds, to identify outdated rejections.
+  ExchangeId exchange_id;  // Changes whenever the leader rewinds, to identify outdated rejections.
   LogPosition previous;
   LogIndex commit_index;
   LogIndex trim_index;  // No member needs the entries through this index.
@@ -48,7 +48,7 @@ struct AppendRequest {
 
 // Cumulative, so any reply replaces the lost ones before it.
 struct AppendReply {
-  ExchangeId stream_id;
+  ExchangeId exchange_id;
   bool is_rejected = false;  // The log lacked AppendRequest::previous, or there is no state.
   LogIndex match_index;      // The log is durable and equal to the leader's through this index.
   LogIndex durable_index;
@@ -67,7 +67,7 @@ struct AppendReply {
   bool requests_leadership = false;
   static constexpr size_t kVersion1FieldCount = 17;
   std::optional<ClockReport> clock_report;  // Accompanies `send_time`.
-  bool is_stream_backlogged = false;
+  bool is_copier_backlogged = false;
   std::optional<NodeProfile> profile;  // In about one reply per heartbeat.
 
   bool is_valid() const;

@@ -127,7 +127,7 @@ class RaftNode {
   bool is_address_durable(NodeId id) const;
   bool can_confirm_stop(const ShardPeer& sender, const CleanStop& stop) const;
   void record_committed_membership(LogPosition position);
-  AppendStream* find_stream(const Delivery& delivery);
+  Replicator* find_replicator(const Delivery& delivery);
   void handle_body(const Delivery& delivery, const AppendRequest& request);
   void handle_body(const Delivery& delivery, const AppendReply& reply);
   void handle_body(const Delivery& delivery, const ReadIndexRequest& request);

@@ -118,8 +118,8 @@ void RaftNode::record_committed_membership(LogPosition position) {
   }
 }
 
-AppendStream* RaftNode::find_stream(const Delivery& delivery) {
-  return leader_ ? leader_->find_stream(delivery.get_header().sender_id) : nullptr;
+Replicator* RaftNode::find_replicator(const Delivery& delivery) {
+  return leader_ ? leader_->find_replicator(delivery.get_header().sender_id) : nullptr;
 }
 
 void RaftNode::handle_body(const Delivery& delivery, const AppendRequest& request) {
@@ -161,8 +161,8 @@ void RaftNode::handle_body(const Delivery& delivery, const VoteRequest& request)
   if (!request.is_pre_vote) {
     return election_.handle_vote(delivery.get_sender(), header.term, request);
   }
-  if (AppendStream* stream = find_stream(delivery)) {
-    stream->request_heartbeat();
+  if (Replicator* replicator = find_replicator(delivery)) {
+    replicator->request_heartbeat();
     shard_clock_.record_pre_vote(header.sender_id);
   }
   // A leader that campaigns from its own term has stepped down.
@@ -210,8 +210,8 @@ void RaftNode::handle_body(const Delivery& delivery, const ProbeRequest& request
   if (!is_address_durable(header.sender_id)) {
     return;
   }
-  if (AppendStream* stream = find_stream(delivery)) {
-    stream->handle_incarnation(header.sender_incarnation);
+  if (Replicator* replicator = find_replicator(delivery)) {
+    replicator->handle_incarnation(header.sender_incarnation);
   }
   if (recovery_ && request.is_forced &&
       header.recipient_incarnation == messenger_.get_incarnation()) {
@@ -265,8 +265,8 @@ void RaftNode::handle_body(const Delivery& delivery, const SnapshotChunk& chunk)
 }
 
 void RaftNode::handle_body(const Delivery& delivery, const SnapshotReply& reply) {
-  if (AppendStream* stream = find_stream(delivery)) {
-    stream->handle_snapshot_reply(reply);
+  if (Replicator* replicator = find_replicator(delivery)) {
+    replicator->handle_snapshot_reply(reply);
   } else {
     fetch_responder_.handle_snapshot_reply(delivery.get_header().sender_id, reply);
   }

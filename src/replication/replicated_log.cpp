@@ -159,8 +159,8 @@ bool ReplicatedLog::has_backlogged_member() const {
   return leader != nullptr && leader->has_backlogged_member();
 }
 
-void ReplicatedLog::set_stream_backlogged(bool is_backlogged) {
-  node_->get_resources().is_stream_backlogged = is_backlogged;
+void ReplicatedLog::set_copier_backlogged(bool is_backlogged) {
+  node_->get_resources().is_copier_backlogged = is_backlogged;
 }
 
 bool ReplicatedLog::has_lagging_member() const {

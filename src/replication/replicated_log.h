@@ -94,7 +94,7 @@ class ReplicatedLog : public StoredStateLoader {
   // Whether a working member is far behind. Bulk writes should then slow down: if the faster
   // replica fails, commits wait until this one has caught up.
   bool has_lagging_member() const;
-  // Whether a working member reports set_stream_backlogged.
+  // Whether a working member reports set_copier_backlogged.
   bool has_backlogged_member() const;
   // Whether a forced recovery has left one voter, so that an entry commits with only one copy.
   bool has_single_voter() const { return get_committed_membership().count_voters() == 1; }
@@ -155,7 +155,7 @@ class ReplicatedLog : public StoredStateLoader {
   // Sets the limits that this node reports to its primary.
   void set_memory_limits(const MemoryLimits& limits);
   // Sets whether this node reports that its checkpoint has fallen behind the writes.
-  void set_stream_backlogged(bool is_backlogged);
+  void set_copier_backlogged(bool is_backlogged);
   // Sets the profile that this node reports to its primary.
   void set_profile(const NodeProfile& profile);
 

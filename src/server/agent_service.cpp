@@ -3,7 +3,7 @@
 #include <sys/eventfd.h>
 #include <sys/timerfd.h>
 
-#include "runtime/agent/stream_recovery.h"
+#include "runtime/agent/partition_recovery.h"
 #include "runtime/process.h"
 #include "runtime/time_slice.h"
 #include "util/serialization.h"
@@ -13,14 +13,14 @@ namespace slotkv {
 namespace {
 
 constexpr Duration kLoadSampleInterval = 200ms;
-// A third each for the streams of attached nodes, those of absent nodes, and new batches.
-constexpr uint64_t kFileBytesPerNode = 3 * kMaxSharedStreamBytes;
+// A third each for the partitions of attached nodes, those of absent nodes, and new batches.
+constexpr uint64_t kFileBytesPerNode = 3 * kMaxSharedPartitionBytes;
 
 Duration read_wall_time() {
   return std::chrono::duration_cast<Duration>(std::chrono::system_clock::now().time_since_epoch());
 }
 
-// A node that recovers its stream without an agent holds the lock for a moment.
+// A node that recovers its partition without an agent holds the lock for a moment.
 Result<std::unique_ptr<FileSystem>> lock_directory(const std::string& directory) {
   const MonotonicTime deadline = read_monotonic_clock() + 2s;
   Result<std::unique_ptr<FileSystem>> file_system = open_posix_file_system(directory);
@@ -174,8 +174,8 @@ void AgentService::handle_node_socket(uint64_t connection_id) {
     return agent_.detach_node(connection.port);
   }
   if (const std::optional<AgentRequest> request = decode_value<AgentRequest>(packet->bytes)) {
-    const Status status = request->recovered_stream_id
-                              ? send_stream(connection.socket, request->recovered_stream_id)
+    const Status status = request->recovered_partition_id
+                              ? send_partition(connection.socket, request->recovered_partition_id)
                               : attach_node(connection, *request);
     if (!status) {
       warnings_.write_warning(now_, format_text("cannot serve the node with peer-port={}: {}",
@@ -212,15 +212,15 @@ Status AgentService::attach_node(NodeConnection& connection, const AgentRequest&
   return {};
 }
 
-Status AgentService::send_stream(const FileDescriptor& socket, SharedStreamId id) {
-  const SharedStream* stream = agent_.recover_stream(id);
-  const std::string_view bytes = stream != nullptr ? stream->bytes.get_view() : "";
+Status AgentService::send_partition(const FileDescriptor& socket, SharedPartitionId id) {
+  const SharedPartition* partition = agent_.recover_partition(id);
+  const std::string_view bytes = partition != nullptr ? partition->bytes.get_view() : "";
   SLOTKV_ASSIGN_OR_RETURN(const FileDescriptor file, create_shared_memory(bytes.size() + 1));
   SLOTKV_ASSIGN_OR_RETURN(const MemoryMapping memory, map_shared_memory(file));
   bytes.copy(static_cast<char*>(memory.get()), bytes.size());
-  const SharedStreamState state = stream == nullptr     ? SharedStreamState::kMissing
-                                  : stream->is_verified ? SharedStreamState::kVerified
-                                                        : SharedStreamState::kUnverified;
+  const SharedPartitionState state = partition == nullptr     ? SharedPartitionState::kMissing
+                                     : partition->is_verified ? SharedPartitionState::kVerified
+                                                              : SharedPartitionState::kUnverified;
   return send_packet(socket, encode_value(state), {{file.get()}});
 }
 

@@ -48,7 +48,7 @@ class AgentService final : private NodeSignals, private PeerReceiver {
   void accept_nodes();
   void handle_node_socket(uint64_t connection_id);
   Status attach_node(NodeConnection& connection, const AgentRequest& request);
-  Status send_stream(const FileDescriptor& socket, SharedStreamId id);
+  Status send_partition(const FileDescriptor& socket, SharedPartitionId id);
   void sample_load(MonotonicTime now);
 
   void wake_node(uint16_t port) override;

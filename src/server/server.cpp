@@ -3,7 +3,7 @@
 #include <algorithm>
 
 #include "commands/server_context.h"
-#include "runtime/agent/stream_recovery.h"
+#include "runtime/agent/partition_recovery.h"
 #include "runtime/termination_signals.h"
 #include "runtime/time_slice.h"
 #include "server/loading_responder.h"
@@ -66,9 +66,10 @@ Status Server::load_node() {
         NodeIo{clients_, agent_.get_links(), agent_.get_log(), *this, prefault_handler, &control_},
         read_clocks(), generate_random_seed());
     const Result<LoadOutcome> outcome =
-        directory_.load_contents(node_->get_loader(), [this](SharedStreamId id) {
-          agent_.get_log().discard_stream(id);
-          return recover_shared_stream(settings_.agent_directory, settings_.marker_directory, id);
+        directory_.load_contents(node_->get_loader(), [this](SharedPartitionId id) {
+          agent_.get_log().discard_partition(id);
+          return recover_shared_partition(settings_.agent_directory, settings_.marker_directory,
+                                          id);
         });
     if (!outcome) {
       return make_error("cannot load data directory {}: {}", settings_.data_directory,

@@ -101,7 +101,7 @@ class KeyWriter : public KeyReader {
   // amortized time proportional to bytes.size().
   void write_string_range(const SlotKey& key, size_t offset, std::string_view bytes);
   // Replaces `count` bytes of a live string with `bytes`, which must not be empty or point into it.
-  // The shard and all open streams must have format version 2.
+  // The shard and all open copiers must have format version 2.
   void splice_string(const SlotKey& key, size_t offset, size_t count, std::string_view bytes);
 
   // Returns whether the key was live.

@@ -11,7 +11,7 @@ Keyspace::Keyspace(uint64_t hash_seed, PrefaultHandler prefault_handler) : state
 }
 
 Keyspace::~Keyspace() {
-  SLOTKV_CHECK(streams_.is_empty());
+  SLOTKV_CHECK(copiers_.is_empty());
   clear();
 }
 
@@ -70,10 +70,10 @@ void Keyspace::publish_staged_slot(StagingId staging_id, Slot slot, MergePolicy 
                         .slot = slot,
                         .staging_id = staging_id,
                         .time = now};
-    streams_.forward_open_effects(get_open_effects(), get_hasher());
-    streams_.prepare_publication(effect);
+    copiers_.forward_open_effects(get_open_effects(), get_hasher());
+    copiers_.prepare_publication(effect);
     execute_structural_effect(effect, conflicts);
-    streams_.forward_open_effects(get_open_effects(), get_hasher());
+    copiers_.forward_open_effects(get_open_effects(), get_hasher());
   }
 }
 
@@ -299,13 +299,13 @@ void Keyspace::roll_back_to(const Savepoint& savepoint) {
   SLOTKV_CHECK(savepoint.effect_bytes <= open_effects_.size());
   state_.undo_log.roll_back_open_batch(savepoint.undo_count);
   open_effects_.truncate_to(savepoint.effect_bytes);
-  streams_.truncate_open_batch(savepoint.effect_bytes);
+  copiers_.truncate_open_batch(savepoint.effect_bytes);
 }
 
 void Keyspace::seal_batch() {
   constexpr size_t kMaxIdleCapacity = 4 * kMiB;
-  streams_.forward_open_effects(get_open_effects(), get_hasher());
-  streams_.close_open_batch();
+  copiers_.forward_open_effects(get_open_effects(), get_hasher());
+  copiers_.close_open_batch();
   open_effects_.clear();
   if (open_effects_.capacity() > kMaxIdleCapacity) {
     open_effects_.shrink_to_fit();
@@ -320,8 +320,8 @@ void Keyspace::roll_back_batches() {
   state_.undo_log.roll_back_batches();
   import_times_.clear();
   open_effects_.clear();
-  streams_.close_open_batch();
-  streams_.break_streams("the node has lost its leadership or discarded its state");
+  copiers_.close_open_batch();
+  copiers_.break_copiers("the node has lost its leadership or discarded its state");
 }
 
 void Keyspace::clear() {

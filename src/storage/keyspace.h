@@ -6,8 +6,8 @@
 #include <string_view>
 #include <vector>
 
+#include "storage/effects/copier_registry.h"
 #include "storage/effects/effect.h"
-#include "storage/effects/stream_registry.h"
 #include "storage/key_event.h"
 #include "storage/keyspace_state.h"
 #include "storage/merge_conflicts.h"
@@ -163,38 +163,38 @@ class Keyspace {
   }
   void roll_back_to(const Savepoint& savepoint);
   std::string_view get_open_effects() const { return open_effects_.get_view(); }
-  // Closes the open batch, which may be empty, and forwards its effects to the open streams.
+  // Closes the open batch, which may be empty, and forwards its effects to the open copiers.
   void seal_batch();
   // Discards the undo records of the oldest sealed batch.
   void confirm_oldest_batch() { state_.undo_log.confirm_oldest_batch(); }
-  // Undoes every unconfirmed batch and breaks all open streams.
+  // Undoes every unconfirmed batch and breaks all open copiers.
   void roll_back_batches();
 
-  bool has_open_streams() const { return !streams_.is_empty(); }
-  // The latest format whose effects the receiver of every open stream can apply.
-  FormatVersion get_min_stream_version() const { return streams_.get_min_format_version(); }
-  // Reports a sealed batch of requests to the pacers of the open streams.
-  void pace_streams(const BatchSample& batch) { streams_.record_batch(batch); }
+  bool has_open_copiers() const { return !copiers_.is_empty(); }
+  // The latest format whose effects the receiver of every open copier can apply.
+  FormatVersion get_min_copier_version() const { return copiers_.get_min_format_version(); }
+  // Reports a sealed batch of requests to the pacers of the open copiers.
+  void pace_copiers(const BatchSample& batch) { copiers_.record_batch(batch); }
   void set_replica_backlogged(bool is_backlogged) {
-    streams_.set_replica_backlogged(is_backlogged);
+    copiers_.set_replica_backlogged(is_backlogged);
   }
-  // Whether a stream here or on a replica has fallen behind, so that heavy writers should wait.
-  bool is_stream_backlogged() const { return streams_.is_backlogged(); }
+  // Whether a copier here or on a replica has fallen behind, so that heavy writers should wait.
+  bool is_copier_backlogged() const { return copiers_.is_backlogged(); }
   // The total of the zeros that writes have added beyond the end of a string. No effect holds them,
   // but every receiver writes them. A rollback does not lower it.
   uint64_t get_padding_bytes() const { return padding_bytes_; }
 
-  // Applies committed effects or a chunk of a whole-keyspace stream, without undo records. There
+  // Applies committed effects or a chunk of a whole-keyspace copier, without undo records. There
   // must be no unconfirmed batch. Malformed input fails, possibly after a prefix was applied.
   Status apply_effects(std::string_view effects);
   // While fragmentation takes the memory beyond `byte_count`, apply_effects also compacts.
   void set_max_memory_bytes(uint64_t byte_count) { max_memory_bytes_ = byte_count; }
-  // Applies a chunk of a stream of `slots` to a staging area, as primitives of the open batch.
+  // Applies a chunk of a copier of `slots` to a staging area, as primitives of the open batch.
   // Fails and changes nothing if it is malformed or has a key outside `slots`, and with
   // kUnavailable once a string grows beyond `max_staged_bytes` for all staged and dropped keys.
   Status stage_effects(StagingId staging_id, const SlotSet& slots, std::string_view effects,
                        uint64_t max_staged_bytes = UINT64_MAX);
-  // Returns to the initial state, without effects. Breaks open streams and signals all watches.
+  // Returns to the initial state, without effects. Breaks open copiers and signals all watches.
   void clear();
 
   // Performs about `max_steps` steps of deferred freeing, each comparable to one key operation.
@@ -242,7 +242,7 @@ class Keyspace {
   friend class KeyReader;
   friend class KeyWatch;
   friend class KeyWriter;
-  friend class SlotStream;
+  friend class SlotCopier;
 
   // Each adds its effects to the open batch and applies them. The first returns whether that added
   // an element.
@@ -293,7 +293,7 @@ class Keyspace {
   KeyPrefetcher replay_prefetcher_{state_.tables};
   ByteBuffer open_effects_;
   KeyEventFlags event_classes_ = 0;
-  StreamRegistry streams_;
+  CopierRegistry copiers_;
   std::map<Slot, UnixTime> import_times_;        // See suppress_staged_expiries.
   std::vector<const Entry*> reclaimed_entries_;  // Kept for its capacity.
   uint64_t recent_write_count_ = 0;

@@ -307,8 +307,8 @@ void MigrationSource::begin_batch() {
 
 void MigrationSource::run_timers() {
   context_.jobs.outgoing.visit_records([this](const OutgoingMigration& job) {
-    if (const Session& session = get_session(job); session.stream && session.stream->is_broken()) {
-      restart_copy(job, session.stream->get_status().get_error().message);
+    if (const Session& session = get_session(job); session.copier && session.copier->is_broken()) {
+      restart_copy(job, session.copier->get_status().get_error().message);
     }
     if (job.can_roll_back()) {
       run_undecided_timers(job);

@@ -3,7 +3,7 @@
 #include <map>
 #include <memory>
 
-#include "storage/effects/slot_stream.h"
+#include "storage/effects/slot_copier.h"
 #include "transfer/chunk_window.h"
 #include "transfer/retry_timer.h"
 #include "util/recovery_epoch.h"
@@ -65,7 +65,7 @@ class MigrationSource {
     FormatVersion target_format_version = kFormatVersion1;
     RecoveryEpoch target_epoch;           // The latest in the target's progress messages.
     RecoveryEpoch prepared_target_epoch;  // In which the target has acknowledged the latest seal.
-    std::unique_ptr<SlotStream> stream;
+    std::unique_ptr<SlotCopier> copier;
     ChunkWindow window;
     // Once this many chunks are acknowledged, the target is at most one round trip behind.
     std::optional<uint64_t> catch_up_chunk_count;

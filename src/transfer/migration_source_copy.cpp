@@ -48,9 +48,9 @@ class HandoffLimiter {
 };
 
 // A small debt is left to the paced copy, so that ordinary writes do not widen its window.
-size_t count_unpaced_bytes(const SlotStream& stream) {
-  const StreamPacer& pacer = stream.get_pacer();
-  return pacer.exceeds_debt_limit() ? pacer.get_debt_bytes() : stream.get_backlog_bytes();
+size_t count_unpaced_bytes(const SlotCopier& copier) {
+  const CopyPacer& pacer = copier.get_pacer();
+  return pacer.exceeds_debt_limit() ? pacer.get_debt_bytes() : copier.get_backlog_bytes();
 }
 
 }  // namespace
@@ -67,11 +67,11 @@ KeyCounters sum_slot_counters(const Keyspace& keyspace, const SlotSet& slots) {
 
 uint64_t MigrationSource::get_pending_bytes(const OutgoingMigration& job) const {
   const auto position = sessions_.find(job.number);
-  if (position == sessions_.end() || !position->second.stream) {
+  if (position == sessions_.end() || !position->second.copier) {
     return 0;
   }
   const Session& session = position->second;
-  return session.window.get_unacknowledged_bytes() + session.stream->get_backlog_bytes();
+  return session.window.get_unacknowledged_bytes() + session.copier->get_backlog_bytes();
 }
 
 void MigrationSource::send_chunks() {
@@ -82,7 +82,7 @@ void MigrationSource::send_chunks() {
     if (session.is_accepted) {
       const OutgoingMigration* job = context_.jobs.outgoing.find_by_number(number);
       window_bytes_by_target[job->peer_shard_id] += session.window.get_unacknowledged_bytes();
-      if (job->state == SourceState::kCopying && !(session.stream && session.stream->is_broken())) {
+      if (job->state == SourceState::kCopying && !(session.copier && session.copier->is_broken())) {
         copying_jobs.emplace_back(job, &session);
       }
     }
@@ -97,9 +97,9 @@ void MigrationSource::send_chunks() {
     // Pacing applies to the copy alone, so that the copy advances under any rate of forwarded
     // writes.
     const TransferPacer& pacer = context_.pacer;
-    const size_t backlog_bytes = session->stream ? count_unpaced_bytes(*session->stream) : 0;
+    const size_t backlog_bytes = session->copier ? count_unpaced_bytes(*session->copier) : 0;
     // Many light writers can outrun both limits together, and nothing makes those wait.
-    const size_t forwarded_bytes = session->stream ? session->stream->get_backlog_bytes() : 0;
+    const size_t forwarded_bytes = session->copier ? session->copier->get_backlog_bytes() : 0;
     const size_t excess_bytes =
         forwarded_bytes < max_sent_bytes
             ? 0
@@ -142,7 +142,7 @@ void MigrationSource::send_chunks() {
     window_bytes += chunk_bytes;
     sent_bytes += chunk_bytes;
   }
-  // Freezing comes last, because no stream can be read after a change.
+  // Freezing comes last, because no copier can be read after a change.
   for (const OutgoingMigration* job : sealed_jobs) {
     freeze_slots(*job);
   }
@@ -150,22 +150,22 @@ void MigrationSource::send_chunks() {
 
 bool MigrationSource::send_next_chunk(const OutgoingMigration& job, Session& session,
                                       size_t target_bytes, bool may_seal) {
-  if (!session.stream) {
-    session.stream = std::make_unique<SlotStream>(context_.keyspace, job.slots, kMaxBacklogBytes,
+  if (!session.copier) {
+    session.copier = std::make_unique<SlotCopier>(context_.keyspace, job.slots, kMaxBacklogBytes,
                                                   session.target_format_version);
-    session.stream->get_pacer().set_min_stall_timeout(kTargetStallTimeout);
+    session.copier->get_pacer().set_min_stall_timeout(kTargetStallTimeout);
   }
   ByteBuffer effects;
-  session.stream->read_chunk(target_bytes, effects);
+  session.copier->read_chunk(target_bytes, effects);
 
   const ChunkWindow& window = session.window;
   std::optional<uint64_t> sealed_key_count;
-  if (session.stream->is_caught_up()) {
+  if (session.copier->is_caught_up()) {
     if (!session.catch_up_chunk_count) {
       session.catch_up_chunk_count = window.get_sent_count();
     }
     if (may_seal && window.get_acknowledged_count() >= *session.catch_up_chunk_count) {
-      session.stream->delete_aliases(effects);
+      session.copier->delete_aliases(effects);
       sealed_key_count = sum_slot_counters(context_.keyspace, job.slots).key_count;
     }
   } else {

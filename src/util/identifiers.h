@@ -52,7 +52,7 @@ using IncarnationId = Identifier<struct IncarnationIdTag>;
 using AddressEpoch = Ordinal<struct AddressEpochTag>;
 
 // Identifies one node's part of a host's shared log. Drawn at random.
-using SharedStreamId = Identifier<struct SharedStreamIdTag>;
+using SharedPartitionId = Identifier<struct SharedPartitionIdTag>;
 
 // Identifies a client connection. Never reused within a process.
 using ClientId = Identifier<struct ClientIdTag>;

@@ -40,17 +40,17 @@ DiskTrust assess_trust(const DirectoryState& state, uint64_t batch_count,
   return state.hard_state.is_active() ? DiskTrust::kVerified : DiskTrust::kUnverified;
 }
 
-// A directory whose log continues in the shared log is no more current than its stream there.
-DiskTrust limit_trust(DiskTrust trust, const std::optional<SharedStream>& stream,
+// A directory whose log continues in the shared log is no more current than its partition there.
+DiskTrust limit_trust(DiskTrust trust, const std::optional<SharedPartition>& partition,
                       Durability durability) {
   const bool may_have_lost_power =
       durability == Durability::kReplicated && trust == DiskTrust::kUnverified;
-  if (trust == DiskTrust::kEmpty || may_have_lost_power || (stream && stream->is_verified)) {
+  if (trust == DiskTrust::kEmpty || may_have_lost_power || (partition && partition->is_verified)) {
     return trust;
   }
   log_warning("the latest entries of the data directory are in a shared log that {}",
-              stream ? "may be an old copy" : "is missing or damaged");
-  return stream ? std::max(trust, DiskTrust::kUnverified) : DiskTrust::kDamaged;
+              partition ? "may be an old copy" : "is missing or damaged");
+  return partition ? std::max(trust, DiskTrust::kUnverified) : DiskTrust::kDamaged;
 }
 
 // Omits the leading segments that hold no entry after `checkpoint_index`.
@@ -76,12 +76,12 @@ DataDirectory::DataDirectory(FileSystem& file_system, MarkerStore& marker_store,
       state_store_(file_system) {}
 
 Result<LoadOutcome> DataDirectory::load_contents(StoredStateLoader& loader,
-                                                 const SharedStreamReader& read_stream) {
+                                                 const SharedPartitionReader& read_partition) {
   SLOTKV_CHECK(!writer_);
   // The previous process may have died between a directory operation and its sync.
   SLOTKV_RETURN_IF_ERROR(file_system_.sync_directory());
   SLOTKV_ASSIGN_OR_RETURN(const std::vector<std::string> names, file_system_.list_names());
-  const Status status = load_files(names, loader, read_stream);
+  const Status status = load_files(names, loader, read_partition);
   if (status) {
     return LoadOutcome::kLoaded;
   }
@@ -105,7 +105,7 @@ DiskCompletion DataDirectory::execute_request(const DiskRequest& request) {
 }
 
 Status DataDirectory::load_files(std::span<const std::string> names, StoredStateLoader& loader,
-                                 const SharedStreamReader& read_stream) {
+                                 const SharedPartitionReader& read_partition) {
   SLOTKV_RETURN_IF_ERROR(state_store_.load_state(names));
   const DirectoryState& state = state_store_.get_state();
   if (state.log_start.segment_number == 0) {
@@ -119,26 +119,27 @@ Status DataDirectory::load_files(std::span<const std::string> names, StoredState
   SLOTKV_ASSIGN_OR_RETURN(LoadedLog log, load_log(file_system_, state, reads_ahead_, loader));
   SLOTKV_ASSIGN_OR_RETURN(const std::optional<Marker> marker, marker_store_.read_marker());
   DiskTrust trust = assess_trust(state, log.layout.end.batch_count, marker);
-  std::optional<SharedStream> stream;
-  if (state.shared_stream_id && read_stream) {
-    SLOTKV_ASSIGN_OR_RETURN(stream, read_stream(state.shared_stream_id));
+  std::optional<SharedPartition> partition;
+  if (state.shared_partition_id && read_partition) {
+    SLOTKV_ASSIGN_OR_RETURN(partition, read_partition(state.shared_partition_id));
   }
-  if (state.shared_stream_id) {
-    trust = limit_trust(trust, stream, durability_);
+  if (state.shared_partition_id) {
+    trust = limit_trust(trust, partition, durability_);
   }
   const LogPosition last = log.last_position;
   SLOTKV_RETURN_IF_ERROR(begin_run(std::move(log), trust, marker));
-  if (state.shared_stream_id) {
-    SLOTKV_RETURN_IF_ERROR(absorb_stream(std::move(stream).value_or(SharedStream{}), last, loader));
+  if (state.shared_partition_id) {
+    SLOTKV_RETURN_IF_ERROR(
+        absorb_partition(std::move(partition).value_or(SharedPartition{}), last, loader));
   }
   loader.finish_loading(state.hard_state, trust);
   return {};
 }
 
-Status DataDirectory::absorb_stream(const SharedStream& stream, LogPosition last,
-                                    StoredStateLoader& loader) {
-  const WriteLog write{.entries = read_stream_continuation(stream.bytes.get_view(), last),
-                       .shared_stream_id = SharedStreamId{}};
+Status DataDirectory::absorb_partition(const SharedPartition& partition, LogPosition last,
+                                       StoredStateLoader& loader) {
+  const WriteLog write{.entries = read_partition_continuation(partition.bytes.get_view(), last),
+                       .shared_partition_id = SharedPartitionId{}};
   SLOTKV_RETURN_IF_ERROR(run_request(write));
   for (const LogEntry& entry : write.entries) {
     SLOTKV_RETURN_IF_ERROR(loader.load_entry(entry));
@@ -212,9 +213,9 @@ Status DataDirectory::run_request(const WriteLog& request) {
   if (request.requires_sync) {
     SLOTKV_RETURN_IF_ERROR(writer_->sync_log());
   }
-  if (request.shared_stream_id) {
+  if (request.shared_partition_id) {
     DirectoryState state = state_store_.get_state();
-    state.shared_stream_id = *request.shared_stream_id;
+    state.shared_partition_id = *request.shared_partition_id;
     SLOTKV_RETURN_IF_ERROR(write_state(state));
   }
   return update_marker();

@@ -22,8 +22,9 @@ enum class LoadOutcome : uint8_t {
   kQuarantined,
 };
 
-// Returns a stream of the shared log, or nullopt if that lacks it.
-using SharedStreamReader = std::function<Result<std::optional<SharedStream>>(SharedStreamId)>;
+// Returns a partition of the shared log, or nullopt if that lacks it.
+using SharedPartitionReader =
+    std::function<Result<std::optional<SharedPartition>>(SharedPartitionId)>;
 
 // A node's persistent state. Every call blocks until its I/O is done.
 class DataDirectory {
@@ -35,16 +36,17 @@ class DataDirectory {
   // Fails after an I/O error, for a newer format version, or if `loader` fails. The object must
   // then not be used again.
   Result<LoadOutcome> load_contents(StoredStateLoader& loader,
-                                    const SharedStreamReader& read_stream = {});
+                                    const SharedPartitionReader& read_partition = {});
 
   // Requires LoadOutcome::kLoaded. One thread for each lane may call it concurrently.
   DiskCompletion execute_request(const DiskRequest& request);
 
  private:
   Status load_files(std::span<const std::string> names, StoredStateLoader& loader,
-                    const SharedStreamReader& read_stream);
-  // Appends the entries that only `stream` holds, and ends the dependency on it.
-  Status absorb_stream(const SharedStream& stream, LogPosition last, StoredStateLoader& loader);
+                    const SharedPartitionReader& read_partition);
+  // Appends the entries that only `partition` holds, and ends the dependency on it.
+  Status absorb_partition(const SharedPartition& partition, LogPosition last,
+                          StoredStateLoader& loader);
   Status create_log();
   // Records a new run ID, and opens the log for writing.
   Status begin_run(LoadedLog log, DiskTrust trust, const std::optional<Marker>& marker);

@@ -65,9 +65,9 @@ struct WriteLog {
   std::optional<HardState> hard_state;
   // Consecutive. If the log already has the first one's index, that suffix is replaced.
   std::vector<LogEntry> entries;
-  // Stored after the entries. Unless it is zero, the log may continue in this stream of the shared
-  // log.
-  std::optional<SharedStreamId> shared_stream_id;
+  // Stored after the entries. Unless it is zero, the log may continue in this partition of the
+  // shared log.
+  std::optional<SharedPartitionId> shared_partition_id;
   // No commit waits for this write, and it is no reason to prewrite a segment.
   bool is_background = false;
   // With Durability::kReplicated: the whole log must be synced before the write completes.

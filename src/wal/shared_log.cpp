@@ -40,11 +40,11 @@ Batch read_batch(std::string_view file, size_t offset) {
   return batch;
 }
 
-bool apply_records(std::string_view records, SharedStreamTable& streams) {
+bool apply_records(std::string_view records, SharedPartitionTable& partitions) {
   for (ByteReader reader(records); !reader.is_at_end();) {
-    StreamRecord record;
+    PartitionRecord record;
     read_value(reader, record, kFormatVersion2);
-    if (reader.has_failed() || !streams.apply_record(record)) {
+    if (reader.has_failed() || !partitions.apply_record(record)) {
       return false;
     }
   }
@@ -56,7 +56,7 @@ bool replay_file(std::string_view file, SharedLogContents& contents) {
   size_t offset = 0;
   Batch batch = read_batch(file, offset);
   do {
-    if (!apply_records(batch.records, contents.streams)) {
+    if (!apply_records(batch.records, contents.partitions)) {
       return false;
     }
     contents.sequence = batch.sequence;
@@ -123,40 +123,40 @@ std::string format_shared_log_name(size_t file_index) {
   return format_text("shared-log-{}", file_index);
 }
 
-std::optional<SharedStream> copy_stream(const SharedStream* stream) {
-  if (stream == nullptr) {
+std::optional<SharedPartition> copy_partition(const SharedPartition* partition) {
+  if (partition == nullptr) {
     return std::nullopt;
   }
-  SharedStream copy{stream->is_verified};
-  copy.bytes.append(stream->bytes.get_view());
+  SharedPartition copy{partition->is_verified};
+  copy.bytes.append(partition->bytes.get_view());
   return copy;
 }
 
-Status SharedStreamTable::apply_record(const StreamRecord& record) {
-  const auto position = streams_.find(record.stream_id);
-  if (record.operation == StreamOperation::kClose) {
-    streams_.erase(record.stream_id);
+Status SharedPartitionTable::apply_record(const PartitionRecord& record) {
+  const auto position = partitions_.find(record.partition_id);
+  if (record.operation == PartitionOperation::kClose) {
+    partitions_.erase(record.partition_id);
     return {};
   }
   const bool is_opening = record.is_opening();
-  if (is_opening != (position == streams_.end())) {
-    return make_error("stream {:x} is {} open", record.stream_id.value,
+  if (is_opening != (position == partitions_.end())) {
+    return make_error("partition {:x} is {} open", record.partition_id.value,
                       is_opening ? "already" : "not");
   }
   if (is_opening) {
     std::optional<StreamOwner> owner = decode_value<StreamOwner>(record.appended_bytes);
     if (!owner) {
-      return make_error("stream {:x} has a malformed owner", record.stream_id.value);
+      return make_error("partition {:x} has a malformed owner", record.partition_id.value);
     }
-    streams_[record.stream_id] = {record.operation == StreamOperation::kOpen, ++open_count_,
-                                  *std::move(owner)};
+    partitions_[record.partition_id] = {record.operation == PartitionOperation::kOpen,
+                                        ++open_count_, *std::move(owner)};
     return {};
   }
   ByteBuffer& bytes = position->second.bytes;
   if (record.released_bytes > bytes.size() ||
-      bytes.size() + record.appended_bytes.size() > kMaxSharedStreamBytes) {
-    return make_error("stream {:x} with {} bytes cannot release {} and append {}",
-                      record.stream_id.value, bytes.size(), record.released_bytes,
+      bytes.size() + record.appended_bytes.size() > kMaxSharedPartitionBytes) {
+    return make_error("partition {:x} with {} bytes cannot release {} and append {}",
+                      record.partition_id.value, bytes.size(), record.released_bytes,
                       record.appended_bytes.size());
   }
   bytes.consume_front(record.released_bytes);
@@ -164,48 +164,50 @@ Status SharedStreamTable::apply_record(const StreamRecord& record) {
   return {};
 }
 
-const SharedStream* SharedStreamTable::find_stream(SharedStreamId id) const {
-  const auto position = streams_.find(id);
-  return position == streams_.end() ? nullptr : &position->second;
+const SharedPartition* SharedPartitionTable::find_partition(SharedPartitionId id) const {
+  const auto position = partitions_.find(id);
+  return position == partitions_.end() ? nullptr : &position->second;
 }
 
-bool SharedStreamTable::has_conflicting_owner(const StreamRecord& record) const {
+bool SharedPartitionTable::has_conflicting_owner(const PartitionRecord& record) const {
   const auto owner =
       record.is_opening() ? decode_value<StreamOwner>(record.appended_bytes) : std::nullopt;
   // Either of the two may have a membership from before the other joined.
-  return owner && std::ranges::any_of(streams_, [&](const auto& entry) {
-           const StreamOwner& other = entry.second.owner;
+  return owner && std::ranges::any_of(partitions_, [&](const auto& entry) {
+           const PartitionOwner& other = entry.second.owner;
            return std::ranges::count(owner->peer_ids, other.node_id) +
                       std::ranges::count(other.peer_ids, owner->node_id) >
                   0;
          });
 }
 
-std::vector<SharedStreamId> SharedStreamTable::list_stream_ids() const {
-  std::vector<SharedStreamId> ids;
-  ids.reserve(streams_.size());
-  for (const auto& [id, stream] : streams_) {
+std::vector<SharedPartitionId> SharedPartitionTable::list_partition_ids() const {
+  std::vector<SharedPartitionId> ids;
+  ids.reserve(partitions_.size());
+  for (const auto& [id, partition] : partitions_) {
     ids.push_back(id);
   }
-  std::ranges::sort(ids, {}, [this](SharedStreamId id) { return streams_.at(id).open_order; });
+  std::ranges::sort(ids, {},
+                    [this](SharedPartitionId id) { return partitions_.at(id).open_order; });
   return ids;
 }
 
-void SharedStreamTable::mark_unverified() {
-  for (auto& [id, stream] : streams_) {
-    stream.is_verified = false;
+void SharedPartitionTable::mark_unverified() {
+  for (auto& [id, partition] : partitions_) {
+    partition.is_verified = false;
   }
 }
 
-void SharedStreamTable::append_snapshot(ByteBuffer& output) const {
-  for (const SharedStreamId id : list_stream_ids()) {
-    const SharedStream& stream = streams_.at(id);
-    append_value(
-        output,
-        StreamRecord{stream.is_verified ? StreamOperation::kOpen : StreamOperation::kOpenUnverified,
-                     id, 0, encode_value(stream.owner)},
-        kFormatVersion2);
-    append_value(output, StreamRecord{StreamOperation::kAppend, id, 0, stream.bytes.get_view()},
+void SharedPartitionTable::append_snapshot(ByteBuffer& output) const {
+  for (const SharedPartitionId id : list_partition_ids()) {
+    const SharedPartition& partition = partitions_.at(id);
+    append_value(output,
+                 PartitionRecord{partition.is_verified ? PartitionOperation::kOpen
+                                                       : PartitionOperation::kOpenUnverified,
+                                 id, 0, encode_value(partition.owner)},
+                 kFormatVersion2);
+    append_value(output,
+                 PartitionRecord{PartitionOperation::kAppend, id, 0, partition.bytes.get_view()},
                  kFormatVersion2);
   }
 }
@@ -216,7 +218,8 @@ void encode_shared_batch(uint64_t log_id, uint64_t sequence, std::string_view re
   const size_t padding_bytes = (block_bytes - used_bytes % block_bytes) % block_bytes;
   output.clear();
   append_fixed<uint32_t>(output, 0);
-  // Version 3 has the same layout, and a node of version 2 may still have to read its stream here.
+  // Version 3 has the same layout, and a node of version 2 may still have to read its partition
+  // here.
   append_fixed<uint32_t>(output, kFormatVersion2);
   append_fixed(output, log_id);
   append_fixed(output, sequence);
@@ -247,13 +250,13 @@ Result<SharedLogContents> load_shared_log(FileSystem& file_system, MarkerStore& 
     return SharedLogContents{.sequence = contents.sequence, .file_index = contents.file_index};
   }
   if (!has_marker) {
-    contents.streams.mark_unverified();
+    contents.partitions.mark_unverified();
   }
   return contents;
 }
 
-void append_stream_write(ByteBuffer& output, Term previous_term,
-                         std::span<const LogEntry> entries) {
+void append_partition_write(ByteBuffer& output, Term previous_term,
+                            std::span<const LogEntry> entries) {
   append_varint(output, previous_term.value);
   append_varint(output, entries.size());
   for (const LogEntry& entry : entries) {
@@ -262,9 +265,10 @@ void append_stream_write(ByteBuffer& output, Term previous_term,
 }
 
 // Equal positions imply equal prefixes, so the result is a log that this node has had.
-std::vector<LogEntry> read_stream_continuation(std::string_view stream_bytes, LogPosition last) {
+std::vector<LogEntry> read_partition_continuation(std::string_view partition_bytes,
+                                                  LogPosition last) {
   std::vector<LogEntry> entries;
-  for (ByteReader reader(stream_bytes); !reader.is_at_end();) {
+  for (ByteReader reader(partition_bytes); !reader.is_at_end();) {
     Term previous_term{reader.read_varint()};
     for (uint64_t count = reader.read_varint(); count > 0; --count) {
       Result<LogEntry> entry = LogEntry::read_from(reader);

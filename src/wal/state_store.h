@@ -30,7 +30,7 @@ struct DirectoryState {
   uint64_t inherited_batch_count = 0;
 
   static constexpr size_t kVersion1FieldCount = 9;
-  SharedStreamId shared_stream_id;  // See WriteLog.
+  SharedPartitionId shared_partition_id;  // See WriteLog.
 };
 
 // Keeps a DirectoryState in two files, which are overwritten one after the other. Unlike a rename,

@@ -99,7 +99,7 @@ def test_shards_serve_without_their_agents(cluster, load, choose_size, fault, re
     load.finish()
 
 
-def test_killed_node_recovers_its_stream_and_harms_no_neighbor(cluster, load, choose_size):
+def test_killed_node_recovers_its_partition_and_harms_no_neighbor(cluster, load, choose_size):
     random_seed = choose_size(short=1, full=random.getrandbits(32))
     print(f"fault schedule: {random_seed=}")
     generator = random.Random(random_seed)
@@ -117,7 +117,7 @@ def test_killed_node_recovers_its_stream_and_harms_no_neighbor(cluster, load, ch
     load.finish()
 
 
-def test_killed_node_recovers_its_stream_beside_a_paused_agent(cluster, load):
+def test_killed_node_recovers_its_partition_beside_a_paused_agent(cluster, load):
     node = cluster.shards[0].wait_for_primary()
     wait_until_sharing([node])
     node.kill()
@@ -132,7 +132,7 @@ def test_killed_node_recovers_its_stream_beside_a_paused_agent(cluster, load):
     load.finish()
 
 
-def test_paused_replica_neither_pins_the_shared_log_nor_loses_its_stream(
+def test_paused_replica_neither_pins_the_shared_log_nor_loses_its_partition(
     start_fault_cluster, start_load, choose_size
 ):
     # An agent ticks only for two or more nodes, so a host needs three.
@@ -263,7 +263,7 @@ def test_members_of_one_shard_never_share_one_log(start_fault_cluster, start_loa
 
     wait_until(
         lambda: "another member of its shard" in first.read_log() + second.read_log(),
-        "the agent has refused a stream",
+        "the agent has refused a partition",
         SHARING_TIMEOUT_SECONDS,
     )
     if "another member of its shard" in first.read_log():

@@ -9,7 +9,7 @@ from faults.node_faults import NODE_FAULTS, FaultTarget, wait_for_write
 
 
 def reset_proxy_links(node):
-    """Closes each link that has a stream. CLIENT LIST shows both with the same address."""
+    """Closes each link that has a circuit. CLIENT LIST shows both with the same address."""
     addresses = Counter(re.findall(r" addr=(\S+)", node.execute("CLIENT", "LIST")))
     for address, connection_count in addresses.items():
         if connection_count > 1:

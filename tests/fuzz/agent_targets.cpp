@@ -12,23 +12,23 @@ namespace {
 
 constexpr uint16_t kFaultyPort = 10;
 constexpr uint16_t kNeighborPort = 11;
-constexpr SharedStreamId kStreamId{5};
-constexpr SharedStreamId kNeighborStreamId{7};
+constexpr SharedPartitionId kPartitionId{5};
+constexpr SharedPartitionId kNeighborPartitionId{7};
 
-std::string encode_record(const StreamRecord& record) {
+std::string encode_record(const PartitionRecord& record) {
   ByteBuffer buffer;
   append_value(buffer, record, kFormatVersion2);
   return std::string(buffer.get_view());
 }
 
-std::vector<std::string> list_valid_records(SharedStreamId id) {
+std::vector<std::string> list_valid_records(SharedPartitionId id) {
   ByteBuffer write;
-  append_stream_write(write, Term{}, make_write(1, {"first", "second"}).entries);
-  return {encode_record({StreamOperation::kOpen, id, 0,
-                         encode_value(StreamOwner{NodeId{id.value}, {NodeId{99}}})}),
-          encode_record({StreamOperation::kAppend, id, 0, "xy"}),
-          encode_record({StreamOperation::kRelease, id, 2}),
-          encode_record({StreamOperation::kAppend, id, 0, write.get_view()})};
+  append_partition_write(write, Term{}, make_write(1, {"first", "second"}).entries);
+  return {encode_record({PartitionOperation::kOpen, id, 0,
+                         encode_value(PartitionOwner{NodeId{id.value}, {NodeId{99}}})}),
+          encode_record({PartitionOperation::kAppend, id, 0, "xy"}),
+          encode_record({PartitionOperation::kRelease, id, 2}),
+          encode_record({PartitionOperation::kAppend, id, 0, write.get_view()})};
 }
 
 void write_request(RingWriter& ring, NodeRequest kind, std::string_view body) {
@@ -44,18 +44,18 @@ std::string make_routed_message(std::string_view message) {
   return std::string(buffer.get_view());
 }
 
-// A ticking agent with one correct node, which has a durable stream.
+// A ticking agent with one correct node, which has a durable partition.
 struct FuzzedHost {
   FuzzedHost() {
     while (!agent.get_agent().is_ticking()) {
       run_iterations(1);
     }
     RingWriter ring(neighbor->memory.to_agent);
-    for (const std::string& record : list_valid_records(kNeighborStreamId)) {
+    for (const std::string& record : list_valid_records(kNeighborPartitionId)) {
       write_request(ring, NodeRequest::kLogRecord, record);
     }
     run_iterations(8);
-    neighbor_bytes = agent.get_streams().find_stream(kNeighborStreamId)->bytes.get_view();
+    neighbor_bytes = agent.get_partitions().find_partition(kNeighborPartitionId)->bytes.get_view();
   }
 
   void run_iterations(int count) {
@@ -68,9 +68,9 @@ struct FuzzedHost {
   void check_neighbor() {
     run_iterations(8);
     const Result<SharedLogContents> contents = load_shared_log(file_system, marker_store);
-    const SharedStream* stream = contents->streams.find_stream(kNeighborStreamId);
-    SLOTKV_CHECK(neighbor->is_connected && stream != nullptr &&
-                 stream->bytes.get_view() == neighbor_bytes);
+    const SharedPartition* partition = contents->partitions.find_partition(kNeighborPartitionId);
+    SLOTKV_CHECK(neighbor->is_connected && partition != nullptr &&
+                 partition->bytes.get_view() == neighbor_bytes);
   }
 
   MemoryFileSystem file_system{1};
@@ -95,7 +95,7 @@ void run_ring_input(std::string_view input) {
 std::vector<std::string> make_ring_corpus() {
   const auto memory = std::make_unique<RingMemory>();
   RingWriter ring(*memory);
-  for (const std::string& record : list_valid_records(kStreamId)) {
+  for (const std::string& record : list_valid_records(kPartitionId)) {
     write_request(ring, NodeRequest::kLogRecord, record);
   }
   ByteBuffer send_request;
@@ -103,7 +103,8 @@ std::vector<std::string> make_ring_corpus() {
   send_request.append(make_routed_message("message"));
   write_request(ring, NodeRequest::kSend, send_request.get_view());
   write_request(ring, NodeRequest::kSendAfterSync, send_request.get_view());
-  write_request(ring, NodeRequest::kLogRecord, encode_record({StreamOperation::kClose, kStreamId}));
+  write_request(ring, NodeRequest::kLogRecord,
+                encode_record({PartitionOperation::kClose, kPartitionId}));
   return {std::string(sizeof(int32_t), '\0') +
           std::string(memory->bytes.data(), memory->write_offset)};
 }
@@ -166,10 +167,10 @@ void run_file_input(std::string_view input) {
   if (!contents) {
     return;
   }
-  for (const SharedStreamId id : contents->streams.list_stream_ids()) {
-    const SharedStream& stream = *contents->streams.find_stream(id);
-    SLOTKV_CHECK(!stream.is_verified && stream.bytes.size() <= kMaxSharedStreamBytes);
-    SLOTKV_CHECK(are_consecutive(read_stream_continuation(stream.bytes.get_view(), {})));
+  for (const SharedPartitionId id : contents->partitions.list_partition_ids()) {
+    const SharedPartition& partition = *contents->partitions.find_partition(id);
+    SLOTKV_CHECK(!partition.is_verified && partition.bytes.size() <= kMaxSharedPartitionBytes);
+    SLOTKV_CHECK(are_consecutive(read_partition_continuation(partition.bytes.get_view(), {})));
   }
 }
 
@@ -177,7 +178,7 @@ std::vector<std::string> make_file_corpus() {
   std::string file(1, '\0');
   std::string records(1, '\1');
   uint64_t sequence = 0;
-  for (const std::string& record : list_valid_records(kStreamId)) {
+  for (const std::string& record : list_valid_records(kPartitionId)) {
     file += encode_batch(++sequence, record);
     records += record;
   }

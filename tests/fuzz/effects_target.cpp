@@ -4,7 +4,7 @@
 #include <tuple>
 
 #include "fuzz/fuzz_target.h"
-#include "storage/effects/slot_stream.h"
+#include "storage/effects/slot_copier.h"
 #include "storage/key_writer.h"
 
 namespace slotkv::fuzz {
@@ -64,7 +64,7 @@ std::vector<std::string> make_corpus() {
     keyspace.seal_batch();
 
     ByteBuffer chunk;
-    SlotStream(keyspace, get_slots(), SIZE_MAX, kLatestFormatVersion)
+    SlotCopier(keyspace, get_slots(), SIZE_MAX, kLatestFormatVersion)
         .read_chunk(/*target_bytes=*/100'000, chunk);
     corpus.emplace_back(chunk.get_view());
   }

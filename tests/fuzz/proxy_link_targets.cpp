@@ -53,9 +53,10 @@ std::vector<std::string> make_request_corpus() {
   append_frame(frames, {.kind = FrameKind::kSegmentCopy}, encode_request_frames());
   append_frame(frames, {.kind = FrameKind::kIdentity}, encode_value(LinkIdentity{1, 1}));
   append_frame(frames, {.kind = FrameKind::kView}, encode_value(ProxyView{1, {{kAllSlots, 1}}}));
-  append_frame(frames, {.stream_index = 1, .allows_replica_reads = true, .value = 99}, "GET a\r\n");
-  append_frame(frames, {.kind = FrameKind::kClose, .stream_index = 1});
-  append_frame(frames, {.stream_index = 1}, "QUIT\r\n");
+  append_frame(frames, {.circuit_index = 1, .allows_replica_reads = true, .value = 99},
+               "GET a\r\n");
+  append_frame(frames, {.kind = FrameKind::kClose, .circuit_index = 1});
+  append_frame(frames, {.circuit_index = 1}, "QUIT\r\n");
   return {encode_request_frames(), std::string(frames.get_view())};
 }
 
@@ -157,7 +158,7 @@ std::vector<std::string> make_segment_corpus() {
   LinkChannel channel;
   std::string input;
   for (uint16_t index = 0; index < 3; ++index) {
-    channel.add_frame({.stream_index = index}, "GET a\r\n");
+    channel.add_frame({.circuit_index = index}, "GET a\r\n");
     input += channel.create_segment(kToken, /*node_port=*/1);
   }
   return {input};

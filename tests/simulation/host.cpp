@@ -70,15 +70,15 @@ void Host::close_connection(const Machine& machine, std::shared_ptr<TestAttachme
 
 void Host::wake_agent() { schedule_iteration(world_.draw_duration(5us, 100us)); }
 
-Result<std::optional<SharedStream>> Host::recover_stream(SharedStreamId id) {
+Result<std::optional<SharedPartition>> Host::recover_partition(SharedPartitionId id) {
   if (is_agent_paused()) {
     return make_error("the agent of {} is paused", endpoint_.host);
   }
   if (agent_) {
-    return copy_stream(agent_->get_agent().recover_stream(id));
+    return copy_partition(agent_->get_agent().recover_partition(id));
   }
   SLOTKV_ASSIGN_OR_RETURN(const SharedLogContents contents, load_shared_log(disk_, marker_store_));
-  return copy_stream(contents.streams.find_stream(id));
+  return copy_partition(contents.partitions.find_partition(id));
 }
 
 void Host::schedule_agent_event(Duration delay, std::function<void()> event) {

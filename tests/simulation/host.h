@@ -45,8 +45,8 @@ class Host {
   // The agent learns after a delay that the process with `attachment` has ended.
   void close_connection(const Machine& machine, std::shared_ptr<TestAttachment> attachment);
   void wake_agent();
-  Result<std::optional<SharedStream>> recover_stream(SharedStreamId id);
-  // Whether a fault makes recover_stream fail.
+  Result<std::optional<SharedPartition>> recover_partition(SharedPartitionId id);
+  // Whether a fault makes recover_partition fail.
   bool can_block_recovery() {
     return is_agent_paused() || disk_.get_faults().error_probability > 0;
   }

@@ -10,9 +10,9 @@ constexpr Duration kMinIterationTime = 10us;
 constexpr Duration kMaxWakeupLatency = 200us;
 constexpr size_t kMaxIdleIterations = 2000;
 
-std::optional<SharedStreamId> find_stream_name(const DiskRequest& request) {
+std::optional<SharedPartitionId> find_partition_name(const DiskRequest& request) {
   const auto* write = std::get_if<WriteLog>(&request);
-  return write != nullptr ? write->shared_stream_id : std::nullopt;
+  return write != nullptr ? write->shared_partition_id : std::nullopt;
 }
 
 bool stores_log(const DiskRequest& request) {
@@ -225,7 +225,7 @@ void Machine::submit_request(DiskRequest request) {
   const DiskLane lane = get_lane(request);
   std::deque<DiskRequest>& requests = process_->disk_lanes[static_cast<size_t>(lane)];
   may_depend_on_shared_log_ |=
-      static_cast<bool>(find_stream_name(request).value_or(SharedStreamId{}));
+      static_cast<bool>(find_partition_name(request).value_or(SharedPartitionId{}));
   requests.push_back(std::move(request));
   if (requests.size() == 1) {
     schedule_disk_request(lane);
@@ -274,17 +274,18 @@ Status Machine::load_node() {
   AgentClient& agent = process_->agent.emplace(
       static_cast<AgentSignals&>(*this), static_cast<DiskQueue&>(*this),
       static_cast<PeerSender&>(*this), get_address().get_peer_endpoint(), random());
-  const auto read_stream = [&](SharedStreamId id) -> Result<std::optional<SharedStream>> {
-    agent.get_log().discard_stream(id);
-    SLOTKV_ASSIGN_OR_RETURN(std::optional<SharedStream> stream, host_->recover_stream(id));
-    ++(stream ? agent_coverage_.recovered_stream_count : agent_coverage_.missing_stream_count);
-    return stream;
+  const auto read_partition = [&](SharedPartitionId id) -> Result<std::optional<SharedPartition>> {
+    agent.get_log().discard_partition(id);
+    SLOTKV_ASSIGN_OR_RETURN(std::optional<SharedPartition> partition, host_->recover_partition(id));
+    ++(partition ? agent_coverage_.recovered_partition_count
+                 : agent_coverage_.missing_partition_count);
+    return partition;
   };
   for (LoadOutcome outcome = LoadOutcome::kQuarantined; outcome != LoadOutcome::kLoaded;) {
     process_->node.emplace(settings_, NodeIo{*this, agent.get_links(), agent.get_log(), *this},
                            clock_.read_clocks(), random());
     const Result<LoadOutcome> result =
-        process_->directory->load_contents(process_->node->get_loader(), read_stream);
+        process_->directory->load_contents(process_->node->get_loader(), read_partition);
     SLOTKV_RETURN_IF_ERROR(result);
     outcome = *result;
   }
@@ -433,7 +434,7 @@ void Machine::run_disk_request(DiskLane lane) {
   std::deque<DiskRequest>& requests = process_->disk_lanes[static_cast<size_t>(lane)];
   process_->completions.push_back(process_->directory->execute_request(requests.front()));
   if (process_->completions.back().status &&
-      find_stream_name(requests.front()) == SharedStreamId{}) {
+      find_partition_name(requests.front()) == SharedPartitionId{}) {
     may_depend_on_shared_log_ = false;
   }
   has_stored_log_ |= process_->completions.back().status && stores_log(requests.front());

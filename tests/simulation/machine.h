@@ -57,7 +57,7 @@ class Machine final : public SocketServer,
 
   // The sums over all processes so far.
   const AgentCoverage& get_agent_coverage() const { return agent_coverage_; }
-  // Whether the data directory may name a stream of the host's shared log.
+  // Whether the data directory may name a partition of the host's shared log.
   bool may_depend_on_shared_log() const { return may_depend_on_shared_log_; }
 
   // Each does nothing if the machine is already in that state.

@@ -56,7 +56,7 @@ class TestAgent final : NodeSignals, PeerSender {
 
   HostAgent& get_agent() { return agent_; }
   MemorySharedLog& get_device() { return device_; }
-  const SharedStreamTable& get_streams() const { return log_.get_streams(); }
+  const SharedPartitionTable& get_partitions() const { return log_.get_partitions(); }
 
   // Replaces an earlier attachment with `port`.
   std::shared_ptr<TestAttachment> attach_node(uint16_t port);

@@ -38,12 +38,12 @@ WriteLog make_write(uint64_t first_index, const std::vector<std::string>& payloa
   return request;
 }
 
-Status TestDisk::restart_process(const SharedStreamReader& read_stream) {
+Status TestDisk::restart_process(const SharedPartitionReader& read_partition) {
   directory.emplace(file_system, marker_store, options, random());
   while (true) {
     loaded = {};
     SLOTKV_ASSIGN_OR_RETURN(const LoadOutcome outcome,
-                            directory->load_contents(loaded, read_stream));
+                            directory->load_contents(loaded, read_partition));
     if (outcome == LoadOutcome::kLoaded) {
       return {};
     }

@@ -38,7 +38,7 @@ struct TestDisk {
   explicit TestDisk(uint64_t seed = 1) : random(seed), file_system(random()) {}
 
   // Starts a new process, which loads a second time after a quarantine.
-  Status restart_process(const SharedStreamReader& read_stream = {});
+  Status restart_process(const SharedPartitionReader& read_partition = {});
   void lose_power();
   Status run_request(const DiskRequest& request);
   // Also performs the maintenance that the request asks for.

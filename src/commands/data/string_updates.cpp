@@ -75,7 +75,7 @@ size_t count_common_suffix(std::string_view left, std::string_view right) {
 
 bool can_splice(const WriteContext& context) {
   return context.format_version >= kFormatVersion2 &&
-         context.writer.get_keyspace().get_min_stream_version() >= kFormatVersion2;
+         context.writer.get_keyspace().get_min_copier_version() >= kFormatVersion2;
 }
 
 // A splice must insert something, so the common prefix and suffix leave one byte of `new_value`.

@@ -1,4 +1,4 @@
-#include "commands/backup_stream.h"
+#include "commands/backup_copier.h"
 #include "commands/command_families.h"
 #include "commands/server_context.h"
 #include "replication/replicated_log.h"
@@ -24,13 +24,13 @@ void execute_backup_begin(ServerContext& context, ReplyWriter& reply) {
   if (node.awaits_handoff_survey || !node.disputed_slots.is_empty()) {
     return reply.write_error("CLUSTERDOWN The owner of a slot is unknown after a forced recovery");
   }
-  if (const std::shared_ptr<BackupStream> other_backup = node.backup.lock()) {
+  if (const std::shared_ptr<BackupCopier> other_backup = node.backup.lock()) {
     if (node.now.monotonic < other_backup->get_last_read_time() + kBackupIdleTimeout) {
       return reply.write_error(kBackupBusyError);
     }
-    other_backup->cancel_stream({"it was idle, and another backup has replaced it"});
+    other_backup->cancel_copy({"it was idle, and another backup has replaced it"});
   }
-  BackupStream::Options options{
+  BackupCopier::Options options{
       .id = (node.statistics.run_id + context.session.id.value) & INT64_MAX,
       .follows_writes = follows_writes,
       .max_backlog_bytes = node.settings.replication.max_backlog_bytes};
@@ -40,13 +40,13 @@ void execute_backup_begin(ServerContext& context, ReplyWriter& reply) {
     options.format_version = kFormatVersion2;
   }
   node.backup = context.session.backup =
-      std::make_shared<BackupStream>(options, node.now.monotonic);
+      std::make_shared<BackupCopier>(options, node.now.monotonic);
   follows_writes ? reply.write_integer(static_cast<int64_t>(options.id)) : reply.write_ok();
 }
 
 // BACKUP READ. The reply is held as a read's is, so a client receives only committed effects.
 void execute_backup_read(ServerContext& context, ReplyWriter& reply) {
-  std::shared_ptr<BackupStream>& backup = context.session.backup;
+  std::shared_ptr<BackupCopier>& backup = context.session.backup;
   if (!backup) {
     return reply.write_error("ERR BACKUP READ without BACKUP BEGIN");
   }
@@ -78,8 +78,8 @@ void execute_backup_read(ServerContext& context, ReplyWriter& reply) {
 }
 
 // Returns the stream whose ID is argument 2, or writes an error and returns null.
-std::shared_ptr<BackupStream> find_backup_stream(ServerContext& context, ReplyWriter& reply) {
-  std::shared_ptr<BackupStream> backup = context.node.backup.lock();
+std::shared_ptr<BackupCopier> find_backup_copier(ServerContext& context, ReplyWriter& reply) {
+  std::shared_ptr<BackupCopier> backup = context.node.backup.lock();
   if (!backup || context.arguments[2] != std::to_string(backup->get_options().id) ||
       context.node.log.get_serving_role() != ServingRole::kPrimary) {
     reply.write_error(make_error("ERR this node is not a primary with backup stream '{}'",
@@ -95,7 +95,7 @@ void write_cut_status(const Status& status, ReplyWriter& reply) {
 
 // BACKUP PREPARE id
 void execute_backup_prepare(ServerContext& context, ReplyWriter& reply) {
-  if (const std::shared_ptr<BackupStream> backup = find_backup_stream(context, reply)) {
+  if (const std::shared_ptr<BackupCopier> backup = find_backup_copier(context, reply)) {
     write_cut_status(backup->prepare_cut(context.node.now.monotonic + kCutPreparationTimeout),
                      reply);
   }
@@ -108,7 +108,7 @@ void execute_backup_pause(ServerContext& context, ReplyWriter& reply) {
     return reply.write_error(
         make_error("ERR milliseconds must be an integer from 1 to {}", kMaxBackupPauseMs));
   }
-  if (const std::shared_ptr<BackupStream> backup = find_backup_stream(context, reply)) {
+  if (const std::shared_ptr<BackupCopier> backup = find_backup_copier(context, reply)) {
     write_cut_status(backup->pause_writes(context.node.now.monotonic + Milliseconds(*duration_ms)),
                      reply);
   }
@@ -117,7 +117,7 @@ void execute_backup_pause(ServerContext& context, ReplyWriter& reply) {
 // BACKUP RESUME id. The reply is held as a read's is, so it shows that the cut is committed, and
 // that no later primary had committed anything when the command was sent.
 void execute_backup_resume(ServerContext& context, ReplyWriter& reply) {
-  const std::shared_ptr<BackupStream> backup = find_backup_stream(context, reply);
+  const std::shared_ptr<BackupCopier> backup = find_backup_copier(context, reply);
   if (!backup) {
     return;
   }

@@ -137,7 +137,7 @@ bool is_well_formed(const Effect& effect) {
     case EffectKind::kReserveString:
       return effect.index <= kMaxValueBytes - effect.value.size();
     case EffectKind::kSpliceString:
-      return !effect.value.empty();  // The prefix that a stream has sent must not become empty.
+      return !effect.value.empty();  // The prefix that a copier has sent must not become empty.
     case EffectKind::kSetElement:
       return has_named_elements && is_valid_element_value(effect.type, effect.value);
     case EffectKind::kAddElements:

@@ -1,6 +1,6 @@
 #pragma once
 
-// The redo format of the log, checkpoints and migration streams. docs/storage.md specifies it.
+// The redo format of the log, checkpoints and migration copiers. docs/storage.md specifies it.
 
 #include <cstdint>
 #include <span>

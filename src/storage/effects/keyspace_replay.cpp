@@ -95,7 +95,7 @@ Status Keyspace::apply_effects(std::string_view effects) {
     for (std::span remainder = window; !remainder.empty();) {
       if (const Effect& next = remainder.front().effect;
           next.kind == EffectKind::kPublishStagedSlot) {
-        streams_.prepare_publication(next);
+        copiers_.prepare_publication(next);
       }
       const uint64_t old_allocated_bytes = get_allocated_bytes();
       const size_t count = apply_leading_effects(state_, remainder);
@@ -104,14 +104,14 @@ Status Keyspace::apply_effects(std::string_view effects) {
         return make_inapplicable_error(remainder.front().effect);
       }
       for (const auto& [effect, key, is_continuation] :
-           remainder.first(streams_.is_empty() ? 0 : count)) {
-        streams_.forward_effect(effect, key);
+           remainder.first(copiers_.is_empty() ? 0 : count)) {
+        copiers_.forward_effect(effect, key);
       }
       remainder = remainder.subspan(count);
     }
     return {};
   };
-  streams_.begin_batch(effects.size());
+  copiers_.begin_batch(effects.size());
   const uint64_t initial_allocated_bytes = get_allocated_bytes();
   state_.undo_log.set_recording(false);
   Status status = decode_in_windows(effects, get_hasher(), apply_window);

@@ -1,7 +1,7 @@
 #pragma once
 
 // The only code that changes replicated state. A primary's primitives, a replica's log entries and
-// received stream chunks all pass through it, so they cannot diverge.
+// received copier chunks all pass through it, so they cannot diverge.
 
 #include "storage/effects/effect.h"
 #include "storage/keyspace_state.h"

@@ -7,22 +7,22 @@ namespace {
 // Writes the requests of a third node directly to its ring.
 class HostAgentTest : public HostTest {
  protected:
-  static constexpr SharedStreamId kStreamId{2};
+  static constexpr SharedPartitionId kPartitionId{2};
 
   HostAgentTest() {
-    send_record({StreamOperation::kOpen, kStreamId, 0, encode_value(StreamOwner{})});
+    send_record({PartitionOperation::kOpen, kPartitionId, 0, encode_value(PartitionOwner{})});
     run_for(10ms);
   }
 
   void send_request(NodeRequest kind, std::string_view body) {
     ASSERT_TRUE(ring.write_message({{std::string(1, static_cast<char>(kind)), body}}));
   }
-  void send_record(const StreamRecord& record) {
+  void send_record(const PartitionRecord& record) {
     send_request(NodeRequest::kLogRecord, encode_value(record));
   }
 
   void append_and_acknowledge(std::string_view text) {
-    send_record({StreamOperation::kAppend, kStreamId, 0, text});
+    send_record({PartitionOperation::kAppend, kPartitionId, 0, text});
     ByteBuffer request;
     append_sized_bytes(request, encode_value(Endpoint{"agent", 2}));
     append_fixed<uint16_t>(request, 1);
@@ -75,21 +75,21 @@ TEST_F(HostAgentTest, DropsTheAcknowledgementOfAFailedWrite) {
 
 TEST_F(HostAgentTest, DropsTheAcknowledgementsOfANodeThatHasRestarted) {
   append_and_acknowledge("entry");
-  ASSERT_TRUE(read_stream(kStreamId));
+  ASSERT_TRUE(read_partition(kPartitionId));
   EXPECT_EQ(collect_messages(), Payloads{});
 }
 
-TEST_F(HostAgentTest, DisconnectsANodeThatClosesAnotherStream) {
-  for (const SharedStreamId id : agent->get_streams().list_stream_ids()) {
-    send_record({StreamOperation::kClose, id});
+TEST_F(HostAgentTest, DisconnectsANodeThatClosesAnotherPartition) {
+  for (const SharedPartitionId id : agent->get_partitions().list_partition_ids()) {
+    send_record({PartitionOperation::kClose, id});
   }
   expect_only_disconnection();
 }
 
-TEST_F(HostAgentTest, DisconnectsANodeThatExceedsItsStream) {
+TEST_F(HostAgentTest, DisconnectsANodeThatExceedsItsPartition) {
   const std::string bytes(kMaxSharedMessageBytes, 'b');
-  for (size_t total = 0; total <= kMaxSharedStreamBytes; total += bytes.size()) {
-    send_record({StreamOperation::kAppend, kStreamId, 0, bytes});
+  for (size_t total = 0; total <= kMaxSharedPartitionBytes; total += bytes.size()) {
+    send_record({PartitionOperation::kAppend, kPartitionId, 0, bytes});
     run_for(10ms);
   }
   expect_only_disconnection();
@@ -105,7 +105,7 @@ TEST_F(HostAgentTest, IgnoresRecordsUntilItsFilesArePrepared) {
   start_agent();
   attachment = agent->attach_node(12);
   ring = RingWriter(attachment->memory.to_agent);
-  send_record({StreamOperation::kOpen, SharedStreamId{4}, 0, encode_value(StreamOwner{})});
+  send_record({PartitionOperation::kOpen, SharedPartitionId{4}, 0, encode_value(PartitionOwner{})});
   run_for(10ms);
   EXPECT_EQ(attachment->memory.durable_record_count, 0);
   has_load = true;

@@ -50,7 +50,7 @@ struct TestNode final : AgentSignals, DiskQueue, PeerSender {
 };
 
 // A ticking agent with two nodes of different shards. Each has entry 1 in its own directory, which
-// names its stream.
+// names its partition.
 class HostTest : public testing::Test {
  protected:
   using Payloads = std::vector<std::string>;
@@ -72,9 +72,10 @@ class HostTest : public testing::Test {
                   random());
   }
 
-  std::optional<SharedStream> read_stream(SharedStreamId id) {
-    return agent ? copy_stream(agent->get_agent().recover_stream(id))
-                 : copy_stream(load_shared_log(file_system, marker_store)->streams.find_stream(id));
+  std::optional<SharedPartition> read_partition(SharedPartitionId id) {
+    return agent ? copy_partition(agent->get_agent().recover_partition(id))
+                 : copy_partition(
+                       load_shared_log(file_system, marker_store)->partitions.find_partition(id));
   }
 
   void attach_node(TestNode& member) {
@@ -88,11 +89,12 @@ class HostTest : public testing::Test {
     SharedLogClient& log =
         member.client.emplace(member, member, member, Endpoint{"node", member.port}, random())
             .get_log();
-    log.set_owner_finder([&member] { return StreamOwner{NodeId{member.port}, member.peer_ids}; });
-    SLOTKV_CHECK(
-        member.disk.restart_process([&](SharedStreamId id) -> Result<std::optional<SharedStream>> {
-          log.discard_stream(id);
-          return read_stream(id);
+    log.set_owner_finder(
+        [&member] { return PartitionOwner{NodeId{member.port}, member.peer_ids}; });
+    SLOTKV_CHECK(member.disk.restart_process(
+        [&](SharedPartitionId id) -> Result<std::optional<SharedPartition>> {
+          log.discard_partition(id);
+          return read_partition(id);
         }));
     member.attachment.reset();
     if (agent) {

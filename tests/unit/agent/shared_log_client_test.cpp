@@ -7,8 +7,8 @@ class SharedLogClientTest : public HostTest {
  protected:
   void SetUp() override { ASSERT_TRUE(write_shared_entry(node, 2)); }
 
-  size_t count_durable_streams() {
-    return load_shared_log(file_system, marker_store)->streams.list_stream_ids().size();
+  size_t count_durable_partitions() {
+    return load_shared_log(file_system, marker_store)->partitions.list_partition_ids().size();
   }
 
   void expect_restart(const Payloads& payloads, DiskTrust trust) {
@@ -40,7 +40,7 @@ TEST_F(SharedLogClientTest, DistrustsASharedLogWithoutMarker) {
   expect_restart({"1", "2"}, DiskTrust::kUnverified);
 }
 
-TEST_F(SharedLogClientTest, StaysDamagedAfterStartingWithoutItsStream) {
+TEST_F(SharedLogClientTest, StaysDamagedAfterStartingWithoutItsPartition) {
   empty_shared_log();
   expect_restart({"1"}, DiskTrust::kDamaged);
   expect_restart({"1"}, DiskTrust::kDamaged);
@@ -55,7 +55,7 @@ TEST_F(SharedLogClientTest, ReportsAnOldDirectoryBesideACurrentSharedLog) {
   expect_restart({"1"}, DiskTrust::kDamaged);
 }
 
-TEST_F(SharedLogClientTest, AppendsNothingUntilItsDirectoryNamesTheStream) {
+TEST_F(SharedLogClientTest, AppendsNothingUntilItsDirectoryNamesThePartition) {
   node.is_disk_stalled = true;
   start_agent();
   run_step();
@@ -125,21 +125,21 @@ TEST_F(SharedLogClientTest, WritesToItsDirectoryOnceTheSharedLogFails) {
   expect_restart({"1", "2", "3"}, DiskTrust::kVerified);
 }
 
-TEST_F(SharedLogClientTest, ClosesAnUnusedStreamDurably) {
+TEST_F(SharedLogClientTest, ClosesAnUnusedPartitionDurably) {
   has_load = false;
   run_for(4s);
-  EXPECT_EQ(count_durable_streams(), 0);
+  EXPECT_EQ(count_durable_partitions(), 0);
   empty_shared_log();
   expect_restart({"1", "2"}, DiskTrust::kVerified);
 }
 
-TEST_F(SharedLogClientTest, ClosesItsStreamDurablyAtShutdown) {
+TEST_F(SharedLogClientTest, ClosesItsPartitionDurablyAtShutdown) {
   node.client->begin_shutdown();
   ASSERT_TRUE(run_until([&] { return node.client->get_log().is_directory_complete(); }));
   node.client.reset();
   agent->get_agent().detach_node(node.port);
   run_for(10ms);
-  EXPECT_EQ(count_durable_streams(), 1);
+  EXPECT_EQ(count_durable_partitions(), 1);
   empty_shared_log();
   expect_restart({"1", "2"}, DiskTrust::kVerified);
 }

@@ -9,12 +9,12 @@ namespace slotkv {
 namespace {
 
 constexpr uint64_t kFileBytes = 4 * kKiB;
-constexpr SharedStreamId kStreamId{1};
+constexpr SharedPartitionId kPartitionId{1};
 
 struct TestLog {
   explicit TestLog(uint64_t seed = 1) : random(seed), file_system(random()) {
     restart_agent();
-    open_stream(kStreamId);
+    open_partition(kPartitionId);
     SLOTKV_CHECK(write_batch());
   }
 
@@ -24,26 +24,27 @@ struct TestLog {
                    random());
     SLOTKV_CHECK(writer->prepare_files());
   }
-  void add_record(const StreamRecord& record) {
+  void add_record(const PartitionRecord& record) {
     SLOTKV_CHECK(writer->add_record(record, encode_value(record)));
   }
-  void open_stream(SharedStreamId id) {
-    add_record({StreamOperation::kOpen, id, 0, encode_value(StreamOwner{})});
+  void open_partition(SharedPartitionId id) {
+    add_record({PartitionOperation::kOpen, id, 0, encode_value(PartitionOwner{})});
   }
   Status write_batch() {
     writer->start_write();
     device->finish_write();
     return *writer->take_write_result();
   }
-  Status append_bytes(std::string_view bytes, SharedStreamId id = kStreamId) {
-    add_record({StreamOperation::kAppend, id, 0, bytes});
+  Status append_bytes(std::string_view bytes, SharedPartitionId id = kPartitionId) {
+    add_record({PartitionOperation::kAppend, id, 0, bytes});
     return write_batch();
   }
-  std::string describe_stream(SharedStreamId id = kStreamId) const {
-    const SharedStream* stream = writer->get_streams().find_stream(id);
-    return stream == nullptr ? "missing"
-                             : format_text("{} {}", stream->is_verified ? "verified" : "unverified",
-                                           stream->bytes.get_view());
+  std::string describe_partition(SharedPartitionId id = kPartitionId) const {
+    const SharedPartition* partition = writer->get_partitions().find_partition(id);
+    return partition == nullptr
+               ? "missing"
+               : format_text("{} {}", partition->is_verified ? "verified" : "unverified",
+                             partition->bytes.get_view());
   }
 
   Random random;
@@ -60,10 +61,10 @@ TEST(SharedLogWriterTest, KeepsCompletedWritesThroughFailuresAndPowerLosses) {
     for (int restart_count = 0; restart_count < 6; ++restart_count) {
       log.file_system.get_faults() = {.error_probability = 0.1,
                                       .remaining_operation_count = log.random.draw_below(30)};
-      const SharedStream& stream = *log.writer->get_streams().find_stream(kStreamId);
+      const SharedPartition& partition = *log.writer->get_partitions().find_partition(kPartitionId);
       while (log.file_system.get_faults().remaining_operation_count > 0) {
         if (log.append_bytes(std::to_string(log.random()))) {
-          durable_bytes = stream.bytes.get_view();
+          durable_bytes = partition.bytes.get_view();
         }
       }
       log.file_system.get_faults() = {};
@@ -72,40 +73,40 @@ TEST(SharedLogWriterTest, KeepsCompletedWritesThroughFailuresAndPowerLosses) {
         log.marker_store.lose_power();
       }
       log.restart_agent();
-      const SharedStream* loaded = log.writer->get_streams().find_stream(kStreamId);
+      const SharedPartition* loaded = log.writer->get_partitions().find_partition(kPartitionId);
       ASSERT_TRUE(loaded != nullptr && loaded->bytes.get_view().starts_with(durable_bytes))
           << "seed=" << seed;
     }
   }
 }
 
-TEST(SharedLogWriterTest, CarriesAnIdleStreamAlongWithoutGrowing) {
-  constexpr SharedStreamId kBusyId{2};
+TEST(SharedLogWriterTest, CarriesAnIdlePartitionAlongWithoutGrowing) {
+  constexpr SharedPartitionId kBusyId{2};
   TestLog log;
   ASSERT_TRUE(log.append_bytes("idle"));
-  log.open_stream(kBusyId);
+  log.open_partition(kBusyId);
   for (int count = 0; count < 100; ++count) {
     ASSERT_TRUE(log.append_bytes(std::string(700, 'b'), kBusyId));
-    log.add_record({StreamOperation::kRelease, kBusyId, 700});
+    log.add_record({PartitionOperation::kRelease, kBusyId, 700});
   }
   log.restart_agent();
-  EXPECT_EQ(log.describe_stream(), "verified idle");
+  EXPECT_EQ(log.describe_partition(), "verified idle");
   EXPECT_EQ(log.file_system.count_used_bytes(), kSharedLogFileCount * kFileBytes);
 }
 
-TEST(SharedLogWriterTest, KeepsStreamsUnverifiedOnceLoadedWithoutMarker) {
+TEST(SharedLogWriterTest, KeepsPartitionsUnverifiedOnceLoadedWithoutMarker) {
   TestLog log;
   ASSERT_TRUE(log.append_bytes("old"));
   log.marker_store.lose_power();
   log.restart_agent();
-  log.open_stream(SharedStreamId{2});
-  ASSERT_TRUE(log.append_bytes("new", SharedStreamId{2}));
+  log.open_partition(SharedPartitionId{2});
+  ASSERT_TRUE(log.append_bytes("new", SharedPartitionId{2}));
   log.restart_agent();
-  EXPECT_EQ(log.describe_stream(), "unverified old");
-  EXPECT_EQ(log.describe_stream(SharedStreamId{2}), "verified new");
+  EXPECT_EQ(log.describe_partition(), "unverified old");
+  EXPECT_EQ(log.describe_partition(SharedPartitionId{2}), "verified new");
 }
 
-TEST(SharedLogWriterTest, NeverRevivesTheStreamsOfAnOldCopy) {
+TEST(SharedLogWriterTest, NeverRevivesThePartitionsOfAnOldCopy) {
   TestLog log;
   ASSERT_TRUE(log.append_bytes("old"));
   const MemoryFileSystem old_copy = log.file_system;
@@ -113,7 +114,7 @@ TEST(SharedLogWriterTest, NeverRevivesTheStreamsOfAnOldCopy) {
   log.file_system = old_copy;
   for (int restart_count = 0; restart_count < 3; ++restart_count) {
     log.restart_agent();
-    EXPECT_EQ(log.describe_stream(), "missing");
+    EXPECT_EQ(log.describe_partition(), "missing");
     ASSERT_TRUE(restart_count == 0 || log.write_batch());
   }
 }
@@ -131,7 +132,7 @@ TEST(SharedLogWriterTest, DetectsEveryCorruptByteThatLosesData) {
       corrupt[offset] ^= 1;
       log.file_system.set_contents(path, corrupt);
       log.restart_agent();
-      const std::string description = log.describe_stream();
+      const std::string description = log.describe_partition();
       ASSERT_TRUE(description == "missing" || description == "verified abcdefghij")
           << path << " offset=" << offset << ": " << description;
       detected_count += description == "missing" ? 1 : 0;
@@ -141,28 +142,32 @@ TEST(SharedLogWriterTest, DetectsEveryCorruptByteThatLosesData) {
   EXPECT_GT(detected_count, 100);
 }
 
-TEST(SharedLogWriterTest, EvictsOnlyTheOldestStreamsOfAbsentNodes) {
+TEST(SharedLogWriterTest, EvictsOnlyTheOldestPartitionsOfAbsentNodes) {
   TestLog log;
   for (const uint64_t id : {2, 3, 4}) {
-    log.open_stream(SharedStreamId{id});
-    ASSERT_TRUE(log.append_bytes(std::string(kMaxSharedStreamBytes, 'b'), SharedStreamId{id}));
+    log.open_partition(SharedPartitionId{id});
+    ASSERT_TRUE(
+        log.append_bytes(std::string(kMaxSharedPartitionBytes, 'b'), SharedPartitionId{id}));
   }
-  log.writer->evict_streams([](SharedStreamId id) { return id == kStreamId; });
-  EXPECT_EQ(log.writer->get_streams().list_stream_ids(),
-            (std::vector{kStreamId, SharedStreamId{3}, SharedStreamId{4}}));
+  log.writer->evict_partitions([](SharedPartitionId id) { return id == kPartitionId; });
+  EXPECT_EQ(log.writer->get_partitions().list_partition_ids(),
+            (std::vector{kPartitionId, SharedPartitionId{3}, SharedPartitionId{4}}));
 }
 
-TEST(SharedLogWriterTest, EvictsSupersededStreamsBeforeTheLatestOfANode) {
+TEST(SharedLogWriterTest, EvictsSupersededPartitionsBeforeTheLatestOfANode) {
   TestLog log;
   for (const uint64_t id : {2, 3, 4, 5}) {
-    const std::string owner = encode_value(StreamOwner{NodeId{id == 2 ? 7U : 8U}});
-    const StreamRecord record{StreamOperation::kOpen, SharedStreamId{id}, 0, owner};
+    const std::string owner = encode_value(PartitionOwner{NodeId{id == 2 ? 7U : 8U}});
+    const PartitionRecord record{PartitionOperation::kOpen, SharedPartitionId{id}, 0, owner};
     ASSERT_TRUE(log.writer->add_record(record, encode_value(record)));
-    ASSERT_TRUE(log.append_bytes(std::string(kMaxSharedStreamBytes, 'b'), SharedStreamId{id}));
+    ASSERT_TRUE(
+        log.append_bytes(std::string(kMaxSharedPartitionBytes, 'b'), SharedPartitionId{id}));
   }
-  log.writer->evict_streams([](SharedStreamId id) { return id == kStreamId || id.value == 5; });
-  EXPECT_EQ(log.writer->get_streams().list_stream_ids(),
-            (std::vector{kStreamId, SharedStreamId{2}, SharedStreamId{4}, SharedStreamId{5}}));
+  log.writer->evict_partitions(
+      [](SharedPartitionId id) { return id == kPartitionId || id.value == 5; });
+  EXPECT_EQ(log.writer->get_partitions().list_partition_ids(),
+            (std::vector{kPartitionId, SharedPartitionId{2}, SharedPartitionId{4},
+                         SharedPartitionId{5}}));
 }
 
 }  // namespace

@@ -1,6 +1,6 @@
 #include "cli/backup/effect_spool.h"
 
-#include "storage/effects/slot_stream.h"
+#include "storage/effects/slot_copier.h"
 #include "unit/storage/storage_test_support.h"
 #include "util/random.h"
 
@@ -57,13 +57,13 @@ class EffectSpoolTest : public KeyspaceFixture {
     }
   }
 
-  // Returns once `stream` has caught up. Splits its chunks at random bytes.
-  void spool_writes(SlotStream& stream, EffectSpool& spool, size_t min_write_count) {
-    for (size_t count = 0; count < min_write_count || !stream.is_caught_up(); ++count) {
+  // Returns once `copier` has caught up. Splits its chunks at random bytes.
+  void spool_writes(SlotCopier& copier, EffectSpool& spool, size_t min_write_count) {
+    for (size_t count = 0; count < min_write_count || !copier.is_caught_up(); ++count) {
       run_random_write();
       ByteBuffer chunk;
-      stream.read_chunk(kKiB, chunk);
-      ASSERT_TRUE(is_ok(stream.get_status()));
+      copier.read_chunk(kKiB, chunk);
+      ASSERT_TRUE(is_ok(copier.get_status()));
       const size_t split_offset = random.draw_below(chunk.size() + 1);
       ASSERT_TRUE(is_ok(spool.append_bytes(chunk.get_view().substr(0, split_offset))));
       ASSERT_TRUE(is_ok(spool.append_bytes(chunk.get_view().substr(split_offset))));
@@ -78,12 +78,12 @@ TEST_F(EffectSpoolTest, PartitionsHoldStateOfChangingKeyspaceAtOffset) {
   for (size_t copy_count = 0; copy_count < 40; ++copy_count) {
     EffectSpool spool(/*partition_count=*/1 + copy_count % 4);
     ASSERT_TRUE(is_ok(spool.open_file(testing::TempDir())));
-    SlotStream stream(keyspace, SIZE_MAX);
-    spool_writes(stream, spool, /*min_write_count=*/300);
+    SlotCopier copier(keyspace, SIZE_MAX);
+    spool_writes(copier, spool, /*min_write_count=*/300);
     const uint64_t offset = spool.get_end_offset();
     Contents expected;
     add_contents(keyspace, expected);
-    spool_writes(stream, spool, /*min_write_count=*/30);
+    spool_writes(copier, spool, /*min_write_count=*/30);
 
     Contents actual;
     ASSERT_TRUE(is_ok(spool.visit_partitions(offset, [&](const Keyspace& partition) {
@@ -99,16 +99,16 @@ TEST_F(EffectSpoolTest, RejectsTruncatedEffect) {
   EffectSpool spool(/*partition_count=*/1);
   ASSERT_TRUE(is_ok(spool.append_bytes(commit_batch(keyspace).substr(0, 6))));
   EXPECT_EQ(spool.build_control_state(/*end_offset=*/6).get_error().message,
-            "the effect at offset 0 of the backup stream is incomplete");
+            "the effect at offset 0 of the backup copier is incomplete");
   const auto accept_partition = [](const Keyspace&) { return Status{}; };
   EXPECT_EQ(spool.visit_partitions(/*end_offset=*/6, accept_partition).get_error().message,
-            "the effect at offset 0 of the backup stream is incomplete");
+            "the effect at offset 0 of the backup copier is incomplete");
 }
 
 TEST_F(EffectSpoolTest, RejectsUndecodableBytesBeyondTheLargestEffect) {
   const std::string bytes(2 * (kMaxValueBytes + kMaxKeyBytes) + 1, '\xff');
   EXPECT_EQ(EffectSpool(/*partition_count=*/1).append_bytes(bytes).get_error().message,
-            "the effect at offset 0 of the backup stream is malformed");
+            "the effect at offset 0 of the backup copier is malformed");
 }
 
 }  // namespace

@@ -1,7 +1,7 @@
 #include <bit>
 
 #include "commands/data/bit_operations.h"
-#include "storage/effects/slot_stream.h"
+#include "storage/effects/slot_copier.h"
 #include "unit/commands/data_command_fixture.h"
 
 namespace slotkv {
@@ -76,9 +76,9 @@ TEST_F(BitmapCommandTest, ChangeOfARegisterLogsAndRetainsOnlyItsBytes) {
 
 // Returns a sparse HyperLogLog and the number of splices that have built it.
 std::pair<std::string, size_t> build_sketch(FormatVersion shard_version,
-                                            FormatVersion stream_version) {
+                                            FormatVersion copier_version) {
   Keyspace keyspace(/*hash_seed=*/1);
-  const SlotStream stream(keyspace, kMiB, stream_version);
+  const SlotCopier copier(keyspace, kMiB, copier_version);
   keyspace.set_slot_status(compute_slot("a"), {SlotState::kStable});
   KeyWriter writer(keyspace, {});
   Random random(1);
@@ -100,7 +100,7 @@ std::pair<std::string, size_t> build_sketch(FormatVersion shard_version,
           splice_count};
 }
 
-TEST(SparseHyperLogLogTest, IsNotSplicedForAShardOrStreamOfFormatVersion1) {
+TEST(SparseHyperLogLogTest, IsNotSplicedForAShardOrCopierOfFormatVersion1) {
   const auto [sketch, splice_count] = build_sketch(kFormatVersion2, kFormatVersion2);
   EXPECT_GT(splice_count, 1000);
   const std::pair<std::string, size_t> expected(sketch, 0);

@@ -15,7 +15,7 @@ class ProxyRetryTimeoutTest : public ProxyTest {
   }
 };
 
-TEST_F(ProxyRetryTimeoutTest, EndsARequestWhoseStreamsAreAllAborted) {
+TEST_F(ProxyRetryTimeoutTest, EndsARequestWhoseCircuitsAreAllAborted) {
   ASSERT_EQ(application.run_command({"SET", key, "1"}), "OK");
   application.send_command({"WAIT", "3", "200"});
   for (int index = 0; index < 60 && !application.has_reply(); ++index) {

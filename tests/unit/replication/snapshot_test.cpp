@@ -129,7 +129,7 @@ TEST_F(SnapshotTest, OneEntryBeyondTheBacklogLimitCausesNoSnapshot) {
 
 TEST_F(SnapshotTest, PrimaryKnowsOfBackloggedReplicaWhileItResponds) {
   EXPECT_FALSE(primary.get_log().has_backlogged_member());
-  replica.run_iteration([](ReplicatedLog& log) { log.set_stream_backlogged(true); });
+  replica.run_iteration([](ReplicatedLog& log) { log.set_copier_backlogged(true); });
   EXPECT_TRUE(shard.run_until([&] { return primary.get_log().has_backlogged_member(); }));
   shard.isolate_node(replica);
   EXPECT_TRUE(shard.run_until([&] { return !primary.get_log().has_backlogged_member(); }));

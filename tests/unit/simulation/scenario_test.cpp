@@ -70,9 +70,9 @@ TEST(ScenarioTest, AgentSeedsReplayExactlyAndShareTheirWork) {
   };
   const AgentCoverage without_faults = measure_coverage(Feature::kAgent);
   AgentCoverage with_faults = measure_coverage(Feature::kCutHostPower);
-  EXPECT_GT(with_faults.recovered_stream_count, 0);
+  EXPECT_GT(with_faults.recovered_partition_count, 0);
   const AgentCoverage with_empty_logs = measure_coverage(Feature::kEmptySharedLog);
-  EXPECT_GT(with_empty_logs.missing_stream_count, 0);
+  EXPECT_GT(with_empty_logs.missing_partition_count, 0);
   with_faults += with_empty_logs;
   for (const AgentCoverage& coverage : {without_faults, with_faults}) {
     EXPECT_GT(coverage.shared_write_count, 3000);

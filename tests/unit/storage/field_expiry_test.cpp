@@ -1,4 +1,4 @@
-#include "storage/effects/slot_stream.h"
+#include "storage/effects/slot_copier.h"
 #include "unit/storage/storage_test_support.h"
 
 namespace slotkv {
@@ -87,19 +87,19 @@ TEST_F(FieldReclaimTest, DeadlineOfALargeValueChangesWithoutCopyingIt) {
   EXPECT_LT(keyspace.get_open_effects().size() + keyspace.get_undo_bytes(), 1000);
 }
 
-TEST_F(FieldReclaimTest, StreamOfVersion1BreaksInsteadOfDroppingDeadlines) {
+TEST_F(FieldReclaimTest, CopierOfVersion1BreaksInsteadOfDroppingDeadlines) {
   for (const size_t field_count : {1, 1000}) {
     writer.delete_key(make_key("cart"));
     commit_batch(keyspace);
     ByteBuffer chunk;
-    SlotStream forwarding_stream(keyspace, SIZE_MAX, kFormatVersion1);
-    forwarding_stream.read_chunk(kMiB, chunk);
-    ASSERT_TRUE(forwarding_stream.is_caught_up());
+    SlotCopier forwarding_copier(keyspace, SIZE_MAX, kFormatVersion1);
+    forwarding_copier.read_chunk(kMiB, chunk);
+    ASSERT_TRUE(forwarding_copier.is_caught_up());
     write_hash("cart", field_count);
-    SlotStream copying_stream(keyspace, SIZE_MAX, kFormatVersion1);
-    copying_stream.read_chunk(kMiB, chunk);
-    EXPECT_TRUE(forwarding_stream.is_broken());
-    EXPECT_TRUE(copying_stream.is_broken());
+    SlotCopier copying_copier(keyspace, SIZE_MAX, kFormatVersion1);
+    copying_copier.read_chunk(kMiB, chunk);
+    EXPECT_TRUE(forwarding_copier.is_broken());
+    EXPECT_TRUE(copying_copier.is_broken());
   }
 }
 

@@ -1,15 +1,15 @@
 #include <deque>
 
-#include "storage/effects/slot_stream.h"
+#include "storage/effects/slot_copier.h"
 #include "unit/storage/random_workload.h"
 #include "unit/storage/storage_test_support.h"
 
 namespace slotkv {
 namespace {
 
-size_t draw_chunk_bytes(const SlotStream& stream, const WorkloadShape& shape, Random& random) {
+size_t draw_chunk_bytes(const SlotCopier& copier, const WorkloadShape& shape, Random& random) {
   // Mostly drains the backlog and advances a little, so that mutations meet the cursor everywhere.
-  const size_t backlog_bytes = random.draw_boolean(0.9) ? stream.get_backlog_bytes() : 0;
+  const size_t backlog_bytes = random.draw_boolean(0.9) ? copier.get_backlog_bytes() : 0;
   return backlog_bytes + 1 +
          random.draw_below(8 * (shape.keys_per_slot + shape.elements_per_key) + 100);
 }
@@ -24,18 +24,18 @@ class SnapshotChecker {
   explicit SnapshotChecker(Keyspace& source) : source_(source) {}
 
   void copy_chunk(const WorkloadShape& shape, Random& random) {
-    if (!stream_ || stream_->is_broken()) {
-      stream_.emplace(source_, SIZE_MAX, draw_format_version(shape, random));
+    if (!copier_ || copier_->is_broken()) {
+      copier_.emplace(source_, SIZE_MAX, draw_format_version(shape, random));
       receiver_.clear();
     }
     ByteBuffer chunk;
-    stream_->read_chunk(draw_chunk_bytes(*stream_, shape, random), chunk);
+    copier_->read_chunk(draw_chunk_bytes(*copier_, shape, random), chunk);
     ASSERT_TRUE(is_ok(receiver_.apply_effects(chunk.get_view())));
-    if (stream_->is_caught_up() && random.draw_boolean(0.3)) {
+    if (copier_->is_caught_up() && random.draw_boolean(0.3)) {
       ASSERT_EQ(receiver_.compute_digest(), source_.compute_digest());
       ASSERT_TRUE(is_ok(receiver_.verify_invariants()));
       ++copy_count_;
-      stream_.reset();
+      copier_.reset();
     }
   }
   size_t count_copies() const { return copy_count_; }
@@ -43,7 +43,7 @@ class SnapshotChecker {
  private:
   Keyspace& source_;
   Keyspace receiver_{/*hash_seed=*/99};
-  std::optional<SlotStream> stream_;
+  std::optional<SlotCopier> copier_;
   size_t copy_count_ = 0;
 };
 
@@ -56,15 +56,15 @@ class MigrationChecker {
   }
 
   void copy_chunk(const WorkloadShape& shape, const KeyspaceModel& model, Random& random) {
-    if (!stream_ || stream_->is_broken()) {
-      stream_.emplace(source_, slots_, SIZE_MAX, draw_format_version(shape, random));
+    if (!copier_ || copier_->is_broken()) {
+      copier_.emplace(source_, slots_, SIZE_MAX, draw_format_version(shape, random));
       target_.drop_staging(kTestStagingId);
     }
     ByteBuffer chunk;
-    stream_->read_chunk(draw_chunk_bytes(*stream_, shape, random), chunk);
-    const bool is_last_chunk = stream_->is_caught_up() && random.draw_boolean(0.3);
+    copier_->read_chunk(draw_chunk_bytes(*copier_, shape, random), chunk);
+    const bool is_last_chunk = copier_->is_caught_up() && random.draw_boolean(0.3);
     if (is_last_chunk) {
-      stream_->delete_aliases(chunk);
+      copier_->delete_aliases(chunk);
     }
     ASSERT_TRUE(is_ok(target_.stage_effects(kTestStagingId, slots_, chunk.get_view())));
     commit_batch(target_);
@@ -72,7 +72,7 @@ class MigrationChecker {
     if (is_last_chunk) {
       expect_equal_slots(model, random);
       ++copy_count_;
-      stream_.reset();
+      copier_.reset();
     }
   }
   size_t count_copies() const { return copy_count_; }
@@ -95,13 +95,13 @@ class MigrationChecker {
 
   Keyspace& source_;
   Keyspace target_{/*hash_seed=*/98};
-  SnapshotChecker target_snapshot_{target_};  // Forwards the effects that a stream has encoded.
+  SnapshotChecker target_snapshot_{target_};  // Forwards the effects that a copier has encoded.
   SlotSet slots_;
-  std::optional<SlotStream> stream_;
+  std::optional<SlotCopier> copier_;
   size_t copy_count_ = 0;
 };
 
-// A speculating primary, a replica with another hash seed, and streams from both.
+// A speculating primary, a replica with another hash seed, and copiers from both.
 class ReplicatedKeyspaceRun {
  public:
   ReplicatedKeyspaceRun(const WorkloadShape& shape, uint64_t seed) : shape_(shape), random_(seed) {
@@ -225,7 +225,7 @@ void check_workload(const WorkloadShape& shape, size_t seed_count, size_t min_st
     for (size_t step = 0; step < min_step_count || run.count_copies() == 0; ++step) {
       run.run_step();
       ASSERT_FALSE(testing::Test::HasFailure()) << "step=" << step;
-      ASSERT_LT(step, 100 * min_step_count) << "a stream never caught up";
+      ASSERT_LT(step, 100 * min_step_count) << "a copier never caught up";
     }
     run.expect_all_memory_freed();
   }

@@ -10,23 +10,23 @@ namespace {
 // The positions of the entries are (term, index) pairs.
 using Positions = std::vector<std::pair<uint64_t, uint64_t>>;
 
-void append_write(ByteBuffer& stream, uint64_t previous_term, const Positions& positions) {
+void append_write(ByteBuffer& partition, uint64_t previous_term, const Positions& positions) {
   std::vector<LogEntry> entries;
   for (const auto& [term, index] : positions) {
     entries.emplace_back(LogEntryHeader{.position = {Term{term}, LogIndex{index}}},
                          std::to_string(index));
   }
-  append_stream_write(stream, Term{previous_term}, entries);
+  append_partition_write(partition, Term{previous_term}, entries);
 }
 
-TEST(SharedLogTest, ContinuesOnlyALogThatEndsInTheStream) {
-  ByteBuffer stream;
-  append_write(stream, 1, {{1, 5}, {2, 6}});
-  append_write(stream, 2, {{2, 7}});
+TEST(SharedLogTest, ContinuesOnlyALogThatEndsInThePartition) {
+  ByteBuffer partition;
+  append_write(partition, 1, {{1, 5}, {2, 6}});
+  append_write(partition, 2, {{2, 7}});
   const auto continue_log = [&](uint64_t term, uint64_t index) {
     Positions positions;
     for (const LogEntry& entry :
-         read_stream_continuation(stream.get_view(), {Term{term}, LogIndex{index}})) {
+         read_partition_continuation(partition.get_view(), {Term{term}, LogIndex{index}})) {
       positions.emplace_back(entry.get_position().term.value, entry.get_position().index.value);
     }
     return positions;
@@ -38,25 +38,26 @@ TEST(SharedLogTest, ContinuesOnlyALogThatEndsInTheStream) {
   EXPECT_EQ(continue_log(3, 6), Positions{});  // The directory has replaced entry 6.
 }
 
-TEST(SharedLogTest, AbsorbsAStreamDespiteACrashAtAnyStep) {
-  const auto read_stream = [](SharedStreamId /*id*/) -> Result<std::optional<SharedStream>> {
-    SharedStream stream;
-    append_write(stream.bytes, 1, {{1, 2}, {1, 3}});
-    return {std::move(stream)};
+TEST(SharedLogTest, AbsorbsAPartitionDespiteACrashAtAnyStep) {
+  const auto read_partition =
+      [](SharedPartitionId /*id*/) -> Result<std::optional<SharedPartition>> {
+    SharedPartition partition;
+    append_write(partition.bytes, 1, {{1, 2}, {1, 3}});
+    return {std::move(partition)};
   };
   for (uint64_t seed = 0; seed < 200; ++seed) {
     TestDisk disk(seed);
     ASSERT_TRUE(disk.restart_process());
     ASSERT_TRUE(disk.run_request(
-        WriteLog{make_hard_state(1), make_write(1, {"1"}).entries, SharedStreamId{1}}));
+        WriteLog{make_hard_state(1), make_write(1, {"1"}).entries, SharedPartitionId{1}}));
     disk.file_system.get_faults().remaining_operation_count = seed % 25;
-    static_cast<void>(disk.restart_process(read_stream));
+    static_cast<void>(disk.restart_process(read_partition));
     disk.file_system.get_faults() = {};
     const bool loses_power = seed % 2 == 0;
     if (loses_power) {
       disk.lose_power();
     }
-    ASSERT_TRUE(disk.restart_process(read_stream));
+    ASSERT_TRUE(disk.restart_process(read_partition));
     EXPECT_EQ(disk.loaded.contents.payloads, (std::vector<std::string>{"1", "2", "3"}))
         << "seed=" << seed;
     EXPECT_EQ(disk.loaded.trust, loses_power ? DiskTrust::kUnverified : DiskTrust::kVerified)

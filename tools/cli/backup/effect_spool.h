@@ -9,7 +9,7 @@
 
 namespace slotkv::cli {
 
-// Holds a SlotStream of a whole shard on disk, and recreates the state at an offset of that stream
+// Holds a SlotCopier of a whole shard on disk, and recreates the state at an offset of that stream
 // one partition at a time.
 //
 // Keys are partitioned by hash, so one large slot is divided too. A structural effect acts on each

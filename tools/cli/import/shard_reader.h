@@ -1,7 +1,7 @@
 #pragma once
 
 #include "cli/import/replication_link.h"
-#include "cli/import/stream_spooler.h"
+#include "cli/import/replication_spooler.h"
 
 namespace slotkv::cli {
 
@@ -71,7 +71,7 @@ class ShardReader {
   client::ConnectionOptions connection_options_;
   ReplicationLink link_;
   std::mutex stream_mutex_;
-  StreamSpooler stream_;
+  ReplicationSpooler stream_;
   std::mutex node_mutex_;
   SourceNode node_;
   bool is_scanning_ = false;

@@ -8,7 +8,7 @@
 #include "cli/console.h"
 #include "cli/subcommands/subcommands.h"
 #include "cli/task_group.h"
-#include "commands/backup_stream.h"
+#include "commands/backup_copier.h"
 #include "util/retry_backoff.h"
 #include "wal/posix_file_system.h"
 

@@ -2,7 +2,7 @@
 
 #include <optional>
 
-#include "storage/effects/slot_stream.h"
+#include "storage/effects/slot_copier.h"
 
 namespace slotkv {
 
@@ -16,35 +16,35 @@ struct BackupChunk {
   std::optional<UnixTime> snapshot_time;
 };
 
-// The state that the first `offset` bytes of a backup stream recreate.
+// The state that the first `offset` bytes of a backup copier recreate.
 struct BackupCut {
   uint64_t offset = 0;
   UnixTime snapshot_time;
 };
 
-// A SlotStream of the whole state that a client reads, and the pause of writes with which that
-// client cuts the streams of all shards at one instant. See docs/backup.md.
+// A SlotCopier of the whole state that a client reads, and the pause of writes with which that
+// client cuts the copiers of all shards at one instant. See docs/backup.md.
 //
-// Commands run inside a batch, where a SlotStream cannot be read, so the node reads ahead between
+// Commands run inside a batch, where a SlotCopier cannot be read, so the node reads ahead between
 // batches. Chunks and cuts may include uncommitted effects.
-class BackupStream {
+class BackupCopier {
  public:
   struct Options {
     uint64_t id = 0;
-    bool follows_writes = false;  // Otherwise the stream ends once it has caught up.
+    bool follows_writes = false;  // Otherwise the copier ends once it has caught up.
     size_t max_backlog_bytes = 0;
     size_t max_chunk_bytes = SIZE_MAX;  // Splits effects if necessary.
     FormatVersion format_version = kFormatVersion1;
   };
 
-  BackupStream(const Options& options, MonotonicTime now)
+  BackupCopier(const Options& options, MonotonicTime now)
       : options_(options), last_read_time_(now) {}
 
   const Options& get_options() const { return options_; }
 
   // Runs before each batch of a primary. `state_time` is the shard time of the keyspace's state.
-  void advance_stream(Keyspace& keyspace, UnixTime state_time);
-  // Returns nothing before the first advance_stream.
+  void advance_copy(Keyspace& keyspace, UnixTime state_time);
+  // Returns nothing before the first advance_copy.
   std::optional<BackupChunk> peek_chunk() const;
   void consume_chunk(const BackupChunk& chunk, MonotonicTime now);
   MonotonicTime get_last_read_time() const { return last_read_time_; }
@@ -54,25 +54,25 @@ class BackupStream {
   // Asks the node to change nothing from its next batch until `end_time`.
   Status pause_writes(MonotonicTime end_time);
   // Returns the state at the start of the pause, if it is still the present one. That is decided
-  // by the stream's length, so it does not depend on any clock.
+  // by the copier's length, so it does not depend on any clock.
   Result<BackupCut> resume_writes();
   MonotonicTime get_pause_end_time() const { return pause_end_time_; }
   bool is_pause_pending() const { return is_pause_pending_; }
 
-  // Fails if the stream is broken.
+  // Fails if the copier is broken.
   Status get_status() const;
-  // Frees the buffers and breaks the stream.
-  void cancel_stream(Error reason);
+  // Frees the buffers and breaks the copier.
+  void cancel_copy(Error reason);
 
  private:
   Status check_can_cut() const;
   uint64_t get_end_offset() const {
-    return consumed_bytes_ + buffer_.size() + stream_->get_backlog_bytes();
+    return consumed_bytes_ + buffer_.size() + copier_->get_backlog_bytes();
   }
 
   Options options_;
   MonotonicTime last_read_time_;
-  std::unique_ptr<SlotStream> stream_;
+  std::unique_ptr<SlotCopier> copier_;
   Status status_;
   ByteBuffer buffer_;
   uint64_t consumed_bytes_ = 0;

@@ -1,4 +1,4 @@
-#include "storage/effects/slot_stream.h"
+#include "storage/effects/slot_copier.h"
 
 #include <gtest/gtest-spi.h>
 
@@ -7,20 +7,20 @@
 namespace slotkv {
 namespace {
 
-class SlotStreamTest : public KeyspaceFixture {
+class SlotCopierTest : public KeyspaceFixture {
  protected:
-  SlotStreamTest() { slots.insert_slot(compute_slot("a")); }
+  SlotCopierTest() { slots.insert_slot(compute_slot("a")); }
 
-  static std::string read_chunk(SlotStream& stream, size_t target_bytes = SIZE_MAX) {
+  static std::string read_chunk(SlotCopier& copier, size_t target_bytes = SIZE_MAX) {
     ByteBuffer chunk;
-    stream.read_chunk(target_bytes, chunk);
+    copier.read_chunk(target_bytes, chunk);
     return std::string(chunk.get_view());
   }
 
   SlotSet slots;
 };
 
-TEST_F(SlotStreamTest, SplitsLargeValuesIntoBoundedChunks) {
+TEST_F(SlotCopierTest, SplitsLargeValuesIntoBoundedChunks) {
   writer.set_string(make_key("string"), std::string(kMiB, 'v'), kStartTime + 1min);
   for (int index = 0; index < 20000; ++index) {
     writer.set_hash_field(make_key("hash"), std::to_string(index), "value");
@@ -31,8 +31,8 @@ TEST_F(SlotStreamTest, SplitsLargeValuesIntoBoundedChunks) {
 
   // With an equal hash seed the keys arrive in table order, the worst case for clustering.
   Keyspace receiver(/*hash_seed=*/1);
-  for (SlotStream stream(keyspace, kMiB); !stream.is_caught_up();) {
-    const std::string chunk = read_chunk(stream, 4096);
+  for (SlotCopier copier(keyspace, kMiB); !copier.is_caught_up();) {
+    const std::string chunk = read_chunk(copier, 4096);
     ASSERT_LT(chunk.size(), 8192);
     ASSERT_TRUE(is_ok(receiver.apply_effects(chunk)));
   }
@@ -40,15 +40,15 @@ TEST_F(SlotStreamTest, SplitsLargeValuesIntoBoundedChunks) {
   EXPECT_TRUE(is_ok(receiver.verify_invariants()));
 }
 
-TEST_F(SlotStreamTest, CopyOfALargeStringTakesNoMoreMemory) {
+TEST_F(SlotCopierTest, CopyOfALargeStringTakesNoMoreMemory) {
   writer.set_string(make_key("string"), std::string(kMiB, 'v'), kNoDeadline);
   commit_batch(keyspace);
 
   const uint64_t expected_bytes = keyspace.get_served_counters().memory_bytes;
   for (const FormatVersion version : {kFormatVersion1, kLatestFormatVersion}) {
     Keyspace receiver(/*hash_seed=*/1);
-    for (SlotStream stream(keyspace, kMiB, version); !stream.is_caught_up();) {
-      ASSERT_TRUE(is_ok(receiver.apply_effects(read_chunk(stream, 4096))));
+    for (SlotCopier copier(keyspace, kMiB, version); !copier.is_caught_up();) {
+      ASSERT_TRUE(is_ok(receiver.apply_effects(read_chunk(copier, 4096))));
       if (version >= kFormatVersion3) {
         ASSERT_LE(receiver.get_served_counters().memory_bytes, expected_bytes);
       }
@@ -58,18 +58,18 @@ TEST_F(SlotStreamTest, CopyOfALargeStringTakesNoMoreMemory) {
   }
 }
 
-TEST_F(SlotStreamTest, CopiesKeyThatIsEmptiedAndChangesTypeWhileItIsCopied) {
+TEST_F(SlotCopierTest, CopiesKeyThatIsEmptiedAndChangesTypeWhileItIsCopied) {
   const std::string bytes(1000, 'v');
   for (size_t index = 0; index < 10; ++index) {
     writer.insert_list_item(make_key("a"), index, bytes);
   }
   commit_batch(keyspace);
-  SlotStream stream(keyspace, slots, kMiB);
-  std::string effects = read_chunk(stream, 3000);
+  SlotCopier copier(keyspace, slots, kMiB);
+  std::string effects = read_chunk(copier, 3000);
   writer.erase_list_items(make_key("a"), 0, 10);
   writer.set_hash_field(make_key("a"), "field", bytes);
   commit_batch(keyspace);
-  effects += read_chunk(stream);
+  effects += read_chunk(copier);
 
   Keyspace receiver(/*hash_seed=*/2);
   own_all_slots(receiver);
@@ -77,54 +77,54 @@ TEST_F(SlotStreamTest, CopiesKeyThatIsEmptiedAndChangesTypeWhileItIsCopied) {
   EXPECT_EQ(receiver.compute_digest(), keyspace.compute_digest());
 }
 
-TEST_F(SlotStreamTest, ForwardsOnlyServedKeysOfItsSlotsBehindCursor) {
-  SlotStream stream(keyspace, slots, kMiB);
+TEST_F(SlotCopierTest, ForwardsOnlyServedKeysOfItsSlotsBehindCursor) {
+  SlotCopier copier(keyspace, slots, kMiB);
   writer.set_string(make_key("a"), "1", kNoDeadline);
   const std::string first_write = commit_batch(keyspace);
-  EXPECT_EQ(stream.get_backlog_bytes(), 0);
-  EXPECT_EQ(read_chunk(stream), first_write);
+  EXPECT_EQ(copier.get_backlog_bytes(), 0);
+  EXPECT_EQ(read_chunk(copier), first_write);
 
   writer.set_string(make_key("b"), "2", kNoDeadline);
   staging_writer.set_string(make_key("a"), "2", kNoDeadline);
   keyspace.set_record("job", "state");
   commit_batch(keyspace);
-  EXPECT_TRUE(stream.is_caught_up());
+  EXPECT_TRUE(copier.is_caught_up());
 
   writer.set_string(make_key("a"), "3", kNoDeadline);
   const std::string second_write = commit_batch(keyspace);
-  EXPECT_FALSE(stream.is_caught_up());
-  EXPECT_EQ(read_chunk(stream), second_write);
+  EXPECT_FALSE(copier.is_caught_up());
+  EXPECT_EQ(read_chunk(copier), second_write);
 }
 
-TEST_F(SlotStreamTest, TemporaryBitmapDelaysWritersForABoundedNumberOfBytes) {
+TEST_F(SlotCopierTest, TemporaryBitmapDelaysWritersForABoundedNumberOfBytes) {
   writer.set_string(make_key("a"), "v", kNoDeadline);
   ASSERT_GT(compute_slot("x"), compute_slot("a"));
   slots.insert_slot(compute_slot("x"));
   writer.set_string(make_key("x"), std::string(8 * kMiB, 'v'), kNoDeadline);
   commit_batch(keyspace);
-  SlotStream stream(keyspace, slots, kMiB, kLatestFormatVersion);
-  read_chunk(stream, 4096);
+  SlotCopier copier(keyspace, slots, kMiB, kLatestFormatVersion);
+  read_chunk(copier, 4096);
   writer.set_string(make_key("{a}bitmap"), "", kNoDeadline);
   writer.write_string_range(make_key("{a}bitmap"), 30 * kMiB, "x");
   writer.delete_key(make_key("{a}bitmap"));
   commit_batch(keyspace);
 
-  read_chunk(stream, 4096);
-  EXPECT_TRUE(stream.get_pacer().exceeds_debt_limit());
-  read_chunk(stream, 4 * kMiB);
-  ASSERT_FALSE(stream.is_caught_up());
-  EXPECT_FALSE(stream.get_pacer().exceeds_debt_limit());
+  read_chunk(copier, 4096);
+  EXPECT_TRUE(copier.get_pacer().exceeds_debt_limit());
+  read_chunk(copier, 4 * kMiB);
+  ASSERT_FALSE(copier.is_caught_up());
+  EXPECT_FALSE(copier.get_pacer().exceeds_debt_limit());
 }
 
 // Expected to fail: see the known issues in README.md. Each write has under 64 KiB and stands for
 // another connection, so backpressure would delay none.
-TEST_F(SlotStreamTest, CopiesKeysBesideTemporaryBitmapsOfLightWriters) {
+TEST_F(SlotCopierTest, CopiesKeysBesideTemporaryBitmapsOfLightWriters) {
   writer.set_string(make_key("a"), "v", kNoDeadline);
   slots.insert_slot(compute_slot("x"));
   writer.set_string(make_key("x"), std::string(kMiB, 'v'), kNoDeadline);
   commit_batch(keyspace);
-  SlotStream stream(keyspace, slots, 128 * kMiB, kLatestFormatVersion);
-  read_chunk(stream, 4096);
+  SlotCopier copier(keyspace, slots, 128 * kMiB, kLatestFormatVersion);
+  read_chunk(copier, 4096);
   for (int chunk_index = 0; chunk_index < 20; ++chunk_index) {
     for (int writer_index = 0; writer_index < 100; ++writer_index) {
       writer.set_string(make_key("{a}bitmap"), "", kNoDeadline);
@@ -132,49 +132,49 @@ TEST_F(SlotStreamTest, CopiesKeysBesideTemporaryBitmapsOfLightWriters) {
       writer.delete_key(make_key("{a}bitmap"));
     }
     commit_batch(keyspace);
-    read_chunk(stream, 256 * kKiB + stream.get_catch_up_bytes());
+    read_chunk(copier, 256 * kKiB + copier.get_catch_up_bytes());
   }
-  ASSERT_FALSE(stream.is_broken());
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(stream.has_copied_all_keys()), "has_copied_all_keys");
+  ASSERT_FALSE(copier.is_broken());
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(copier.has_copied_all_keys()), "has_copied_all_keys");
 }
 
-TEST_F(SlotStreamTest, BreaksWhenBacklogExceedsLimit) {
-  SlotStream stream(keyspace, slots, 100);
-  read_chunk(stream);
+TEST_F(SlotCopierTest, BreaksWhenBacklogExceedsLimit) {
+  SlotCopier copier(keyspace, slots, 100);
+  read_chunk(copier);
   write_keys("{a}", 20);
   commit_batch(keyspace);
-  EXPECT_TRUE(stream.is_broken());
-  EXPECT_FALSE(stream.is_caught_up());
-  EXPECT_THAT(stream.get_status().get_error().message, testing::HasSubstr("exceeds 100"));
+  EXPECT_TRUE(copier.is_broken());
+  EXPECT_FALSE(copier.is_caught_up());
+  EXPECT_THAT(copier.get_status().get_error().message, testing::HasSubstr("exceeds 100"));
 }
 
-TEST_F(SlotStreamTest, SurvivesOneWriteThatExceedsBacklogLimit) {
-  SlotStream stream(keyspace, slots, kMiB);
-  read_chunk(stream);
+TEST_F(SlotCopierTest, SurvivesOneWriteThatExceedsBacklogLimit) {
+  SlotCopier copier(keyspace, slots, kMiB);
+  read_chunk(copier);
   writer.set_string(make_key("a"), std::string(8 * kMiB, 'v'), kNoDeadline);
   std::string effects = commit_batch(keyspace);
   write_keys("{a}", 20);
   effects += commit_batch(keyspace);
-  EXPECT_TRUE(keyspace.is_stream_backlogged());
-  EXPECT_TRUE(read_chunk(stream) == effects);
-  EXPECT_FALSE(keyspace.is_stream_backlogged());
+  EXPECT_TRUE(keyspace.is_copier_backlogged());
+  EXPECT_TRUE(read_chunk(copier) == effects);
+  EXPECT_FALSE(keyspace.is_copier_backlogged());
 }
 
-TEST_F(SlotStreamTest, BreaksWhenSlotLeavesButNotWhenItFreezes) {
-  const SlotStream stream(keyspace, slots, kMiB);
+TEST_F(SlotCopierTest, BreaksWhenSlotLeavesButNotWhenItFreezes) {
+  const SlotCopier copier(keyspace, slots, kMiB);
   keyspace.set_slot_status(compute_slot("a"), kMigratingStatus);
   keyspace.set_slot_status(compute_slot("b"), kDepartedStatus);
   commit_batch(keyspace);
-  EXPECT_FALSE(stream.is_broken());
+  EXPECT_FALSE(copier.is_broken());
   keyspace.set_slot_status(compute_slot("a"), kDepartedStatus);
   commit_batch(keyspace);
-  EXPECT_TRUE(stream.is_broken());
+  EXPECT_TRUE(copier.is_broken());
 }
 
-TEST_F(SlotStreamTest, BreaksWhenBatchesRollBack) {
-  const SlotStream stream(keyspace, kMiB);
+TEST_F(SlotCopierTest, BreaksWhenBatchesRollBack) {
+  const SlotCopier copier(keyspace, kMiB);
   keyspace.roll_back_batches();
-  EXPECT_TRUE(stream.is_broken());
+  EXPECT_TRUE(copier.is_broken());
 }
 
 }  // namespace

@@ -1,6 +1,6 @@
 """Times checkpoints, backups, snapshots and migrations beside heavy writers.
 
-Run it as `python3 -m benchmarks.measure_streams`. One slot holds a million strings and a sorted set
+Run it as `python3 -m benchmarks.measure_copies`. One slot holds a million strings and a sorted set
 of a million members. A probe writes small values to the same shard, one at a time.
 """
 
@@ -74,7 +74,7 @@ def repeat_transactions(port: int, load: Sequence[list[Command]]) -> Iterator[li
 
 
 @dataclass(frozen=True)
-class StreamBenchmark:
+class CopyBenchmark:
     programs: Path
     directory: Path
     cluster: LocalCluster
@@ -160,7 +160,7 @@ def main() -> None:
         ranges = sorted(resources.enter_context(Client(cluster.seed)).execute("CLUSTER", "SLOTS"))
         source, target = (Client("{}:{}".format(*row[2]), timeout=120) for row in ranges)
         source_ports = [node[1] for node in ranges[0][2:]]
-        benchmark = StreamBenchmark(
+        benchmark = CopyBenchmark(
             options.programs.absolute(), directory, cluster, source_ports, source, target
         )
         benchmark.write_data()

@@ -9,25 +9,25 @@ namespace slotkv {
 
 class RequestPipeline;
 
-// One client's use of a stream, while it has unanswered requests or watched keys in a shard. It
+// One client's use of a circuit, while it has unanswered requests or watched keys in a shard. It
 // divides the node's output among those requests.
-class ShardStream final : public AutoUnlinkHook, private StreamReceiver {
+class ShardCircuit final : public AutoUnlinkHook, private CircuitReceiver {
  public:
-  ShardStream(RequestPipeline& owner, ShardLinks& shard_links, NodeLink& node_link,
-              uint64_t unique_number, bool is_for_operation);
-  ShardStream(const ShardStream&) = delete;
-  ShardStream& operator=(const ShardStream&) = delete;
-  // Releases the stream, or closes it if it has any state at the node.
-  ~ShardStream();
+  ShardCircuit(RequestPipeline& owner, ShardLinks& shard_links, NodeLink& node_link,
+               uint64_t unique_number, bool is_for_operation);
+  ShardCircuit(const ShardCircuit&) = delete;
+  ShardCircuit& operator=(const ShardCircuit&) = delete;
+  // Releases the circuit, or closes it if it has any state at the node.
+  ~ShardCircuit();
 
   void send_bytes(const FrameHeader& header, std::string_view bytes) {
-    link.send_data(*stream_, header, bytes);
+    link.send_data(*circuit_, header, bytes);
   }
   void await_reply(PendingRequest& request);
   // Returns the oldest unanswered request, or null.
   const PendingRequest* find_first_request() const { return first_request_; }
-  bool is_reading() const { return stream_->is_reading; }
-  void set_reading(bool is_enabled) { link.set_stream_reading(*stream_, is_enabled); }
+  bool is_reading() const { return circuit_->is_reading; }
+  void set_reading(bool is_enabled) { link.set_circuit_reading(*circuit_, is_enabled); }
 
   RequestPipeline& pipeline;
   ShardLinks& shard;
@@ -47,11 +47,11 @@ class ShardStream final : public AutoUnlinkHook, private StreamReceiver {
   std::unique_ptr<SizeProbe> size_probe;  // Of the keys of its late requests.
 
  private:
-  void handle_stream_data(LinkStream& stream, std::string_view bytes,
-                          ReadPosition position) override;
-  void handle_stream_closed(bool is_clean) override;
+  void handle_circuit_data(LinkCircuit& circuit, std::string_view bytes,
+                           ReadPosition position) override;
+  void handle_circuit_closed(bool is_clean) override;
 
-  LinkStream* stream_;  // Null once the node has closed it.
+  LinkCircuit* circuit_;  // Null once the node has closed it.
   PendingRequest* first_request_ = nullptr;
   PendingRequest* last_request_ = nullptr;
   ReplyScanner scanner_;

@@ -1,4 +1,4 @@
-#include "runtime/agent/stream_recovery.h"
+#include "runtime/agent/partition_recovery.h"
 
 #include <poll.h>
 
@@ -17,31 +17,33 @@ constexpr Milliseconds kTimeout = 30s;
 constexpr Milliseconds kAnswerTimeout = 1s;
 constexpr Duration kRetryInterval = 20ms;
 
-using RecoveredStream = Result<std::optional<SharedStream>>;
+using RecoveredPartition = Result<std::optional<SharedPartition>>;
 
-RecoveredStream request_stream(const FileDescriptor& socket, SharedStreamId id) {
+RecoveredPartition request_partition(const FileDescriptor& socket, SharedPartitionId id) {
   SLOTKV_RETURN_IF_ERROR(send_packet(socket, encode_value(AgentRequest{id})));
   pollfd interest{.fd = socket.get(), .events = POLLIN};
   ::poll(&interest, 1, kAnswerTimeout.count());
   const Packet packet = receive_packet(socket).value_or(Packet{});
-  const std::optional<SharedStreamState> state = decode_value<SharedStreamState>(packet.bytes);
+  const std::optional<SharedPartitionState> state =
+      decode_value<SharedPartitionState>(packet.bytes);
   if (!state || packet.files.size() != 1) {
     return make_error("the agent does not answer");
   }
-  if (*state == SharedStreamState::kMissing) {
+  if (*state == SharedPartitionState::kMissing) {
     return {std::nullopt};
   }
   SLOTKV_ASSIGN_OR_RETURN(const MemoryMapping memory, map_shared_memory(packet.files.front()));
-  SharedStream stream{.is_verified = *state == SharedStreamState::kVerified};
-  stream.bytes.append(
+  SharedPartition partition{.is_verified = *state == SharedPartitionState::kVerified};
+  partition.bytes.append(
       {static_cast<const char*>(memory.get()), memory.get_deleter().byte_count - 1});
-  return {std::move(stream)};
+  return {std::move(partition)};
 }
 
-// The files have every entry that the stream's process saw completed. An agent that runs meanwhile
-// can overwrite them, but not without having advanced the marker for an earlier batch.
-RecoveredStream read_stream(const std::string& agent_directory, const std::string& marker_directory,
-                            SharedStreamId id, bool has_agent) {
+// The files have every entry that the partition's process saw completed. An agent that runs
+// meanwhile can overwrite them, but not without having advanced the marker for an earlier batch.
+RecoveredPartition read_partition(const std::string& agent_directory,
+                                  const std::string& marker_directory, SharedPartitionId id,
+                                  bool has_agent) {
   SLOTKV_ASSIGN_OR_RETURN(const std::unique_ptr<FileSystem> file_system,
                           has_agent ? open_posix_file_system_unlocked(agent_directory)
                                     : open_posix_file_system(agent_directory));
@@ -54,7 +56,7 @@ RecoveredStream read_stream(const std::string& agent_directory, const std::strin
   if (new_marker != old_marker) {
     return make_error("the agent writes its log, but does not answer");
   }
-  return copy_stream(contents.streams.find_stream(id));
+  return copy_partition(contents.partitions.find_partition(id));
 }
 
 }  // namespace
@@ -67,8 +69,9 @@ Result<std::unique_ptr<MarkerStore>> open_shared_log_marker(const std::string& m
                            {.host = std::filesystem::canonical(agent_directory, error)});
 }
 
-RecoveredStream recover_shared_stream(const std::string& agent_directory,
-                                      const std::string& marker_directory, SharedStreamId id) {
+RecoveredPartition recover_shared_partition(const std::string& agent_directory,
+                                            const std::string& marker_directory,
+                                            SharedPartitionId id) {
   if (agent_directory.empty()) {
     return {std::nullopt};
   }
@@ -76,16 +79,16 @@ RecoveredStream recover_shared_stream(const std::string& agent_directory,
   for (const MonotonicTime deadline = read_monotonic_clock() + kTimeout;;
        std::this_thread::sleep_for(kRetryInterval)) {
     const Result<FileDescriptor> socket = connect_in_directory(agent_directory);
-    RecoveredStream stream = socket ? request_stream(*socket, id) : socket.get_error();
-    if (!stream) {
-      stream = read_stream(agent_directory, marker_directory, id, static_cast<bool>(socket));
+    RecoveredPartition partition = socket ? request_partition(*socket, id) : socket.get_error();
+    if (!partition) {
+      partition = read_partition(agent_directory, marker_directory, id, static_cast<bool>(socket));
     }
-    if (stream) {
-      return stream;
+    if (partition) {
+      return partition;
     }
     if (read_monotonic_clock() >= deadline) {
       return make_error("its latest entries are in the shared log of {}: {}", agent_directory,
-                        stream.get_error().message);
+                        partition.get_error().message);
     }
   }
 }

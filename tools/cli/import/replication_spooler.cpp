@@ -1,4 +1,4 @@
-#include "cli/import/stream_spooler.h"
+#include "cli/import/replication_spooler.h"
 
 #include "cli/import/source_commands.h"
 #include "commands/data/field_list.h"
@@ -38,19 +38,19 @@ bool depends_on_expired_fields(std::string_view name) {
 
 }  // namespace
 
-ValueSpooler::KeyHandlers StreamSpooler::make_snapshot_handlers() {
+ValueSpooler::KeyHandlers ReplicationSpooler::make_snapshot_handlers() {
   return {
       [this](std::string_view key) { skipped_key_hashes_.insert(hasher_.hash_bytes(key)); },
       [this](std::string_view key) { field_deadline_key_hashes_.insert(hasher_.hash_bytes(key)); }};
 }
 
-void StreamSpooler::set_source_version(const std::string& info) {
+void ReplicationSpooler::set_source_version(const std::string& info) {
   logs_increment_as_hset_ =
       logs_increment_as_hset(client::find_info_field(info, "redis_version").value_or(""),
                              client::find_info_field(info, "valkey_version").value_or(""));
 }
 
-Status StreamSpooler::handle_command(Arguments arguments) {
+Status ReplicationSpooler::handle_command(Arguments arguments) {
   const std::string name = to_lower_case(arguments[0]);
   if (name == "select") {
     database_index_ = arguments.back();
@@ -90,7 +90,7 @@ Status StreamSpooler::handle_command(Arguments arguments) {
   return database_index_ == "0" ? mark_dirty(arguments[1]) : Status{};
 }
 
-Status StreamSpooler::handle_write(const std::string& name, Arguments arguments) {
+Status ReplicationSpooler::handle_write(const std::string& name, Arguments arguments) {
   if (name == "pfcount" && arguments.size() == 2) {
     return mark_dirty(arguments[1]);  // The source has stored the result in the value.
   }
@@ -126,7 +126,7 @@ Status StreamSpooler::handle_write(const std::string& name, Arguments arguments)
   return {};
 }
 
-Status StreamSpooler::handle_unknown_write(const std::string& name, Arguments arguments) {
+Status ReplicationSpooler::handle_unknown_write(const std::string& name, Arguments arguments) {
   SLOTKV_ASSIGN_OR_RETURN(const std::vector<std::string> keys, fetch_key_names(name, arguments));
   for (const std::string& key : keys) {
     SLOTKV_RETURN_IF_ERROR(mark_dirty(key));
@@ -140,8 +140,8 @@ Status StreamSpooler::handle_unknown_write(const std::string& name, Arguments ar
 }
 
 // Asks the source once for a command whose only key is its first argument, and otherwise each time.
-Result<std::vector<std::string>> StreamSpooler::fetch_key_names(const std::string& name,
-                                                                Arguments arguments) {
+Result<std::vector<std::string>> ReplicationSpooler::fetch_key_names(const std::string& name,
+                                                                     Arguments arguments) {
   const auto [has_single_key, is_new] = has_single_key_by_command_.try_emplace(name);
   if (is_new) {
     SLOTKV_ASSIGN_OR_RETURN(const client::Reply rows, node_.run_command({"COMMAND", "INFO", name}));
@@ -162,8 +162,8 @@ Result<std::vector<std::string>> StreamSpooler::fetch_key_names(const std::strin
   return keys;
 }
 
-Status StreamSpooler::spool_overwrite(std::string_view key,
-                                      std::initializer_list<std::string_view> command) {
+Status ReplicationSpooler::spool_overwrite(std::string_view key,
+                                           std::initializer_list<std::string_view> command) {
   SLOTKV_ASSIGN_OR_RETURN(const bool is_imported, register_write(key));
   if (const auto position = dirty_keys_.find(key); position != dirty_keys_.end()) {
     dirty_key_bytes_ -= key.size() + kDirtyKeyOverheadBytes;
@@ -172,7 +172,7 @@ Status StreamSpooler::spool_overwrite(std::string_view key,
   return is_imported ? context_.spool.append_command(compute_slot(key), command) : Status{};
 }
 
-bool StreamSpooler::can_replay_on_keys(std::string_view name, Arguments arguments) const {
+bool ReplicationSpooler::can_replay_on_keys(std::string_view name, Arguments arguments) const {
   const bool depends_on_field_deadlines =
       depends_on_expired_fields(name) ||
       (logs_increment_as_hset_ && may_be_logged_increment(arguments));
@@ -187,7 +187,7 @@ bool StreamSpooler::can_replay_on_keys(std::string_view name, Arguments argument
 
 // The target logs the key with each changed element. This counts only the elements that the command
 // names.
-bool StreamSpooler::fits_in_log_entry(Arguments arguments) const {
+bool ReplicationSpooler::fits_in_log_entry(Arguments arguments) const {
   size_t overhead_bytes = 0;
   for (const SlotKey& key : keys_) {
     overhead_bytes = std::max(overhead_bytes, key.get_name().size() + kEffectOverheadBytes);
@@ -195,7 +195,7 @@ bool StreamSpooler::fits_in_log_entry(Arguments arguments) const {
   return count_request_bytes(arguments) + arguments.size() * overhead_bytes <= kMaxUnitEffectBytes;
 }
 
-void StreamSpooler::track_field_deadlines(std::string_view name) {
+void ReplicationSpooler::track_field_deadlines(std::string_view name) {
   if (is_one_of(name, {"hpexpireat", "hexpireat", "hsetex", "hgetex"}) ||
       (name.starts_with("rename") && field_deadline_key_hashes_.contains(keys_[0].get_hash()))) {
     field_deadline_key_hashes_.insert(keys_.back().get_hash());
@@ -204,7 +204,7 @@ void StreamSpooler::track_field_deadlines(std::string_view name) {
 
 // A handler validates its arguments before it reads a key, so an empty database reveals what the
 // target would refuse. A source replicates LSET and RENAME only if their key exists.
-bool StreamSpooler::can_replay_arguments(const std::string& name, Arguments arguments) {
+bool ReplicationSpooler::can_replay_arguments(const std::string& name, Arguments arguments) {
   if (!check_reproducible(name, arguments) || find_name_range_key(name, arguments) ||
       may_name_expired_field(name, arguments)) {
     return false;
@@ -223,7 +223,7 @@ bool StreamSpooler::can_replay_arguments(const std::string& name, Arguments argu
 }
 
 // These commands share one string, since filling a new one up to each offset would be slow.
-bool StreamSpooler::can_replay_offsets(Arguments arguments) {
+bool ReplicationSpooler::can_replay_offsets(Arguments arguments) {
   if (!string_database_) {
     string_database_ = std::make_unique<LocalDatabase>();
   }
@@ -232,7 +232,7 @@ bool StreamSpooler::can_replay_offsets(Arguments arguments) {
   return static_cast<bool>(string_database_->execute_command(command));
 }
 
-Result<bool> StreamSpooler::register_write(std::string_view key) {
+Result<bool> ReplicationSpooler::register_write(std::string_view key) {
   const Slot slot = compute_slot(key);
   if (!context_.options.slots.contains(slot)) {
     return false;
@@ -242,7 +242,7 @@ Result<bool> StreamSpooler::register_write(std::string_view key) {
   return context_.slots.contains(slot);
 }
 
-Status StreamSpooler::mark_dirty(std::string_view key) {
+Status ReplicationSpooler::mark_dirty(std::string_view key) {
   SLOTKV_ASSIGN_OR_RETURN(const bool is_imported, register_write(key));
   if (is_imported && dirty_keys_.emplace(key).second) {
     dirty_key_bytes_ += key.size() + kDirtyKeyOverheadBytes;
@@ -256,7 +256,7 @@ Status StreamSpooler::mark_dirty(std::string_view key) {
   return {};
 }
 
-Status StreamSpooler::fetch_dirty_keys() {
+Status ReplicationSpooler::fetch_dirty_keys() {
   return fetcher_.fetch_keys(std::vector(dirty_keys_.begin(), dirty_keys_.end()));
 }
 

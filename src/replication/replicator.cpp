@@ -1,4 +1,4 @@
-#include "replication/append_stream.h"
+#include "replication/replicator.h"
 
 #include <algorithm>
 
@@ -13,9 +13,9 @@ constexpr int kMaxSmallMessagesPerRoundTrip = 16;
 
 }  // namespace
 
-AppendStream::AppendStream(const ReplicationConfig& config, const ObserverClock& clock,
-                           LocalLog& log, ShardMessenger& messenger, const ShardClock& shard_clock,
-                           const LeaderStatus& leader, const Member& member)
+Replicator::Replicator(const ReplicationConfig& config, const ObserverClock& clock, LocalLog& log,
+                       ShardMessenger& messenger, const ShardClock& shard_clock,
+                       const LeaderStatus& leader, const Member& member)
     : config_(config),
       clock_(clock),
       log_(log),
@@ -23,23 +23,23 @@ AppendStream::AppendStream(const ReplicationConfig& config, const ObserverClock&
       shard_clock_(shard_clock),
       leader_(leader),
       peer_{member.id, member.address.get_peer_endpoint()},
-      stream_id_(messenger_.allocate_exchange_id()),
-      first_valid_stream_id_(stream_id_),
+      exchange_id_(messenger_.allocate_exchange_id()),
+      first_valid_exchange_id_(exchange_id_),
       detector_(clock, config.heartbeat_interval, config.election_timeout),
       progress_(ReplicateState{log.get_last().index, log.get_last().index}),
       resume_index_(log.get_entries().get_base().index) {}
 
-LogIndex AppendStream::get_sent_index() const {
+LogIndex Replicator::get_sent_index() const {
   const auto* state = std::get_if<ReplicateState>(&progress_);
   return state != nullptr ? state->sent_index : match_index_;
 }
 
-SnapshotSender* AppendStream::find_snapshot_sender() const {
+SnapshotSender* Replicator::find_snapshot_sender() const {
   const auto* state = std::get_if<SnapshotState>(&progress_);
   return state != nullptr ? state->sender.get() : nullptr;
 }
 
-bool AppendStream::is_lagging() const {
+bool Replicator::is_lagging() const {
   const auto* state = std::get_if<ReplicateState>(&progress_);
   const MemoryLog& entries = log_.get_entries();
   const LogIndex commit_index = log_.get_commit().index;
@@ -49,7 +49,7 @@ bool AppendStream::is_lagging() const {
          is_responsive() && last_reply_ && last_reply_->is_disk_healthy;
 }
 
-size_t AppendStream::count_inflight_bytes() const {
+size_t Replicator::count_inflight_bytes() const {
   const auto* state = std::get_if<ReplicateState>(&progress_);
   const MemoryLog& entries = log_.get_entries();
   return state != nullptr && state->window_index >= entries.get_base().index
@@ -57,13 +57,13 @@ size_t AppendStream::count_inflight_bytes() const {
              : 0;
 }
 
-void AppendStream::handle_incarnation(IncarnationId incarnation) {
+void Replicator::handle_incarnation(IncarnationId incarnation) {
   needs_heartbeat_ = true;
   if (incarnation == peer_.incarnation) {
     return;
   }
   peer_.incarnation = incarnation;
-  stream_id_ = first_valid_stream_id_ = messenger_.allocate_exchange_id();
+  exchange_id_ = first_valid_exchange_id_ = messenger_.allocate_exchange_id();
   match_index_ = {};
   barrier_ = {};
   is_clock_confirmed_ = false;
@@ -74,15 +74,15 @@ void AppendStream::handle_incarnation(IncarnationId incarnation) {
   snapshot_backoff_.clear_failures();
 }
 
-void AppendStream::handle_disconnect() {
+void Replicator::handle_disconnect() {
   // One immediate attempt reconnects to a live member. A dead one then gets only heartbeats.
   needs_heartbeat_ = needs_heartbeat_ || !detector_.is_disconnected();
   detector_.record_disconnect();
 }
 
-bool AppendStream::handle_reply(IncarnationId incarnation, const AppendReply& reply) {
+bool Replicator::handle_reply(IncarnationId incarnation, const AppendReply& reply) {
   const LogIndex last_index = log_.get_last().index;
-  if (reply.stream_id < first_valid_stream_id_ || reply.match_index > last_index) {
+  if (reply.exchange_id < first_valid_exchange_id_ || reply.match_index > last_index) {
     return false;
   }
   if (peer_.incarnation && peer_.incarnation != incarnation) {
@@ -111,10 +111,10 @@ bool AppendStream::handle_reply(IncarnationId incarnation, const AppendReply& re
   return true;
 }
 
-void AppendStream::update_progress(const AppendReply& reply) {
-  const bool is_current = reply.stream_id == stream_id_ && !is_sending_snapshot();
+void Replicator::update_progress(const AppendReply& reply) {
+  const bool is_current = reply.exchange_id == exchange_id_ && !is_sending_snapshot();
   if (is_current && reply.is_rejected) {
-    rewind_stream(reply);
+    rewind_replicator(reply);
   } else if (auto* state = std::get_if<ReplicateState>(&progress_)) {
     state->window_index = std::max(state->window_index, reply.match_index);
     state->sent_index = std::max(state->sent_index, state->window_index);
@@ -123,7 +123,7 @@ void AppendStream::update_progress(const AppendReply& reply) {
   }
 }
 
-void AppendStream::grant_barrier(BarrierId barrier) {
+void Replicator::grant_barrier(BarrierId barrier) {
   if (barrier > barrier_) {
     barrier_ = barrier;
     barrier_index_ = log_.get_last().index + 1;
@@ -131,10 +131,10 @@ void AppendStream::grant_barrier(BarrierId barrier) {
 }
 
 // A log that ends in a conflict still matches at its commit position, so one step suffices.
-void AppendStream::rewind_stream(const AppendReply& reply) {
+void Replicator::rewind_replicator(const AppendReply& reply) {
   const MemoryLog& entries = log_.get_entries();
   const LogPosition common = entries.contains(reply.last) ? reply.last : reply.commit;
-  stream_id_ = messenger_.allocate_exchange_id();
+  exchange_id_ = messenger_.allocate_exchange_id();
   if (reply.has_state && entries.contains(common)) {
     progress_ = ReplicateState{.window_index = std::min(common.index, reply.durable_index),
                                .sent_index = common.index};
@@ -148,13 +148,13 @@ void AppendStream::rewind_stream(const AppendReply& reply) {
   }
 }
 
-void AppendStream::handle_snapshot_reply(const SnapshotReply& reply) {
+void Replicator::handle_snapshot_reply(const SnapshotReply& reply) {
   if (auto* state = std::get_if<SnapshotState>(&progress_)) {
     state->sender->handle_reply(reply);
   }
 }
 
-void AppendStream::advance_snapshot(SnapshotSender& sender) {
+void Replicator::advance_snapshot(SnapshotSender& sender) {
   sender.flush_output();
   // Until the member has discarded its state, it may turn out to have the base.
   const bool is_accepted = last_reply_ && !last_reply_->has_state;
@@ -165,12 +165,12 @@ void AppendStream::advance_snapshot(SnapshotSender& sender) {
     // after the backoff starts another attempt.
     needs_heartbeat_ = needs_heartbeat_ || sender.get_outcome() == SnapshotOutcome::kInstalled ||
                        (last_reply_ && !last_reply_->is_rejected);
-    stream_id_ = messenger_.allocate_exchange_id();
+    exchange_id_ = messenger_.allocate_exchange_id();
     progress_ = ProbeState{};
   }
 }
 
-bool AppendStream::can_send_entries() const {
+bool Replicator::can_send_entries() const {
   const MemoryLog& entries = log_.get_entries();
   const auto* state = std::get_if<ReplicateState>(&progress_);
   return state != nullptr && state->sent_index < entries.get_last().index && is_responsive() &&
@@ -178,19 +178,19 @@ bool AppendStream::can_send_entries() const {
          entries.count_bytes(state->window_index, state->sent_index) < config_.max_inflight_bytes;
 }
 
-bool AppendStream::needs_round() const {
+bool Replicator::needs_round() const {
   return sent_round_ < leader_.last_round && is_responsive() &&
          (log_.get_latest_membership().has_voter(peer_.id) ||
           log_.get_committed_membership().has_voter(peer_.id));
 }
 
-void AppendStream::update_wait_start_time() {
+void Replicator::update_wait_start_time() {
   if (!wait_start_time_ && (match_index_ < get_sent_index() || acknowledged_round_ < sent_round_)) {
     wait_start_time_ = clock_.get_time();
   }
 }
 
-MonotonicTime AppendStream::schedule_commit_notification() {
+MonotonicTime Replicator::schedule_commit_notification() {
   const LogIndex commit_index = std::min(log_.get_commit().index, get_sent_index());
   if (commit_index <= sent_commit_index_ || !is_replicating()) {
     return MonotonicTime::max();
@@ -200,15 +200,15 @@ MonotonicTime AppendStream::schedule_commit_notification() {
   return commit_notification_time_;
 }
 
-// Congestion lengthens the round trip, and must get fewer packets rather than more hedges. A stream
-// with nothing in flight is not delayed, and an agent's link is paced by its ticks.
-MonotonicTime AppendStream::compute_paced_send_time() const {
+// Congestion lengthens the round trip, and must get fewer packets rather than more hedges. A
+// replicator with nothing in flight is not delayed, and an agent's link is paced by its ticks.
+MonotonicTime Replicator::compute_paced_send_time() const {
   return wait_start_time_ && !is_link_shared_
              ? last_send_time_ + detector_.get_smoothed_round_trip() / kMaxSmallMessagesPerRoundTrip
              : last_send_time_;
 }
 
-MonotonicTime AppendStream::compute_send_time() {
+MonotonicTime Replicator::compute_send_time() {
   const bool has_entries = can_send_entries();
   if (!has_entries && !needs_round()) {
     return schedule_commit_notification();
@@ -225,7 +225,7 @@ MonotonicTime AppendStream::compute_send_time() {
                              last_send_time_ + kMaxCoalescedIntervalCount * interval));
 }
 
-void AppendStream::flush_output(bool should_campaign) {
+void Replicator::flush_output(bool should_campaign) {
   if (std::exchange(is_link_shared_, messenger_.is_link_shared(peer_)) && !is_link_shared_)
       [[unlikely]] {
     needs_heartbeat_ = true;  // The member rejects it if an agent has lost the last requests.
@@ -240,14 +240,14 @@ void AppendStream::flush_output(bool should_campaign) {
   }
 }
 
-void AppendStream::send_request(bool should_campaign) {
+void Replicator::send_request(bool should_campaign) {
   const bool has_entries = can_send_entries();
   // A round that travels with entries is answered by their acknowledgement.
   const bool needs_reply = needs_heartbeat_ || (!has_entries && needs_round());
   const MemoryLog& entries = log_.get_entries();
   const LogIndex previous = std::max(get_sent_index(), entries.get_base().index);
   const AppendRequest request{
-      .stream_id = stream_id_,
+      .exchange_id = exchange_id_,
       .previous = entries.get_position(previous),
       .commit_index = log_.get_commit().index,
       .trim_index = leader_.trim_index,
@@ -279,7 +279,7 @@ void AppendStream::send_request(bool should_campaign) {
   update_wait_start_time();
 }
 
-MonotonicTime AppendStream::get_next_wakeup() const {
+MonotonicTime Replicator::get_next_wakeup() const {
   const SnapshotSender* sender = find_snapshot_sender();
   return std::min(next_send_time_,
                   sender != nullptr ? sender->get_next_wakeup() : MonotonicTime::max());

@@ -1,4 +1,4 @@
-#include "storage/effects/stream_pacer.h"
+#include "storage/effects/copy_pacer.h"
 
 #include <gtest/gtest.h>
 
@@ -7,11 +7,11 @@
 namespace slotkv {
 namespace {
 
-class StreamPacerTest : public testing::Test {
+class CopyPacerTest : public testing::Test {
  protected:
-  StreamPacerTest() { run_batch(0ms); }
+  CopyPacerTest() { run_batch(0ms); }
 
-  // Returns whether the stream is backlogged after a batch that ends `elapsed` after the last.
+  // Returns whether the copier is backlogged after a batch that ends `elapsed` after the last.
   bool run_batch(Duration elapsed, Duration duration = {},
                  MonotonicTime oldest_held_time = MonotonicTime::max()) {
     now += elapsed;
@@ -26,11 +26,11 @@ class StreamPacerTest : public testing::Test {
     return now - start_time;
   }
 
-  StreamPacer pacer;
+  CopyPacer pacer;
   MonotonicTime now;
 };
 
-TEST_F(StreamPacerTest, ReservesTimeOnlyAfterLongBatch) {
+TEST_F(CopyPacerTest, ReservesTimeOnlyAfterLongBatch) {
   EXPECT_FALSE(run_batch(1ms, 1ms));
   EXPECT_TRUE(run_batch(10ms, 10ms));
   EXPECT_TRUE(run_batch(19ms));
@@ -42,7 +42,7 @@ TEST_F(StreamPacerTest, ReservesTimeOnlyAfterLongBatch) {
   EXPECT_FALSE(run_batch(1ms));
 }
 
-TEST_F(StreamPacerTest, WritersGetTurnsBetweenSlowReads) {
+TEST_F(CopyPacerTest, WritersGetTurnsBetweenSlowReads) {
   int free_batch_count = 0;
   for (int count = 0; count < 30; ++count) {
     pacer.record_read(kKiB, /*is_caught_up=*/false);
@@ -51,7 +51,7 @@ TEST_F(StreamPacerTest, WritersGetTurnsBetweenSlowReads) {
   EXPECT_EQ(free_batch_count, 10);
 }
 
-TEST_F(StreamPacerTest, StalledReaderDelaysNoWriterUntilItReadsAgain) {
+TEST_F(CopyPacerTest, StalledReaderDelaysNoWriterUntilItReadsAgain) {
   pacer.record_write(10 * kMiB);
   EXPECT_EQ(measure_backlogged_time(), 500ms);
   pacer.record_read(kMiB, /*is_caught_up=*/false);
@@ -59,14 +59,14 @@ TEST_F(StreamPacerTest, StalledReaderDelaysNoWriterUntilItReadsAgain) {
   EXPECT_EQ(measure_backlogged_time(), 1s);
 }
 
-TEST_F(StreamPacerTest, ReceiverGetsTimeToApplySlowBulkWrite) {
+TEST_F(CopyPacerTest, ReceiverGetsTimeToApplySlowBulkWrite) {
   pacer.record_effects(kMiB);
   pacer.record_read(kMiB, /*is_caught_up=*/false);
   EXPECT_TRUE(run_batch(1s, 1s));
   EXPECT_EQ(measure_backlogged_time(), 2s);
 }
 
-TEST_F(StreamPacerTest, ReaderThatWaitsForItsNodeIsNotStalled) {
+TEST_F(CopyPacerTest, ReaderThatWaitsForItsNodeIsNotStalled) {
   const MonotonicTime read_time = now;
   pacer.record_write(100 * kMiB);
   for (int count = 0; count < 100; ++count) {

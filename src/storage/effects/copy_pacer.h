@@ -14,12 +14,12 @@ struct BatchSample {
   MonotonicTime oldest_held_time = MonotonicTime::max();
 };
 
-// Decides when one stream has fallen behind the writes. See docs/streams.md.
+// Decides when one copier has fallen behind the writes. See docs/copying.md.
 //
-// Each written byte may add one byte to the stream, now or when the cursor reaches it. It adds
-// kDebtPerWrittenByte to a debt that reading repays. If writers wait while is_backlogged, a stream
+// Each written byte may add one byte to the copier, now or when the cursor reaches it. It adds
+// kDebtPerWrittenByte to a debt that reading repays. If writers wait while is_backlogged, a copier
 // of D bytes therefore ends after at most 1.5 D bytes, plus the last batch.
-class StreamPacer {
+class CopyPacer {
  public:
   static constexpr uint64_t kDebtPerWrittenByte = 3;
 
@@ -28,7 +28,7 @@ class StreamPacer {
   void record_effects(size_t byte_count) { batch_effect_bytes_ += byte_count; }
   void record_read(size_t byte_count, bool is_caught_up);
   void record_batch(const BatchSample& batch);
-  // The least silence of the reader after which the stream delays no writer.
+  // The least silence of the reader after which the copier delays no writer.
   void set_min_stall_timeout(Duration timeout) { min_stall_timeout_ = timeout; }
   // Makes is_backlogged true until `end_time`.
   void throttle_writers_until(MonotonicTime end_time) { throttled_until_ = end_time; }
@@ -47,7 +47,7 @@ class StreamPacer {
   uint64_t debt_bytes_ = 0;
   uint64_t debt_bytes_at_read_ = 0;
   size_t batch_effect_bytes_ = 0;
-  MonotonicTime reserved_until_;  // The end of the stream's turn after a long batch.
+  MonotonicTime reserved_until_;  // The end of the copier's turn after a long batch.
   MonotonicTime throttled_until_ = MonotonicTime::min();
   bool has_reserved_time_ = false;
   MonotonicTime last_batch_time_;

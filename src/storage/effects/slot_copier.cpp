@@ -1,9 +1,9 @@
-#include "storage/effects/slot_stream.h"
+#include "storage/effects/slot_copier.h"
 
 namespace slotkv {
 namespace {
 
-// The stream never carries the bytes of discarded strings, so only other keys repay their debt.
+// The copier never carries the bytes of discarded strings, so only other keys repay their debt.
 // They raise it to at most this value, which is 4 MiB above the limit at which writers wait.
 constexpr uint64_t kMaxDiscardedStringDebtBytes = 20 * kMiB;
 
@@ -42,22 +42,22 @@ class DiscardedStringCounter {
 
 }  // namespace
 
-SlotStream::SlotStream(Keyspace& keyspace, size_t max_backlog_bytes, FormatVersion format_version)
+SlotCopier::SlotCopier(Keyspace& keyspace, size_t max_backlog_bytes, FormatVersion format_version)
     : keyspace_(keyspace), max_backlog_bytes_(max_backlog_bytes), format_version_(format_version) {
   SLOTKV_CHECK(keyspace.get_open_effects().empty());
-  keyspace.streams_.add_stream(*this);
+  keyspace.copiers_.add_copier(*this);
 }
 
-SlotStream::SlotStream(Keyspace& keyspace, SlotSet slots, size_t max_backlog_bytes,
+SlotCopier::SlotCopier(Keyspace& keyspace, SlotSet slots, size_t max_backlog_bytes,
                        FormatVersion format_version)
-    : SlotStream(keyspace, max_backlog_bytes, format_version) {
+    : SlotCopier(keyspace, max_backlog_bytes, format_version) {
   slots_ = std::move(slots);
   seek_slot(0);
 }
 
-SlotStream::~SlotStream() { keyspace_.streams_.remove_stream(*this); }
+SlotCopier::~SlotCopier() { keyspace_.copiers_.remove_copier(*this); }
 
-void SlotStream::read_chunk(size_t target_bytes, ByteBuffer& chunk) {
+void SlotCopier::read_chunk(size_t target_bytes, ByteBuffer& chunk) {
   SLOTKV_CHECK(keyspace_.get_open_effects().empty());
   const size_t old_size = chunk.size();
   read_backlog(target_bytes, chunk);
@@ -77,19 +77,19 @@ void SlotStream::read_chunk(size_t target_bytes, ByteBuffer& chunk) {
   pacer_.record_read(chunk.size() - old_size, is_caught_up());
 }
 
-size_t SlotStream::get_catch_up_bytes() const {
+size_t SlotCopier::get_catch_up_bytes() const {
   // Keys take far longer to encode than the backlog, and requests wait meanwhile.
   constexpr uint64_t kMaxExtraKeyBytes = kMiB;
   return backlog_.size() + std::min(pacer_.get_debt_since_read(), kMaxExtraKeyBytes);
 }
 
-void SlotStream::delete_aliases(ByteBuffer& chunk) {
+void SlotCopier::delete_aliases(ByteBuffer& chunk) {
   SLOTKV_CHECK(is_caught_up());
   drop_progress([](TableId) { return true; });
   read_backlog(SIZE_MAX, chunk);
 }
 
-void SlotStream::read_backlog(size_t target_bytes, ByteBuffer& chunk) {
+void SlotCopier::read_backlog(size_t target_bytes, ByteBuffer& chunk) {
   size_t byte_count = backlog_.size();
   if (byte_count > target_bytes || slots_) {
     ByteReader reader(backlog_.get_view());
@@ -105,7 +105,7 @@ void SlotStream::read_backlog(size_t target_bytes, ByteBuffer& chunk) {
     }
     const uint64_t max_charged_bytes =
         subtract_saturating(kMaxDiscardedStringDebtBytes, pacer_.get_debt_bytes()) /
-        StreamPacer::kDebtPerWrittenByte;
+        CopyPacer::kDebtPerWrittenByte;
     pacer_.record_write(std::min(discarded_strings.get_discarded_bytes(), max_charged_bytes));
   }
   chunk.append(backlog_.get_view().substr(0, byte_count));
@@ -115,7 +115,7 @@ void SlotStream::read_backlog(size_t target_bytes, ByteBuffer& chunk) {
   }
 }
 
-void SlotStream::seek_slot(size_t first_index) {
+void SlotCopier::seek_slot(size_t first_index) {
   if (slots_) {
     const auto range =
         std::ranges::lower_bound(slots_->ranges, first_index, {},
@@ -133,7 +133,7 @@ void SlotStream::seek_slot(size_t first_index) {
 }
 
 // All statuses precede the keys, because a rename can move a copied value to any slot.
-void SlotStream::copy_slot_status(ByteBuffer& chunk) {
+void SlotCopier::copy_slot_status(ByteBuffer& chunk) {
   const SlotStatus& status = keyspace_.get_slot_status(slot_);
   if (status != SlotStatus{}) {
     encode_effect({.kind = EffectKind::kSetSlotStatus, .slot = slot_, .status = status}, chunk);
@@ -145,7 +145,7 @@ void SlotStream::copy_slot_status(ByteBuffer& chunk) {
   }
 }
 
-void SlotStream::copy_next_keys(size_t target_bytes, ByteBuffer& chunk) {
+void SlotCopier::copy_next_keys(size_t target_bytes, ByteBuffer& chunk) {
   const TableStore& tables = keyspace_.state_.tables;
   std::vector<TablePiece> pieces;
   for (std::optional id = TableId{slot_}; id;
@@ -175,7 +175,7 @@ void SlotStream::copy_next_keys(size_t target_bytes, ByteBuffer& chunk) {
   }
 }
 
-void SlotStream::copy_entry(TableId table_id, const Entry& entry, ByteBuffer& chunk) {
+void SlotCopier::copy_entry(TableId table_id, const Entry& entry, ByteBuffer& chunk) {
   if (const auto moved_value = moved_values_.find(std::tuple(table_id, entry.get_key()));
       moved_value != moved_values_.end()) {
     ProgressMap::node_type node = moved_values_.extract(moved_value);
@@ -190,7 +190,7 @@ void SlotStream::copy_entry(TableId table_id, const Entry& entry, ByteBuffer& ch
   }
 }
 
-void SlotStream::copy_partial_value(size_t target_bytes, ByteBuffer& chunk) {
+void SlotCopier::copy_partial_value(size_t target_bytes, ByteBuffer& chunk) {
   const auto& [id, key] = partial_values_.begin()->first;
   LargeValueEncoder& encoder = partial_values_.begin()->second.encoder;
   const Entry* entry =
@@ -203,7 +203,7 @@ void SlotStream::copy_partial_value(size_t target_bytes, ByteBuffer& chunk) {
   }
 }
 
-void SlotStream::copy_next_record(ByteBuffer& chunk) {
+void SlotCopier::copy_next_record(ByteBuffer& chunk) {
   const auto record = keyspace_.get_records().lower_bound(next_record_name_);
   if (record == keyspace_.get_records().end()) {
     phase_ = Phase::kFinished;

@@ -22,12 +22,12 @@ struct LeaderStatus {
 
 // The leader's side of replication to one member. Entries are pipelined within a window. No timer
 // retransmits them: after a loss the member rejects the next message, a heartbeat at the latest,
-// and the stream rewinds to the member's log or falls back to a snapshot.
-class AppendStream {
+// and the replicator rewinds to the member's log or falls back to a snapshot.
+class Replicator {
  public:
-  AppendStream(const ReplicationConfig& config, const ObserverClock& clock, LocalLog& log,
-               ShardMessenger& messenger, const ShardClock& shard_clock, const LeaderStatus& leader,
-               const Member& member);
+  Replicator(const ReplicationConfig& config, const ObserverClock& clock, LocalLog& log,
+             ShardMessenger& messenger, const ShardClock& shard_clock, const LeaderStatus& leader,
+             const Member& member);
 
   const ShardPeer& get_peer() const { return peer_; }
   LogIndex get_match_index() const { return match_index_; }
@@ -65,8 +65,8 @@ class AppendStream {
   void record_activity() { detector_.record_activity(); }
   // Since when the member has owed an acknowledgement without giving one. Absent if it owes none.
   std::optional<MonotonicTime> get_wait_start_time() const { return wait_start_time_; }
-  // A stream that is not eager coalesces entries and rounds for several coalescing intervals, and
-  // from `hedge_time` on for one.
+  // A replicator that is not eager coalesces entries and rounds for several coalescing intervals,
+  // and from `hedge_time` on for one.
   void set_eager(bool is_eager, MonotonicTime hedge_time) {
     is_eager_ = is_eager;
     hedge_time_ = hedge_time;
@@ -82,7 +82,7 @@ class AppendStream {
   LogIndex get_sent_index() const;
   SnapshotSender* find_snapshot_sender() const;
   void update_progress(const AppendReply& reply);
-  void rewind_stream(const AppendReply& reply);
+  void rewind_replicator(const AppendReply& reply);
   void advance_snapshot(SnapshotSender& sender);
   bool can_send_entries() const;
   MonotonicTime schedule_commit_notification();
@@ -102,8 +102,8 @@ class AppendStream {
   const ShardClock& shard_clock_;
   const LeaderStatus& leader_;
   ShardPeer peer_;
-  ExchangeId stream_id_;
-  ExchangeId first_valid_stream_id_;
+  ExchangeId exchange_id_;
+  ExchangeId first_valid_exchange_id_;
   FailureDetector detector_;
   // Starts as a ReplicateState at the end of the log, until a rejection shows otherwise.
   FollowerProgress progress_;

@@ -5,7 +5,7 @@
 #include <string>
 #include <vector>
 
-#include "storage/effects/stream_pacer.h"
+#include "storage/effects/copy_pacer.h"
 #include "storage/effects/value_encoder.h"
 #include "storage/keyspace.h"
 #include "util/byte_buffer.h"
@@ -14,7 +14,7 @@ namespace slotkv {
 
 // Copies a changing keyspace incrementally, for checkpoints, snapshots, migrations and backups.
 //
-// The stream is one sequence of effects: those that recreate the keys at its cursor, interleaved
+// The copier is one sequence of effects: those that recreate the keys at its cursor, interleaved
 // with the later effects on what the receiver has. Whenever is_caught_up, a receiver that applied
 // every chunk in order holds exactly the source's present state. That state may be speculative, so
 // it counts only once the source's last log entry commits.
@@ -23,17 +23,17 @@ namespace slotkv {
 // publications. The output is therefore linear in the data plus the effects since the start.
 //
 // Construct and read it only while the open batch is empty. Must not outlive the Keyspace.
-class SlotStream {
+class SlotCopier {
  public:
-  // Streams the whole replicated state, for Keyspace::apply_effects on an empty keyspace.
-  SlotStream(Keyspace& keyspace, size_t max_backlog_bytes,
+  // Copiers the whole replicated state, for Keyspace::apply_effects on an empty keyspace.
+  SlotCopier(Keyspace& keyspace, size_t max_backlog_bytes,
              FormatVersion format_version = kFormatVersion1);
-  // Streams the served keys of `slots`, for Keyspace::stage_effects.
-  SlotStream(Keyspace& keyspace, SlotSet slots, size_t max_backlog_bytes,
+  // Copiers the served keys of `slots`, for Keyspace::stage_effects.
+  SlotCopier(Keyspace& keyspace, SlotSet slots, size_t max_backlog_bytes,
              FormatVersion format_version = kFormatVersion1);
-  SlotStream(const SlotStream&) = delete;
-  SlotStream& operator=(const SlotStream&) = delete;
-  ~SlotStream();
+  SlotCopier(const SlotCopier&) = delete;
+  SlotCopier& operator=(const SlotCopier&) = delete;
+  ~SlotCopier();
 
   // Appends whole effects: the backlog first, then keys at the cursor. They exceed `target_bytes`
   // by at most one effect, or by a few times the size of one key.
@@ -42,7 +42,7 @@ class SlotStream {
   // may return. This appends the deletion of those values. Requires is_caught_up.
   void delete_aliases(ByteBuffer& chunk);
 
-  // For a stream of `slots`, this becomes false again when a key is renamed into them.
+  // For a copier of `slots`, this becomes false again when a key is renamed into them.
   bool has_copied_all_keys() const {
     return phase_ == Phase::kFinished && partial_values_.empty() && !is_broken();
   }
@@ -51,10 +51,10 @@ class SlotStream {
   bool is_caught_up() const { return has_copied_all_keys() && get_backlog_bytes() == 0; }
   // What the next chunk should have in addition to the reader's own pace, to outrun the writes.
   size_t get_catch_up_bytes() const;
-  StreamPacer& get_pacer() { return pacer_; }
-  const StreamPacer& get_pacer() const { return pacer_; }
+  CopyPacer& get_pacer() { return pacer_; }
+  const CopyPacer& get_pacer() const { return pacer_; }
 
-  // A broken stream must be discarded: the keyspace was rolled back or cleared, a streamed slot has
+  // A broken copier must be discarded: the keyspace was rolled back or cleared, a streamed slot has
   // left or received published keys, the backlog exceeded `max_backlog_bytes`, or the format
   // version cannot express a value.
   bool is_broken() const { return !status_; }
@@ -62,9 +62,9 @@ class SlotStream {
   const Status& get_status() const { return status_; }
 
  private:
-  friend class StreamRegistry;
+  friend class CopierRegistry;
 
-  // A stream of `slots` has only kKeys and kFinished.
+  // A copier of `slots` has only kKeys and kFinished.
   enum class Phase : uint8_t { kSlotStatuses, kKeys, kRecords, kFinished };
 
   // What the receiver has of one value.
@@ -90,7 +90,7 @@ class SlotStream {
     return {LargeValueEncoder(keyspace_.get_hasher(), type, format_version_)};
   }
 
-  // Reading, in slot_stream.cpp.
+  // Reading, in slot_copier.cpp.
   void read_backlog(size_t target_bytes, ByteBuffer& chunk);
   void seek_slot(size_t first_index);
   void copy_slot_status(ByteBuffer& chunk);
@@ -99,7 +99,7 @@ class SlotStream {
   void copy_partial_value(size_t target_bytes, ByteBuffer& chunk);
   void copy_next_record(ByteBuffer& chunk);
 
-  // Forwarding, in slot_stream_forwarding.cpp. Apart from prepare_publication these never read the
+  // Forwarding, in slot_copier_forwarding.cpp. Apart from prepare_publication these never read the
   // keyspace, which may already reflect later effects.
   void begin_batch(size_t effect_bytes);
   void forward_effect(const Effect& effect, const std::optional<SlotKey>& key);
@@ -114,17 +114,17 @@ class SlotStream {
   void forward_to_state_receiver(const Effect& effect);
   // Forgets the progress of the values in the tables that satisfy `is_dropped`.
   void drop_progress(const std::function<bool(TableId)>& is_dropped);
-  // Breaks the stream and returns false if its format version has no field deadlines.
+  // Breaks the copier and returns false if its format version has no field deadlines.
   bool admit_field_deadlines();
   void mark_broken(std::string reason);
 
   Keyspace& keyspace_;
-  std::optional<SlotSet> slots_;  // Absent for a stream of the whole state.
+  std::optional<SlotSet> slots_;  // Absent for a copier of the whole state.
   size_t max_backlog_bytes_;
   FormatVersion format_version_;
   ByteBuffer backlog_;
   size_t burst_bytes_ = 0;  // Of large batches since the backlog was empty. Raises its limit.
-  StreamPacer pacer_;
+  CopyPacer pacer_;
   Status status_;
 
   // The cursor. It passes through all tables of a slot together, so that the receiver has the same
@@ -138,7 +138,7 @@ class SlotStream {
   ProgressMap partial_values_;  // Passed keys that it does not have whole yet.
   ProgressMap moved_values_;    // Other keys, to which a value that it has was renamed.
   uint64_t alias_count_ = 0;
-  // A value was renamed into `slots_`, so writes to any slot may become work for this stream.
+  // A value was renamed into `slots_`, so writes to any slot may become work for this copier.
   bool has_foreign_values_ = false;
 };
 

@@ -1,4 +1,4 @@
-#include "commands/backup_stream.h"
+#include "commands/backup_copier.h"
 
 #include "util/log.h"
 
@@ -13,58 +13,58 @@ constexpr size_t kBacklogBytesPerBufferByte = 16;
 
 }  // namespace
 
-void BackupStream::advance_stream(Keyspace& keyspace, UnixTime state_time) {
+void BackupCopier::advance_copy(Keyspace& keyspace, UnixTime state_time) {
   if (const Status status = get_status(); !status) {
-    return cancel_stream(status.get_error());
+    return cancel_copy(status.get_error());
   }
-  if (!stream_) {
-    stream_ =
-        std::make_unique<SlotStream>(keyspace, options_.max_backlog_bytes, options_.format_version);
+  if (!copier_) {
+    copier_ =
+        std::make_unique<SlotCopier>(keyspace, options_.max_backlog_bytes, options_.format_version);
   }
-  const uint64_t debt_bytes = stream_->get_pacer().get_debt_bytes();
+  const uint64_t debt_bytes = copier_->get_pacer().get_debt_bytes();
   const size_t capacity = std::min({kBackupBufferBytes + debt_bytes, kMaxBackupBufferBytes,
                                     options_.max_backlog_bytes / kBacklogBytesPerBufferByte + 1});
   if (buffer_.size() < capacity) {
-    stream_->read_chunk(
-        std::min(kBackupBytesPerBatch + stream_->get_catch_up_bytes(), capacity - buffer_.size()),
+    copier_->read_chunk(
+        std::min(kBackupBytesPerBatch + copier_->get_catch_up_bytes(), capacity - buffer_.size()),
         buffer_);
-    buffer_snapshot_time_ = stream_->is_caught_up() ? std::optional(state_time) : std::nullopt;
+    buffer_snapshot_time_ = copier_->is_caught_up() ? std::optional(state_time) : std::nullopt;
   }
   if (std::exchange(is_pause_pending_, false)) {
     cut_ = {get_end_offset(), state_time};
   }
 }
 
-std::optional<BackupChunk> BackupStream::peek_chunk() const {
-  if (!stream_) {
+std::optional<BackupChunk> BackupCopier::peek_chunk() const {
+  if (!copier_) {
     return std::nullopt;
   }
   const std::string_view bytes = buffer_.get_view().substr(0, options_.max_chunk_bytes);
   return BackupChunk{bytes, bytes.size() == buffer_.size() ? buffer_snapshot_time_ : std::nullopt};
 }
 
-void BackupStream::consume_chunk(const BackupChunk& chunk, MonotonicTime now) {
+void BackupCopier::consume_chunk(const BackupChunk& chunk, MonotonicTime now) {
   last_read_time_ = now;
   consumed_bytes_ += chunk.bytes.size();
   buffer_.consume_front(chunk.bytes.size());
 }
 
-Status BackupStream::check_can_cut() const {
+Status BackupCopier::check_can_cut() const {
   SLOTKV_RETURN_IF_ERROR(get_status());
-  // From then on, every effect lengthens the stream.
-  if (!stream_ || !stream_->has_copied_all_keys()) {
+  // From then on, every effect lengthens the copier.
+  if (!copier_ || !copier_->has_copied_all_keys()) {
     return Error{"the stream has not copied all keys yet"};
   }
   return {};
 }
 
-Status BackupStream::prepare_cut(MonotonicTime end_time) {
+Status BackupCopier::prepare_cut(MonotonicTime end_time) {
   SLOTKV_RETURN_IF_ERROR(check_can_cut());
-  stream_->get_pacer().throttle_writers_until(end_time);
+  copier_->get_pacer().throttle_writers_until(end_time);
   return {};
 }
 
-Status BackupStream::pause_writes(MonotonicTime end_time) {
+Status BackupCopier::pause_writes(MonotonicTime end_time) {
   SLOTKV_RETURN_IF_ERROR(check_can_cut());
   pause_end_time_ = end_time;
   is_pause_pending_ = true;
@@ -72,7 +72,7 @@ Status BackupStream::pause_writes(MonotonicTime end_time) {
   return {};
 }
 
-Result<BackupCut> BackupStream::resume_writes() {
+Result<BackupCut> BackupCopier::resume_writes() {
   pause_end_time_ = MonotonicTime::min();
   SLOTKV_RETURN_IF_ERROR(prepare_cut(MonotonicTime::min()));
   const std::optional<BackupCut> cut = std::exchange(cut_, std::nullopt);
@@ -85,14 +85,14 @@ Result<BackupCut> BackupStream::resume_writes() {
   return *cut;
 }
 
-Status BackupStream::get_status() const { return stream_ ? stream_->get_status() : status_; }
+Status BackupCopier::get_status() const { return copier_ ? copier_->get_status() : status_; }
 
-void BackupStream::cancel_stream(Error reason) {
+void BackupCopier::cancel_copy(Error reason) {
   if (status_) {
     log_warning("the backup stream failed: {}", reason.message);
     status_ = std::move(reason);
   }
-  stream_.reset();
+  copier_.reset();
   buffer_ = {};
   pause_end_time_ = MonotonicTime::min();
   is_pause_pending_ = false;

@@ -13,10 +13,10 @@ namespace slotkv::cli {
 // that spans slots cannot be replayed, and neither can one that slotkv lacks or refuses. Its keys
 // become dirty: their commands are ignored, and their values are fetched while the source is
 // paused. Not thread-safe.
-class StreamSpooler {
+class ReplicationSpooler {
  public:
-  StreamSpooler(ImportContext& context, const SourceShard& shard,
-                const client::ConnectionOptions& options)
+  ReplicationSpooler(ImportContext& context, const SourceShard& shard,
+                     const client::ConnectionOptions& options)
       : context_(context), shard_(shard), node_(shard.endpoint, options) {}
 
   // They register the keys of the snapshot on which not every command can be replayed.

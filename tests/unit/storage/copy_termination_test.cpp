@@ -1,7 +1,7 @@
-// A stream ends, with bounded chunks and linear output, beside a writer that is far faster than its
-// reader and waits only while Keyspace::is_stream_backlogged.
+// A copier ends, with bounded chunks and linear output, beside a writer that is far faster than its
+// reader and waits only while Keyspace::is_copier_backlogged.
 
-#include "storage/effects/slot_stream.h"
+#include "storage/effects/slot_copier.h"
 #include "unit/storage/storage_test_support.h"
 #include "util/random.h"
 #include "util/slot_tags.h"
@@ -9,18 +9,18 @@
 namespace slotkv {
 namespace {
 
-// The parameter selects a stream of slots, as for a migration, rather than of the whole state.
-class StreamTerminationTest : public KeyspaceFixture, public testing::WithParamInterface<bool> {
+// The parameter selects a copier of slots, as for a migration, rather than of the whole state.
+class CopyTerminationTest : public KeyspaceFixture, public testing::WithParamInterface<bool> {
  protected:
   static constexpr uint64_t kSeed = 1;
   static constexpr size_t kChunkBytes = 16 * kKiB;
   static constexpr size_t kWritesPerChunk = 4;
   static constexpr size_t kElementCount = 10'000;
-  static constexpr size_t kForeignSlot = 2;  // A stream of slots has only the two before it.
+  static constexpr size_t kForeignSlot = 2;  // A copier of slots has only the two before it.
   // Writers are not delayed until they have written about this much.
   static constexpr size_t kUnthrottledBytes = 6 * kMiB;
 
-  StreamTerminationTest() {
+  CopyTerminationTest() {
     write_keys(make_name(0, "key"), kElementCount);
     write_keys(make_name(1, "key"), kElementCount);
     writer.set_string(make_key(names[0]), std::string(300 * kKiB, 'v'), kStartTime + 1h);
@@ -44,25 +44,25 @@ class StreamTerminationTest : public KeyspaceFixture, public testing::WithParamI
     name = new_name;
   }
 
-  // Returns the size of the stream, or more than `max_bytes` if it has not ended by then.
+  // Returns the size of the copier, or more than `max_bytes` if it has not ended by then.
   size_t copy_keyspace(const std::function<void()>& run_write, size_t max_bytes) {
-    const auto stream =
-        GetParam() ? std::make_unique<SlotStream>(keyspace, slots, 8 * kMiB, kFormatVersion2)
-                   : std::make_unique<SlotStream>(keyspace, 8 * kMiB, kFormatVersion2);
+    const auto copier =
+        GetParam() ? std::make_unique<SlotCopier>(keyspace, slots, 8 * kMiB, kFormatVersion2)
+                   : std::make_unique<SlotCopier>(keyspace, 8 * kMiB, kFormatVersion2);
     Keyspace receiver(/*hash_seed=*/2);
     own_all_slots(receiver);
     size_t total_bytes = 0;
-    while (!stream->is_caught_up() && total_bytes <= max_bytes && !HasFailure()) {
-      for (size_t count = 0; count < kWritesPerChunk && !keyspace.is_stream_backlogged(); ++count) {
+    while (!copier->is_caught_up() && total_bytes <= max_bytes && !HasFailure()) {
+      for (size_t count = 0; count < kWritesPerChunk && !keyspace.is_copier_backlogged(); ++count) {
         run_write();
         commit_batch(keyspace);
       }
       ByteBuffer chunk;
-      stream->read_chunk(kChunkBytes, chunk);
-      if (stream->is_caught_up()) {
-        stream->delete_aliases(chunk);
+      copier->read_chunk(kChunkBytes, chunk);
+      if (copier->is_caught_up()) {
+        copier->delete_aliases(chunk);
       }
-      EXPECT_TRUE(is_ok(stream->get_status()));
+      EXPECT_TRUE(is_ok(copier->get_status()));
       EXPECT_LE(chunk.size(), max_chunk_bytes);
       EXPECT_TRUE(is_ok(receiver.apply_effects(chunk.get_view())));
       total_bytes += chunk.size();
@@ -97,13 +97,13 @@ class StreamTerminationTest : public KeyspaceFixture, public testing::WithParamI
                                  make_name(1, "sorted"), make_name(1, "list")};
 };
 
-INSTANTIATE_TEST_SUITE_P(Streams, StreamTerminationTest, testing::Bool());
+INSTANTIATE_TEST_SUITE_P(Copiers, CopyTerminationTest, testing::Bool());
 
-TEST_P(StreamTerminationTest, RenamesCopyNoValueTwice) {
+TEST_P(CopyTerminationTest, RenamesCopyNoValueTwice) {
   expect_linear_output(0, [&] { rename_value(draw_large_name(), draw_new_name()); });
 }
 
-TEST_P(StreamTerminationTest, RenamesThroughForeignSlotCopyNoValueTwice) {
+TEST_P(CopyTerminationTest, RenamesThroughForeignSlotCopyNoValueTwice) {
   expect_linear_output(0, [&] {
     std::string& name = draw_large_name();
     rename_value(name, make_name(kForeignSlot, "temporary"));
@@ -111,7 +111,7 @@ TEST_P(StreamTerminationTest, RenamesThroughForeignSlotCopyNoValueTwice) {
   });
 }
 
-TEST_P(StreamTerminationTest, PublicationsCopyNoSlotTwice) {
+TEST_P(CopyTerminationTest, PublicationsCopyNoSlotTwice) {
   expect_linear_output(0, [&] {
     // A slot cannot receive an import while it migrates.
     const std::string name = GetParam() ? make_name(kForeignSlot, "key") : draw_large_name();
@@ -121,7 +121,7 @@ TEST_P(StreamTerminationTest, PublicationsCopyNoSlotTwice) {
   });
 }
 
-TEST_P(StreamTerminationTest, OutrunsStoredResults) {
+TEST_P(CopyTerminationTest, OutrunsStoredResults) {
   std::vector<ScoredMember> members;
   writer.find_key(make_key(names[3]))
       ->get_sorted_set()
@@ -132,7 +132,7 @@ TEST_P(StreamTerminationTest, OutrunsStoredResults) {
   });
 }
 
-TEST_P(StreamTerminationTest, OutrunsCopiesThatReplaceTheirSources) {
+TEST_P(CopyTerminationTest, OutrunsCopiesThatReplaceTheirSources) {
   expect_linear_output(kUnthrottledBytes, [&] {
     const std::string& name = draw_large_name();
     std::string copy_name = make_name(kForeignSlot, "copy");
@@ -141,7 +141,7 @@ TEST_P(StreamTerminationTest, OutrunsCopiesThatReplaceTheirSources) {
   });
 }
 
-TEST_P(StreamTerminationTest, OutrunsQueueThatGrowsAheadOfCursor) {
+TEST_P(CopyTerminationTest, OutrunsQueueThatGrowsAheadOfCursor) {
   expect_linear_output(kUnthrottledBytes, [&] {
     for (size_t count = 0; count < 500; ++count) {
       writer.insert_list_item(make_key(names[4]), kElementCount, std::string(20, 'v'));
@@ -150,7 +150,7 @@ TEST_P(StreamTerminationTest, OutrunsQueueThatGrowsAheadOfCursor) {
   });
 }
 
-TEST_P(StreamTerminationTest, OutrunsRefillsAfterDeletionOfAllKeys) {
+TEST_P(CopyTerminationTest, OutrunsRefillsAfterDeletionOfAllKeys) {
   expect_linear_output(kUnthrottledBytes, [&] {
     writer.delete_all_keys();
     write_keys(make_name(0, "key"), kElementCount);
@@ -158,7 +158,7 @@ TEST_P(StreamTerminationTest, OutrunsRefillsAfterDeletionOfAllKeys) {
   });
 }
 
-TEST_P(StreamTerminationTest, LongKeysAreNotRepeatedForEachElement) {
+TEST_P(CopyTerminationTest, LongKeysAreNotRepeatedForEachElement) {
   const size_t short_key_bytes = measure_idle_bytes();
   for (std::string& name : names) {
     rename_value(name, name + std::string(65'000, 'k'));
@@ -169,7 +169,7 @@ TEST_P(StreamTerminationTest, LongKeysAreNotRepeatedForEachElement) {
   EXPECT_LE(copy_keyspace([] {}, max_bytes), max_bytes);
 }
 
-TEST_P(StreamTerminationTest, ChunkHasOneHugeElementAtMost) {
+TEST_P(CopyTerminationTest, ChunkHasOneHugeElementAtMost) {
   const std::string value(256 * kKiB, 'v');
   for (size_t index = 0; index < 100; ++index) {
     writer.set_hash_field(make_key(names[1]), std::to_string(index), value);

@@ -11,14 +11,14 @@
 namespace slotkv {
 
 struct BatchSample;
-class SlotStream;
+class SlotCopier;
 
-// The open streams of one Keyspace, which receive each of its effects once and in order.
-class StreamRegistry {
+// The open copiers of one Keyspace, which receive each of its effects once and in order.
+class CopierRegistry {
  public:
-  bool is_empty() const { return streams_.empty(); }
-  void add_stream(SlotStream& stream) { streams_.push_back(&stream); }
-  void remove_stream(SlotStream& stream) { std::erase(streams_, &stream); }
+  bool is_empty() const { return copiers_.empty(); }
+  void add_copier(SlotCopier& copier) { copiers_.push_back(&copier); }
+  void remove_copier(SlotCopier& copier) { std::erase(copiers_, &copier); }
   FormatVersion get_min_format_version() const;
 
   // Precedes the effects of a batch or log entry of `effect_bytes`.
@@ -26,7 +26,7 @@ class StreamRegistry {
   void forward_effect(const Effect& effect, const std::optional<SlotKey>& key);
   // Precedes a kPublishStagedSlot effect. The keyspace must reflect exactly the forwarded effects.
   void prepare_publication(const Effect& effect);
-  void break_streams(std::string_view reason);
+  void break_copiers(std::string_view reason);
 
   // Forwards the part of the open batch that earlier calls have not.
   void forward_open_effects(std::string_view open_effects, const KeyHasher& hasher);
@@ -34,7 +34,7 @@ class StreamRegistry {
   void truncate_open_batch(size_t effect_bytes) {
     if (effect_bytes < forwarded_open_bytes_) [[unlikely]] {
       forwarded_open_bytes_ = effect_bytes;
-      break_streams("the publication of staged keys was rolled back");
+      break_copiers("the publication of staged keys was rolled back");
     }
   }
   void close_open_batch() { forwarded_open_bytes_ = 0; }
@@ -42,13 +42,13 @@ class StreamRegistry {
   void record_batch(const BatchSample& batch);
   void set_replica_backlogged(bool is_backlogged) { is_replica_backlogged_ = is_backlogged; }
   bool is_backlogged() const {
-    return is_replica_backlogged_ || (!is_empty() && has_backlogged_stream());
+    return is_replica_backlogged_ || (!is_empty() && has_backlogged_copier());
   }
 
  private:
-  bool has_backlogged_stream() const;
+  bool has_backlogged_copier() const;
 
-  std::vector<SlotStream*> streams_;
+  std::vector<SlotCopier*> copiers_;
   size_t forwarded_open_bytes_ = 0;
   bool is_replica_backlogged_ = false;
 };

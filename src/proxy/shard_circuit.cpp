@@ -1,11 +1,11 @@
-#include "proxy/shard_stream.h"
+#include "proxy/shard_circuit.h"
 
 #include "proxy/request_pipeline.h"
 
 namespace slotkv {
 
-ShardStream::ShardStream(RequestPipeline& owner, ShardLinks& shard_links, NodeLink& node_link,
-                         uint64_t unique_number, bool is_for_operation)
+ShardCircuit::ShardCircuit(RequestPipeline& owner, ShardLinks& shard_links, NodeLink& node_link,
+                           uint64_t unique_number, bool is_for_operation)
     : pipeline(owner),
       shard(shard_links),
       link(node_link),
@@ -13,24 +13,24 @@ ShardStream::ShardStream(RequestPipeline& owner, ShardLinks& shard_links, NodeLi
       number(unique_number),
       is_internal(is_for_operation),
       was_primary(&link == shard.primary),
-      stream_(&link.open_stream(*this)) {}
+      circuit_(&link.open_circuit(*this)) {}
 
-ShardStream::~ShardStream() {
-  if (stream_ == nullptr) {
+ShardCircuit::~ShardCircuit() {
+  if (circuit_ == nullptr) {
     return;
   }
   const bool has_state = first_request_ != nullptr || watch || has_stale_watch || is_refusing;
-  has_state ? link.close_stream(*stream_) : link.release_stream(*stream_);
+  has_state ? link.close_circuit(*circuit_) : link.release_circuit(*circuit_);
 }
 
-void ShardStream::await_reply(PendingRequest& request) {
-  request.next_in_stream = nullptr;
-  (first_request_ == nullptr ? first_request_ : last_request_->next_in_stream) = &request;
+void ShardCircuit::await_reply(PendingRequest& request) {
+  request.next_in_circuit = nullptr;
+  (first_request_ == nullptr ? first_request_ : last_request_->next_in_circuit) = &request;
   last_request_ = &request;
 }
 
-void ShardStream::handle_stream_data(LinkStream& /*stream*/, std::string_view bytes,
-                                     ReadPosition position) {
+void ShardCircuit::handle_circuit_data(LinkCircuit& /*circuit*/, std::string_view bytes,
+                                       ReadPosition position) {
   while (!bytes.empty() && first_request_ != nullptr) {
     PendingRequest& request = *first_request_;
     const bool is_first_part = scanner_.is_between_replies();
@@ -43,18 +43,18 @@ void ShardStream::handle_stream_data(LinkStream& /*stream*/, std::string_view by
         request.last_error = part;
       }
     } else if (is_last_part) {
-      first_request_ = request.next_in_stream;
+      first_request_ = request.next_in_circuit;
       pipeline.handle_reply(request, part, position);
     } else {
       pipeline.handle_partial_reply(request, part);
     }
   }
-  pipeline.finish_stream_input(*this, position);  // May destroy this object.
+  pipeline.finish_circuit_input(*this, position);  // May destroy this object.
 }
 
-void ShardStream::handle_stream_closed(bool is_clean) {
-  stream_ = nullptr;
-  pipeline.abandon_stream(*this, is_clean);
+void ShardCircuit::handle_circuit_closed(bool is_clean) {
+  circuit_ = nullptr;
+  pipeline.abandon_circuit(*this, is_clean);
 }
 
 }  // namespace slotkv

@@ -1,8 +1,8 @@
-// The functions of SlotStream that translate the source's effects for the receiver.
+// The functions of SlotCopier that translate the source's effects for the receiver.
 
 #include <set>
 
-#include "storage/effects/slot_stream.h"
+#include "storage/effects/slot_copier.h"
 #include "util/slot_tags.h"
 
 namespace slotkv {
@@ -14,7 +14,7 @@ std::tuple<TableId, std::string_view> make_progress_key(StagingId staging_id, co
 
 }  // namespace
 
-bool SlotStream::has_passed_key(const SlotKey& key) const {
+bool SlotCopier::has_passed_key(const SlotKey& key) const {
   if (phase_ == Phase::kSlotStatuses || !is_streamed(key.get_slot())) {
     return false;
   }
@@ -23,7 +23,7 @@ bool SlotStream::has_passed_key(const SlotKey& key) const {
 }
 
 // Backpressure acts only after a batch, and one command can write more than max_backlog_bytes_.
-void SlotStream::begin_batch(size_t effect_bytes) {
+void SlotCopier::begin_batch(size_t effect_bytes) {
   constexpr size_t kMinBurstBytes = 4 * kMiB;
   pacer_.record_effects(effect_bytes);
   if (effect_bytes >= kMinBurstBytes) {
@@ -31,7 +31,7 @@ void SlotStream::begin_batch(size_t effect_bytes) {
   }
 }
 
-void SlotStream::forward_effect(const Effect& effect, const std::optional<SlotKey>& key) {
+void SlotCopier::forward_effect(const Effect& effect, const std::optional<SlotKey>& key) {
   constexpr size_t kTypicalHeaderBytes = 4;
   if (is_broken() || (slots_ && key && effect.staging_id)) {
     return;
@@ -62,7 +62,7 @@ void SlotStream::forward_effect(const Effect& effect, const std::optional<SlotKe
   }
 }
 
-void SlotStream::forward_key_effect(const Effect& effect, const SlotKey& key) {
+void SlotCopier::forward_key_effect(const Effect& effect, const SlotKey& key) {
   const bool is_passed = has_passed_key(key);
   ProgressMap& values = is_passed ? partial_values_ : moved_values_;
   const auto value = values.find(make_progress_key(effect.staging_id, key));
@@ -85,12 +85,12 @@ void SlotStream::forward_key_effect(const Effect& effect, const SlotKey& key) {
   }
 }
 
-void SlotStream::forward_deletion(StagingId staging_id, const SlotKey& key) {
+void SlotCopier::forward_deletion(StagingId staging_id, const SlotKey& key) {
   forward_key_effect(
       {.kind = EffectKind::kDeleteKey, .staging_id = staging_id, .key = key.get_name()}, key);
 }
 
-void SlotStream::forward_rename(const Effect& effect, const SlotKey& source) {
+void SlotCopier::forward_rename(const Effect& effect, const SlotKey& source) {
   const SlotKey destination = keyspace_.get_hasher().make_key(effect.name);
   forward_deletion(effect.staging_id, destination);
   std::optional<ValueProgress> progress = take_progress(effect.staging_id, source);
@@ -115,7 +115,7 @@ void SlotStream::forward_rename(const Effect& effect, const SlotKey& source) {
   store_progress(effect.staging_id, destination, std::move(moved_progress));
 }
 
-std::optional<SlotStream::ValueProgress> SlotStream::take_progress(StagingId staging_id,
+std::optional<SlotCopier::ValueProgress> SlotCopier::take_progress(StagingId staging_id,
                                                                    const SlotKey& key) {
   const bool is_passed = has_passed_key(key);
   ProgressMap& values = is_passed ? partial_values_ : moved_values_;
@@ -128,7 +128,7 @@ std::optional<SlotStream::ValueProgress> SlotStream::take_progress(StagingId sta
   return progress.encoder.has_started() ? std::optional(std::move(progress)) : std::nullopt;
 }
 
-void SlotStream::store_progress(StagingId staging_id, const SlotKey& key, ValueProgress progress) {
+void SlotCopier::store_progress(StagingId staging_id, const SlotKey& key, ValueProgress progress) {
   const bool is_passed = has_passed_key(key);
   if (!is_passed || !progress.encoder.is_finished()) {
     (is_passed ? partial_values_ : moved_values_)
@@ -138,7 +138,7 @@ void SlotStream::store_progress(StagingId staging_id, const SlotKey& key, ValueP
 
 // The receiver repeats the publication. For a name of which it may lack a value or a deadline, it
 // could choose the other one, so it first deletes the value that loses here.
-void SlotStream::prepare_publication(const Effect& effect) {
+void SlotCopier::prepare_publication(const Effect& effect) {
   if (slots_ || is_broken()) {
     return;
   }
@@ -167,7 +167,7 @@ void SlotStream::prepare_publication(const Effect& effect) {
   }
 }
 
-void SlotStream::forward_to_slot_receiver(const Effect& effect) {
+void SlotCopier::forward_to_slot_receiver(const Effect& effect) {
   const bool replaces_slot =
       effect.kind == EffectKind::kPublishStagedSlot || effect.kind == EffectKind::kDropSlotTables ||
       (effect.kind == EffectKind::kSetSlotStatus && !can_hold_keys(effect.status.state));
@@ -181,7 +181,7 @@ void SlotStream::forward_to_slot_receiver(const Effect& effect) {
 }
 
 // The receiver holds a subset of each table, so it can repeat any effect that only drops tables.
-void SlotStream::forward_to_state_receiver(const Effect& effect) {
+void SlotCopier::forward_to_state_receiver(const Effect& effect) {
   bool is_forwarded = phase_ > Phase::kSlotStatuses;
   switch (effect.kind) {
     case EffectKind::kSetRecord:
@@ -214,7 +214,7 @@ void SlotStream::forward_to_state_receiver(const Effect& effect) {
   }
 }
 
-void SlotStream::drop_progress(const std::function<bool(TableId)>& is_dropped) {
+void SlotCopier::drop_progress(const std::function<bool(TableId)>& is_dropped) {
   for (ProgressMap* values : {&partial_values_, &moved_values_}) {
     std::erase_if(*values, [&](const ProgressMap::value_type& value) {
       const bool is_erased = is_dropped(std::get<TableId>(value.first));
@@ -226,14 +226,14 @@ void SlotStream::drop_progress(const std::function<bool(TableId)>& is_dropped) {
   }
 }
 
-bool SlotStream::admit_field_deadlines() {
+bool SlotCopier::admit_field_deadlines() {
   if (format_version_ < kFormatVersion2) {
     mark_broken("field TTLs need a receiver of format version 2: finish the upgrade first");
   }
   return !is_broken();
 }
 
-void SlotStream::mark_broken(std::string reason) {
+void SlotCopier::mark_broken(std::string reason) {
   if (status_) {
     status_ = Error{std::move(reason)};
   }
