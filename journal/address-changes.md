@@ -20,7 +20,7 @@ safe, and the leader's refusal while the original answers only protects availabi
 
 This holds for one copy per shard. If two members keep running behind a partition while copies of both recover with the third,
 each side has a quorum, and a deterministic run commits two entries at one index. The copies and the third member see exactly
-what they would after two real moves, which must need no operator. That premise was [later given up](bug-two-displaced-members.md).
+what they would after two real moves, which must need no operator. That premise was [later given up](bugs/two-displaced-members.md).
 
 Comparing the sender's endpoint would need no new field. But a member that moves away and back would then have its
 delayed votes accepted, so each message carries the epoch: one byte until the first move. Its low bits are random, since

@@ -39,7 +39,7 @@ discarded nodes confirmed each other for good.
 | Every other shard commits a revocable fence first | Chosen (`BUG_RECREATES_BEFORE_FENCE`) |
 
 The same step cannot precede `recover`, as the first table shows. Two discarded nodes and an emptied survivor have
-the disks of a power loss with one lost disk, which must end without an operator. That premise was [later given up](bug-emptied-survivor.md).
+the disks of a power loss with one lost disk, which must end without an operator. That premise was [later given up](bugs/emptied-survivor.md).
 
 ## The marker
 

@@ -6,7 +6,7 @@ the rest.
 | Statement | Against | Verdict |
 |---|---|---|
 | Writes get `OOM` at `maxmemory` | At `maxmemory` less the import budget | The setting's help was wrong |
-| A replica never refuses a read-only transaction | Withdrawn replicas and barriers redirect | A slow replica [now serves](bug-slow-replica-refuses-reads.md). One that drains, or cannot prove its state, must redirect any read. The guarantees now say so |
+| A replica never refuses a read-only transaction | Withdrawn replicas and barriers redirect | A slow replica [now serves](bugs/slow-replica-refuses-reads.md). One that drains, or cannot prove its state, must redirect any read. The guarantees now say so |
 | A replica shows no expired key | It can after a forward correction of the shard time | Only a round trip for every key with a deadline would prevent that. The first statement now refers to the bound |
 | An import publishes all or nothing | A killed CLI keeps finished slots, and conflicts are dropped | The unit is the job, and a conflict is reported. The guarantees now say so |
 | Serving traffic never pays for the import budget | A merge takes serving memory | No conflict: `MemoryBudget` gives a merge only free memory, and does not count it against writes |

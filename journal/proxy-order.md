@@ -22,7 +22,7 @@ of the proxy's sends showed the two destinations.
 
 ## One invariant
 
-The checks above depend on the map, and testers [reordered writes](bug-proxy-reordering-in-migration.md) in 60 of 60 migrations. No map
+The checks above depend on the map, and testers [reordered writes](bugs/proxy-reordering-in-migration.md) in 60 of 60 migrations. No map
 can prevent that, because a slot can move after the later request has run. One shard at a time for each connection would end
 pipelining. So a request is never sent where a later one has run, and gets `TRYAGAIN`. That also orders undeclared keys.
 

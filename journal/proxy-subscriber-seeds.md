@@ -11,4 +11,4 @@ one. 936bb21 has since shortened the wait for a member that answers to 2 s. The 
 in order and without a gap until it is closed, unless the seed starts at an older format. That passed 1,500 seeds in which a patch also reset the
 proxy's links.
 
-Sweeps of 5,500 fresh seeds found [one other bug](bug-snapshot-position-delays-messages.md), on a node.
+Sweeps of 5,500 fresh seeds found [one other bug](bugs/snapshot-position-delays-messages.md), on a node.

@@ -50,7 +50,7 @@ One history remains, and no rule can exclude it. Take voters R, B and C at some 
 all lose power and B loses its disk. In the second, C loses power, D replaces B and acknowledges writes, B is
 emptied, R reboots with a copy of its disk from that instant, and D is cut off. R, B and C have the same disks
 and receive the same messages in both, and the shard must recover by itself in the first. That premise was
-[later given up](bug-former-members-recover.md).
+[later given up](bugs/former-members-recover.md).
 
 | Rejected option | Reason |
 |---|---|

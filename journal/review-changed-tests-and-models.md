@@ -22,7 +22,7 @@ An independent reviewer (a model) read every test line that the commits from 19d
 | [The simulator's](simulator-false-alarms.md) final state | It waits for the proxy's unanswered requests | Stricter: a request that stays unanswered fails the seed |
 | Its final reads | Repeated after a change of primary | Weaker, since any number of changes passed. Now **limited** to one for each read |
 | Its `single-fault` schedule | The next fault waits for healthy disks | Correct, but a disk that stayed unhealthy would have ended all faults unnoticed. A final check is **added** |
-| Its operator | Restarts a [moved member without a log](bug-moved-member-without-log.md) at its former address | Weaker: that wait now passes with an operator's step, although the product gained only a message. It needs two faults, and the manual had that limit. The step was later **limited** to the manual's conditions |
+| Its operator | Restarts a [moved member without a log](bugs/moved-member-without-log.md) at its former address | Weaker: that wait now passes with an operator's step, although the product gained only a message. It needs two faults, and the manual had that limit. The step was later **limited** to the manual's conditions |
 | `test_repeated_copy_of_a_shard_restarts_the_timeout` | Skips if no copy was repeated | As strict when it runs, but a slow machine checks nothing |
 | `CommitLeavesAnExpiryBacklogToThePacedReclaimer`, and that for fields | They stage an expired field, since other commits no longer wait | As strict for keys, with `CommitDoesNotWaitForTheBacklog` |
 
@@ -31,7 +31,7 @@ Another reviewer (a model), who did not write it, read the existing import tests
 | Test | Change | Verdict |
 |---|---|---|
 | `test_logged_increment_is_unsupported_unless_the_deadline_is_set_later` | Two more keys, of which `extended` must be skipped and `shortened` imported | Stricter: the former keys have the same expectations, and the whole contents are still compared |
-| `test_command_whose_changes_exceed_the_log_limit_is_followed`, `test_large_copy_of_a_snapshot_key_is_followed` | Five of six cases became strict expected failures | Weaker, but correct for [an undone fix](bug-follow-fails-on-large-command.md): the bodies are unchanged, and the README has the row. Any assertion satisfies the mark, so a successful import with wrong contents would also count as the expected failure |
+| `test_command_whose_changes_exceed_the_log_limit_is_followed`, `test_large_copy_of_a_snapshot_key_is_followed` | Five of six cases became strict expected failures | Weaker, but correct for [an undone fix](bugs/follow-fails-on-large-command.md): the bodies are unchanged, and the README has the row. Any assertion satisfies the mark, so a successful import with wrong contents would also count as the expected failure |
 
 A third reviewer (a model), who wrote none of them, read the changes from 90abfe1 to b204d86 to the existing tests of `handoff_survey_test.cpp`,
 `tests/unit/transfer/migration_test.cpp` and `test_cluster_creation.py`. Nothing had to be restored.
@@ -69,7 +69,7 @@ A fifth reviewer (a model), who wrote none of them, read the changes to existing
 |---|---|---|
 | `test_failover_before_the_first_run_fails_it` | The known effect is the former primary's value | Stricter: that value differs from the replica's, and any third one now fails the test |
 | `SetSlotNodeAdoptsSlotWhosePreparedStateWasLost` | The target begins a recovery epoch | As strict: the assertions are unchanged, and the setup already claimed a forced recovery. `TargetAdoptsNoSlotThatItsRecoveredSourceHolds` has the refusal without one |
-| Three cases of `MassFieldExpiryTest` | They became expected failures | Weaker, but correct for [an undone fix](bug-stalled-field-subscriber-causes-oom.md): the workloads are unchanged, and the README has the row. They check only the subscriber's close, so a later fix must restore `expect_all_events` |
+| Three cases of `MassFieldExpiryTest` | They became expected failures | Weaker, but correct for [an undone fix](bugs/stalled-field-subscriber-causes-oom.md): the workloads are unchanged, and the README has the row. They check only the subscriber's close, so a later fix must restore `expect_all_events` |
 | The migration tests | They share a fixture | As strict: the steps and shard counts are the same |
 | Two lists of scripts that may publish | One more script each | Stricter |
 
@@ -77,27 +77,27 @@ That reviewer also read the changes from b204d86 through 5a25c8e to the guarante
 
 | Change | Verdict |
 |---|---|
-| A primary's low bandwidth can stop writes for over 2 s | Weaker. It is a listed [open bug](bug-slow-primary-link.md), with an expected failure and two measured attempts |
+| A primary's low bandwidth can stop writes for over 2 s | Weaker. It is a listed [open bug](bugs/slow-primary-link.md), with an expected failure and two measured attempts |
 | `--follow` misses a promotion if the replicated server "no longer counts" the synchronization | As strict: it is the same listed open bug, and a counted partial synchronization is no longer exempt |
-| A recovery can lose a migration that its source "approves before it hears of the recovery", instead of "has already completed" | Weaker: it includes a handoff after the recovery. That [remainder](bug-handoff-to-recovered-target.md) was not listed. A row and an expected failure are **added** |
-| A recovered shard refuses all slots until the target of a lost handoff answers | Weaker. It is a listed [open bug](bug-lost-handoff-to-earlier-release.md) that loses no data. No fix was attempted |
+| A recovery can lose a migration that its source "approves before it hears of the recovery", instead of "has already completed" | Weaker: it includes a handoff after the recovery. That [remainder](bugs/handoff-to-recovered-target.md) was not listed. A row and an expected failure are **added** |
+| A recovered shard refuses all slots until the target of a lost handoff answers | Weaker. It is a listed [open bug](bugs/lost-handoff-to-earlier-release.md) that loses no data. No fix was attempted |
 | New refusals of `add-shard`, `shard recover` and `SETSLOT NODE`, and the wait for serving voters of 0.2.0 | Stricter on data, at a cost in availability |
-| A lock ends with the restart of its node | Weaker in words, with unchanged behaviour. Its effect on `remove-shard` is a listed [open bug](bug-restart-ends-removal-lock.md) |
+| A lock ends with the restart of its node | Weaker in words, with unchanged behaviour. Its effect on `remove-shard` is a listed [open bug](bugs/restart-ends-removal-lock.md) |
 
 It judged two attempts by reading, and repeated none of their measurements.
 
 | Bug | Verdict |
 |---|---|
-| [A missed pause](bug-pause-with-stopped-clocks.md) | A real attempt that failed. Its patch still applies. Two variants broke other tests, and the third leaves pauses under 1 s open. That one passed the tests that were run, and was rejected for its risk, without a run on real processes |
-| [A lagging survivor](bug-lagging-survivor.md) | A real attempt that failed. 1d2f48c added the pacing, and 93abb1d removed it after a tester had measured waits of 3.5 to 8.2 s without any failed member. The two alternatives named below are still untried |
+| [A missed pause](bugs/pause-with-stopped-clocks.md) | A real attempt that failed. Its patch still applies. Two variants broke other tests, and the third leaves pauses under 1 s open. That one passed the tests that were run, and was rejected for its risk, without a run on real processes |
+| [A lagging survivor](bugs/lagging-survivor.md) | A real attempt that failed. 1d2f48c added the pacing, and 93abb1d removed it after a tester had measured waits of 3.5 to 8.2 s without any failed member. The two alternatives named below are still untried |
 
 ## Arguments that no fix exists
 
 | Bug | Verdict |
 |---|---|
-| [Recovering a discarded node](bug-recovery-epoch-reused.md) | Sound, and the guarantees already excluded it. Its README row had been deleted without a fix, and is restored with an expected failure |
-| [A lagging survivor](bug-lagging-survivor.md) | Sound only for a sustained load above the replica's rate, and for the total wait. Pacing each connection could keep small writes fast, and a window that scales with the rate would cover heavy writers below 70 Mbit/s. Neither was tried |
-| [A missed pause](bug-pause-with-stopped-clocks.md) | Sound for rules of the successor alone. It names two full fixes, which were rejected for their cost without a measurement |
+| [Recovering a discarded node](bugs/recovery-epoch-reused.md) | Sound, and the guarantees already excluded it. Its README row had been deleted without a fix, and is restored with an expected failure |
+| [A lagging survivor](bugs/lagging-survivor.md) | Sound only for a sustained load above the replica's rate, and for the total wait. Pacing each connection could keep small writes fast, and a window that scales with the rate would cover heavy writers below 70 Mbit/s. Neither was tried |
+| [A missed pause](bugs/pause-with-stopped-clocks.md) | Sound for rules of the successor alone. It names two full fixes, which were rejected for their cost without a measurement |
 
 Each known issue has an expected failure that fails for its stated reason, and the reverse. Of the client libraries' row, ioredis and node-redis had none, and got theirs later.
 

@@ -1,7 +1,7 @@
 # Failures among 30,000 fresh seeds
 
 Ten of the seeds from 400000000 failed on 90abfe1. Four showed faults of the product: 400001818
-([a spin](bug-rate-limited-import-spins.md)), 400003353 and 400010108 (proxy subscribers), and 400000870 (a member without a membership).
+([a spin](bugs/rate-limited-import-spins.md)), 400003353 and 400010108 (proxy subscribers), and 400000870 (a member without a membership).
 The other six were faults of the simulator. No bound or comparison changed for them.
 
 | Seeds | Cause | Change |
@@ -16,7 +16,7 @@ and the third member stored nothing. A primary steps down after 3 s of that.
 All 43 seeded bugs were detected on 90abfe1.
 
 One check still fails about once in 30,000 seeds: "a single fault has closed the proxy's subscriber" (410025040 on 570dcdb). That is
-[a known issue](bug-resumed-node-publishes-before-filter.md) of the product, and the check is unchanged.
+[a known issue](bugs/resumed-node-publishes-before-filter.md) of the product, and the check is unchanged.
 
 Seed 620001734 with `--with change-address,empty-disk,replace-node` fails on 987fc53 through a gap of the simulator's operator. One voter's wall clock is wrong,
 and another awaits `shard recover` after a power loss and a learner's lost disk. The elected primary waits for two clocks to agree and says so, as documented.

@@ -14,7 +14,7 @@
 
 namespace slotkv {
 
-// Finds the handoffs that a forced recovery has lost (journal/bug-migration-before-gossip.md).
+// Finds the handoffs that a forced recovery has lost (journal/bugs/migration-before-gossip.md).
 //
 // Any slot may have gone to any shard, and gossip gives no proof that none has. So once in each
 // recovery epoch, the primary merges the committed assignments of every other shard into the

@@ -12,7 +12,7 @@
 namespace slotkv {
 
 // Settles the handoffs that a log has lost, as in a forced recovery
-// (journal/bug-discarded-node-gossip.md).
+// (journal/bugs/discarded-node-gossip.md).
 //
 // A slot is disputed if the log owns it and the cluster map has a later assignment. The map shows
 // only that a lost entry handed the slot off, and not that the target took it. So the shard neither

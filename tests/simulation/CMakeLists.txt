@@ -3,7 +3,7 @@ slotkv_add_program(slotkv-simulate slotkv_simulation)
 add_test(NAME simulation_seeds COMMAND slotkv-simulate --count $<IF:$<BOOL:${SLOTKV_SANITIZE}>,40,500>)
 
 if(NOT SLOTKV_SANITIZE)
-  # Expected to fail: see the known issues in README.md.
+  # Expected to fail: see docs/known-issues.md.
   add_test(NAME simulation_failover_after_clock_step COMMAND slotkv-simulate --seed 700037116)
   set_tests_properties(simulation_failover_after_clock_step PROPERTIES
     PASS_REGULAR_EXPRESSION "liveness: .* with fault isolate-node")

@@ -43,7 +43,7 @@ TEST(SlotWitnessesTest, ClampsExtremeDeadlines) {
             kBaseTime + std::chrono::days(365));
 }
 
-// Expected to fail: see the known issues in README.md.
+// Expected to fail: see docs/known-issues.md.
 TEST(SlotWitnessesTest, SmallRenewalDoesNotExtendTheStoredDeadline) {
   std::map<Slot, SourceKey> keys;
   for (size_t index = 0; index < kSlotCount; ++index) {

@@ -147,7 +147,7 @@ TEST_F(RecoveredShardTest, EpochExceedsThoseOfSeventeenMissedRecoveries) {
   EXPECT_TRUE(first.get_services().log.find_removal_record());
 }
 
-// Expected to fail: see the known issues in README.md.
+// Expected to fail: see docs/known-issues.md.
 TEST_F(RecoveredShardTest, EpochExceedsThatOfARecoveryThatHasDiscardedTheSurvivor) {
   second.kill_process();
   third.kill_process();
@@ -294,7 +294,7 @@ TEST_F(MissedRollbackTest, OldDiskRevivesNoHandoffThatAMissedRecoveryRolledBack)
   EXPECT_EQ(run_command(*Cluster::find_primary(shard), {"GET", key}), "sold");
 }
 
-// Expected to fail: see the known issues in README.md.
+// Expected to fail: see docs/known-issues.md.
 TEST_F(MissedRollbackTest, RecoveryOnAnEmptiedMemberRevivesNoHandoff) {
   first.start_process();
   restart_with_empty_disk(second);
@@ -355,7 +355,7 @@ TEST_F(RecoveredShardTest, DroppedRecoveryRequestLeavesTheQuorumIntact) {
   network.set_message_filter({});
   world.run_for(5s);
 
-  // Expected to fail: see the known issues in README.md.
+  // Expected to fail: see docs/known-issues.md.
   EXPECT_NONFATAL_FAILURE(EXPECT_NE(Cluster::find_primary(shard), nullptr), "find_primary");
 
   ASSERT_EQ(run_command(second, {"CLUSTER", "RECOVER", "UNFENCED"}), "OK");
@@ -456,7 +456,7 @@ TEST_P(AbandonedHandoffTest, SoleSurvivorCommitsNoAbandonedHandoff) {
   EXPECT_EQ(run_command(first, {"GET", key}), "sold");
 }
 
-// Expected to fail in format version 2: see the known issues in README.md.
+// Expected to fail in format version 2: see docs/known-issues.md.
 TEST_P(AbandonedHandoffTest, RecoveryOnAnEmptiedMemberCommitsNoAbandonedHandoff) {
   abandon_handoff();
   restart_with_empty_disk(second);

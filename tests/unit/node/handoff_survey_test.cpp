@@ -116,7 +116,7 @@ TEST_P(SecondLogRecoveryTest, RecoveryBesideAnOldDiskCommitsNoAbandonedHandoff) 
 
 using EarlierReleaseSurveyTest = ShardTest;
 
-// Expected to fail: see the known issues in README.md.
+// Expected to fail: see docs/known-issues.md.
 TEST_F(EarlierReleaseSurveyTest, LostHandoffStopsNoOtherSlot) {
   // A node of 0.2.0 drops an OwnershipQuery.
   network.set_message_filter([](const Endpoint&, PeerChannel channel, std::string& bytes) {

@@ -60,7 +60,7 @@ TEST_F(SlowLinkTest, SmallBacklogOfThePrimaryStopsWritesForAtMostTwoSeconds) {
   EXPECT_LE(measure_outage(10), 2s);
 }
 
-// Expected to fail: see the known issues in README.md.
+// Expected to fail: see docs/known-issues.md.
 TEST_F(SlowLinkTest, LargeBacklogOfThePrimaryStopsWritesForAtMostTwoSeconds) {
   const Duration outage = measure_outage(512);
   EXPECT_NONFATAL_FAILURE(EXPECT_LE(outage, 2s), "outage");

@@ -160,7 +160,7 @@ TEST_F(FormerPrimaryFeedTest, OrdersTheEntriesOfItsTerm) {
 TEST_F(FormerPrimaryFeedTest, DeliversNoOvertakenMessageAfterItsTimeout) {
   const std::vector<std::string> texts = publish_before_failover(/*extra_delay=*/1s);
   ASSERT_THAT(texts, testing::Contains("[message, seats, sold]"));
-  // Expected to fail: see the known issues in README.md.
+  // Expected to fail: see docs/known-issues.md.
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(texts.back(), "[message, seats, sold]"), "held");
 }
 
@@ -214,7 +214,7 @@ TEST_F(MissedTermTest, SeveralEntriesKeepTheirOrderBesideASilentMember) {
   const std::vector<std::string> texts = subscriber.take_texts(1200ms);
   ASSERT_EQ(texts.size(), 10);
   const bool is_alternating = std::ranges::adjacent_find(texts) == texts.end();
-  // Expected to fail: see the known issues in README.md.
+  // Expected to fail: see docs/known-issues.md.
   EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_alternating), "is_alternating");
 }
 
@@ -354,7 +354,7 @@ TEST_F(FeedMergerTest, OverflowingFeedThatHasLostNothingClosesNoSubscriber) {
   ASSERT_EQ(subscriber.take_texts(200ms).size(), 4);
   proxy.set_link_reading(replica, true);
   world.run_for(1s);
-  // Expected to fail: see the known issues in README.md.
+  // Expected to fail: see docs/known-issues.md.
   EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(subscriber.get_socket().is_open()), "is_open");
 }
 
@@ -448,7 +448,7 @@ TEST_F(LateFilterTest, ResumedNodeSendsTheMessageThatPrecedesItsFilter) {
   proxy.release_links();
   const bool is_delivered =
       second_subscriber.take_texts() == std::vector<std::string>{"[message, second, a]"};
-  // Expected to fail: see the known issues in README.md.
+  // Expected to fail: see docs/known-issues.md.
   EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_delivered), "is_delivered");
   EXPECT_EQ(second_subscriber.get_socket().is_open(), is_delivered);
 }
@@ -509,7 +509,7 @@ TEST_F(LateFilterTest, LateReplyClosesNoEarlierSubscriber) {
   proxy.set_link_reading(primary, true);
   EXPECT_THAT(subscriber.take_texts(), ElementsAre("[message, seats, b]"));
   EXPECT_TRUE(subscriber.get_socket().is_open());
-  // Expected to fail: see the known issues in README.md.
+  // Expected to fail: see docs/known-issues.md.
   EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(second_subscriber.get_socket().is_open()), "is_open");
 }
 

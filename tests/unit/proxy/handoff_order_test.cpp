@@ -370,7 +370,7 @@ TEST_F(EarlierFormatHandoffOrderTest, ProxyAwaitsTheSourcesFeeds) {
   const std::vector<std::string> texts = subscriber.take_texts();
   ASSERT_THAT(texts,
               testing::UnorderedElementsAre("[message, orders, held]", "[message, orders, sold]"));
-  // Expected to fail: see the known issues in README.md.
+  // Expected to fail: see docs/known-issues.md.
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(texts.front(), "[message, orders, held]"), "sold");
 }
 

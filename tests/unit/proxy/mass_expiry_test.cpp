@@ -130,7 +130,7 @@ class MassFieldExpiryTest : public MassExpiryTest {
   }
 };
 
-// Expected to fail: see the known issues in README.md.
+// Expected to fail: see docs/known-issues.md.
 TEST_F(MassFieldExpiryTest, NodeSlowsDownBesideAnIdleSubscriberOfKeys) {
   RecordingSubscriber idle_subscriber(world, primary, "SUBSCRIBE __keyevent@0__:expired");
   subscribe_before_field_expiry(primary);
@@ -139,7 +139,7 @@ TEST_F(MassFieldExpiryTest, NodeSlowsDownBesideAnIdleSubscriberOfKeys) {
   EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(subscriber->is_open()), "is_open");
 }
 
-// Expected to fail: see the known issues in README.md.
+// Expected to fail: see docs/known-issues.md.
 TEST_F(MassFieldExpiryTest, StalledCommitReleasesNoBurst) {
   subscribe_before_field_expiry(primary);
   subscriber->set_client_reading(false);
@@ -149,7 +149,7 @@ TEST_F(MassFieldExpiryTest, StalledCommitReleasesNoBurst) {
   EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(subscriber->is_open()), "is_open");
 }
 
-// Expected to fail: see the known issues in README.md.
+// Expected to fail: see docs/known-issues.md.
 TEST_F(MassFieldExpiryTest, PausedReplicaReceivesNoBurst) {
   subscribe_before_field_expiry(replica);
   subscriber->set_client_reading(false);
@@ -158,7 +158,7 @@ TEST_F(MassFieldExpiryTest, PausedReplicaReceivesNoBurst) {
   EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(subscriber->is_open()), "is_open");
 }
 
-// Expected to fail: see the known issues in README.md.
+// Expected to fail: see docs/known-issues.md.
 TEST_F(MassFieldExpiryTest, IdleSubscriberOfKeysOnAnotherMemberDoesNotSetThePace) {
   RecordingSubscriber idle_subscriber(world, replica, "SUBSCRIBE __keyevent@0__:expired");
   subscribe_before_field_expiry(primary);
@@ -167,7 +167,7 @@ TEST_F(MassFieldExpiryTest, IdleSubscriberOfKeysOnAnotherMemberDoesNotSetThePace
   EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(subscriber->is_open()), "is_open");
 }
 
-// Expected to fail: see the known issues in README.md.
+// Expected to fail: see docs/known-issues.md.
 TEST_F(MassFieldExpiryTest, ProxySlowsDownToTheRateOfANode) {
   subscribe_before_field_expiry(proxy);
   subscriber->set_client_reading(false);

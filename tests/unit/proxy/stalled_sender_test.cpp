@@ -141,7 +141,7 @@ TEST_F(StalledSenderTest, RequestsBesideASlowSenderReuseTheirShare) {
   EXPECT_TRUE(senders.front().get_socket().is_open());
 }
 
-// Expected failure: see the README's known issues.
+// Expected failure: see docs/known-issues.md.
 TEST_F(StalledSenderTest, SlowSenderDoesNotBlockARequestBeyondTheExtraShare) {
   start_request(20 * kMiB).send_bytes(std::string(17 * kMiB, 'x'), 0);
   world.run_for(500ms);

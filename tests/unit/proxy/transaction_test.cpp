@@ -163,7 +163,7 @@ TEST_F(DeferredScriptLoadTest, DoesNotFollowALaterFlush) {
   EXPECT_EQ(replica_client.run_command({"SCRIPT", "EXISTS", digest}), "[0]");
 }
 
-// Expected to fail: see the known issues in README.md.
+// Expected to fail: see docs/known-issues.md.
 TEST_F(DeferredScriptLoadTest, DoesNotFollowAFlushOfAnotherProxy) {
   ProxyMachine other_proxy(cluster);
   const std::string digest = load_script_beside_silent_link();
@@ -173,7 +173,7 @@ TEST_F(DeferredScriptLoadTest, DoesNotFollowAFlushOfAnotherProxy) {
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(reply, "[0]"), "[1]");
 }
 
-// Expected to fail: see the known issues in README.md.
+// Expected to fail: see docs/known-issues.md.
 TEST_F(DeferredScriptLoadTest, ReachesANodeWhoseLinkHasFailed) {
   const std::string digest = load_script_beside_silent_link();
   proxy.reset_link(replica);
@@ -182,7 +182,7 @@ TEST_F(DeferredScriptLoadTest, ReachesANodeWhoseLinkHasFailed) {
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(reply, "[1]"), "[0]");
 }
 
-// Expected to fail: see the known issues in README.md.
+// Expected to fail: see docs/known-issues.md.
 TEST_F(DeferredScriptLoadTest, ReachesTheNodesOfALaterMap) {
   proxy.kill_process();
   proxy.start_process();

@@ -437,7 +437,7 @@ class CatchUpTest : public ShardFixture {
   }
 };
 
-// Expected to fail: see the known issues in README.md.
+// Expected to fail: see docs/known-issues.md.
 TEST_F(CatchUpTest, WritesThatOutranAVoterResumeSoonAfterTheOtherFails) {
   other_replica.set_disk_latency(100ms);
   offer_writes(5s);

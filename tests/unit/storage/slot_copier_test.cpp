@@ -116,7 +116,7 @@ TEST_F(SlotCopierTest, TemporaryBitmapDelaysWritersForABoundedNumberOfBytes) {
   EXPECT_FALSE(copier.get_pacer().exceeds_debt_limit());
 }
 
-// Expected to fail: see the known issues in README.md. Each write has under 64 KiB and stands for
+// Expected to fail: see docs/known-issues.md. Each write has under 64 KiB and stands for
 // another connection, so backpressure would delay none.
 TEST_F(SlotCopierTest, CopiesKeysBesideTemporaryBitmapsOfLightWriters) {
   writer.set_string(make_key("a"), "v", kNoDeadline);

@@ -63,7 +63,7 @@ TEST_F(ManualRecoveryTest, EarlierRecoveryOfTheTargetAllowsNoAdoption) {
   EXPECT_EQ(target.get_slot_state(0), SlotState::kAbsent);
 }
 
-// Expected to fail: see the known issues in README.md.
+// Expected to fail: see docs/known-issues.md.
 TEST_F(ManualRecoveryTest, NewPrimaryOfARecoveredTargetAllowsNoAdoption) {
   target.begin_recovery_epoch();
   lose_handoff();
@@ -92,7 +92,7 @@ TEST_F(ManualRecoveryTest, TargetAdoptsALostSlotOnlyAfterItsSurvey) {
   EXPECT_EQ(target.get_slot_state(0), SlotState::kStable);
 }
 
-// Expected to fail: see the known issues in README.md.
+// Expected to fail: see docs/known-issues.md.
 TEST_F(ManualRecoveryTest, TargetWithoutAJobAdoptsNoSlotThatItsRecoveredSourceHolds) {
   cluster.get_cluster_map().merge_assignment({kSlot, kSlot}, {{2}, target.get_id()});
   recover_shard(source, {});
@@ -102,7 +102,7 @@ TEST_F(ManualRecoveryTest, TargetWithoutAJobAdoptsNoSlotThatItsRecoveredSourceHo
   EXPECT_NONFATAL_FAILURE(EXPECT_NE(set_owner(target), "OK"), "set_owner");
 }
 
-// Expected to fail: see the known issues in README.md.
+// Expected to fail: see docs/known-issues.md.
 TEST_F(ManualRecoveryTest, TargetWithAnAnnouncedJobAdoptsALostSlot) {
   lose_prepared_copy();
   cluster.packet_filter = make_drop_filter<MigrationProgress>();
@@ -148,7 +148,7 @@ TEST_F(ManualRecoveryTest, SourceKeepsTheSlotIfOnlyGossipReportsTheRecovery) {
   EXPECT_EQ(source.find_string(key), "sold");
 }
 
-// Expected to fail: see the known issues in README.md.
+// Expected to fail: see docs/known-issues.md.
 TEST_F(ManualRecoveryTest, SourceKeepsTheSlotIfNothingReportsTheRecovery) {
   lose_prepared_copy();
   cluster.packet_filter = make_drop_filter<MigrationProgress>();

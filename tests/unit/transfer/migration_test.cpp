@@ -153,7 +153,7 @@ TEST_F(UndoCopyTest, LargeBudgetSplitsNoChunk) {
 
 TEST_F(UndoCopyTest, CopyFinishesBesideAWriter) { EXPECT_TRUE(is_copy_finished_beside_writer()); }
 
-// Expected to fail: see the known issues in README.md.
+// Expected to fail: see docs/known-issues.md.
 TEST_F(UndoCopyTest, CopyThatNearlyFillsTheBudgetFinishesBesideAWriter) {
   target.memory_limits.import_budget_bytes = 8 * kMiB;
   const bool is_finished = is_copy_finished_beside_writer();
@@ -182,7 +182,7 @@ class EarlierFormatUndoCopyTest : public UndoCopyTest,
 INSTANTIATE_TEST_SUITE_P(FormatVersions, EarlierFormatUndoCopyTest,
                          testing::Values(kFormatVersion1, kFormatVersion2));
 
-// Expected to fail: see the known issues in README.md.
+// Expected to fail: see docs/known-issues.md.
 TEST_P(EarlierFormatUndoCopyTest, BacklogFitsTheBudget) {
   ASSERT_TRUE(cluster.run_until_idle());
   const MigrationSummary migration = get_latest_migration(source);
@@ -228,7 +228,7 @@ class LargeStringMigrationTest : public MigrationTest {
 
 TEST_F(LargeStringMigrationTest, FitsTheBudget) { EXPECT_EQ(migrate_string().state, "success"); }
 
-// Expected to fail: see the known issues in README.md.
+// Expected to fail: see docs/known-issues.md.
 TEST_F(LargeStringMigrationTest, FitsTheBudgetOfAnEarlierFormat) {
   target.format_version = kFormatVersion2;
   const MigrationSummary migration = migrate_string();

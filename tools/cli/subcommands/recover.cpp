@@ -25,7 +25,7 @@ Status check_present_member(const ClusterMap& map, const NodeState& node) {
         format_address(node.address), format_address(shard->get_primary().address),
         node.shard_format_version < kFormatVersion3
             ? ". If it has instead just joined, the map is outdated: keep its data directory, and "
-              "see the known issues in README.md"
+              "see docs/known-issues.md"
             : "");
   }
   return {};
