@@ -120,7 +120,7 @@ void SharedLogClient::update_partition() {
 }
 
 void SharedLogClient::open_partition() {
-  const std::optional<StreamOwner> owner = find_owner_();
+  const std::optional<PartitionOwner> owner = find_owner_();
   if (const SharedPartitionId id{random_() | 1};
       owner && send_record({PartitionOperation::kOpen, id, 0, encode_value(*owner)})) {
     partition_id_ = id;

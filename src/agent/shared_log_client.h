@@ -38,7 +38,7 @@ class SharedLogClient final : public DiskQueue {
   MonotonicTime get_next_wakeup() const;
 
   // No partition is opened until `find_owner` returns a value.
-  void set_owner_finder(std::function<std::optional<StreamOwner>()> find_owner) {
+  void set_owner_finder(std::function<std::optional<PartitionOwner>()> find_owner) {
     find_owner_ = std::move(find_owner);
   }
   // The directory no longer depends on `id`, a partition of an earlier process.
@@ -90,7 +90,7 @@ class SharedLogClient final : public DiskQueue {
   SharedPartitionId stored_partition_id_;
   std::vector<SharedPartitionId> obsolete_partition_ids_;
   MonotonicTime last_sharing_time_;
-  std::function<std::optional<StreamOwner>()> find_owner_ = [] { return std::nullopt; };
+  std::function<std::optional<PartitionOwner>()> find_owner_ = [] { return std::nullopt; };
   RetryBackoff refusal_backoff_{1s, 60s};
 
   std::vector<LogEntry> unflushed_entries_;

@@ -88,7 +88,7 @@ class LinkServer final : public ClientIo {
     bool needs_own_shard = true;
     bool is_scheduled = false;  // For the next flush.
     bool is_closed = false;     // It is destroyed once its circuits are closed.
-    std::vector<Stream> circuits;
+    std::vector<Circuit> circuits;
     std::vector<uint16_t> blocked_circuit_indexes;  // They wait for room in `channel`.
     std::vector<User> users;
     size_t credential_bytes = 0;

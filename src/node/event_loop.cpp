@@ -11,7 +11,7 @@ namespace {
 
 constexpr Duration kFlushTimeout = 3s;
 
-std::optional<StreamOwner> find_partition_owner(const ReplicatedLog& log) {
+std::optional<PartitionOwner> find_partition_owner(const ReplicatedLog& log) {
   const Membership& membership = log.get_committed_membership();
   PartitionOwner owner{log.get_node_id()};
   for (const Member& member : membership.members) {

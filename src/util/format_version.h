@@ -11,6 +11,7 @@ using FormatVersion = uint8_t;
 inline constexpr FormatVersion kFormatVersion1 = 1;
 inline constexpr FormatVersion kFormatVersion2 = 2;
 inline constexpr FormatVersion kFormatVersion3 = 3;
-inline constexpr FormatVersion kLatestFormatVersion = kFormatVersion3;
+inline constexpr FormatVersion kFormatVersion4 = 4;
+inline constexpr FormatVersion kLatestFormatVersion = kFormatVersion4;
 
 }  // namespace slotkv

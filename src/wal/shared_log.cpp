@@ -144,7 +144,7 @@ Status SharedPartitionTable::apply_record(const PartitionRecord& record) {
                       is_opening ? "already" : "not");
   }
   if (is_opening) {
-    std::optional<StreamOwner> owner = decode_value<StreamOwner>(record.appended_bytes);
+    std::optional<PartitionOwner> owner = decode_value<PartitionOwner>(record.appended_bytes);
     if (!owner) {
       return make_error("partition {:x} has a malformed owner", record.partition_id.value);
     }
@@ -171,7 +171,7 @@ const SharedPartition* SharedPartitionTable::find_partition(SharedPartitionId id
 
 bool SharedPartitionTable::has_conflicting_owner(const PartitionRecord& record) const {
   const auto owner =
-      record.is_opening() ? decode_value<StreamOwner>(record.appended_bytes) : std::nullopt;
+      record.is_opening() ? decode_value<PartitionOwner>(record.appended_bytes) : std::nullopt;
   // Either of the two may have a membership from before the other joined.
   return owner && std::ranges::any_of(partitions_, [&](const auto& entry) {
            const PartitionOwner& other = entry.second.owner;

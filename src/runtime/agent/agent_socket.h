@@ -15,16 +15,16 @@
 namespace slotkv {
 
 struct AgentRequest {
-  // If set, the reply is an encoded SharedStreamState, with a file that holds the stream's bytes
-  // and one more. Otherwise it is the agent's encoded endpoint, with the descriptors of
+  // If set, the reply is an encoded SharedPartitionState, with a file that holds the partition's
+  // bytes and one more. Otherwise it is the agent's encoded endpoint, with the descriptors of
   // AttachmentFile.
-  SharedStreamId recovered_stream_id;
+  SharedPartitionId recovered_partition_id;
   uint32_t layout_version = kAgentLayoutVersion;
   uint16_t peer_port = 0;
   Durability durability = Durability::kFsync;
 };
 
-enum class SharedStreamState : uint8_t { kMissing, kUnverified, kVerified };
+enum class SharedPartitionState : uint8_t { kMissing, kUnverified, kVerified };
 
 enum AttachmentFile : uint8_t {
   kHostMemoryFile,

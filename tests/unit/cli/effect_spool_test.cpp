@@ -99,16 +99,16 @@ TEST_F(EffectSpoolTest, RejectsTruncatedEffect) {
   EffectSpool spool(/*partition_count=*/1);
   ASSERT_TRUE(is_ok(spool.append_bytes(commit_batch(keyspace).substr(0, 6))));
   EXPECT_EQ(spool.build_control_state(/*end_offset=*/6).get_error().message,
-            "the effect at offset 0 of the backup copier is incomplete");
+            "the effect at offset 0 of the backup stream is incomplete");
   const auto accept_partition = [](const Keyspace&) { return Status{}; };
   EXPECT_EQ(spool.visit_partitions(/*end_offset=*/6, accept_partition).get_error().message,
-            "the effect at offset 0 of the backup copier is incomplete");
+            "the effect at offset 0 of the backup stream is incomplete");
 }
 
 TEST_F(EffectSpoolTest, RejectsUndecodableBytesBeyondTheLargestEffect) {
   const std::string bytes(2 * (kMaxValueBytes + kMaxKeyBytes) + 1, '\xff');
   EXPECT_EQ(EffectSpool(/*partition_count=*/1).append_bytes(bytes).get_error().message,
-            "the effect at offset 0 of the backup copier is malformed");
+            "the effect at offset 0 of the backup stream is malformed");
 }
 
 }  // namespace

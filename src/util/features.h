@@ -1,0 +1,36 @@
+#pragma once
+
+// The features that wait for the end of a rolling upgrade. A shard's format version is that of its
+// oldest member, and code outside this table never compares it with a number.
+
+#include <string_view>
+
+#include "util/format_version.h"
+#include "util/result.h"
+
+namespace slotkv {
+
+struct Feature {
+  std::string_view description;  // A plural noun phrase, for error messages.
+  FormatVersion min_version;
+
+  constexpr bool is_enabled(FormatVersion shard_version) const {
+    return shard_version >= min_version;
+  }
+  // Returns the error that a client gets while the feature is disabled.
+  Status check_enabled(FormatVersion shard_version) const {
+    if (is_enabled(shard_version)) [[likely]] {
+      return {};
+    }
+    return make_error("ERR {} need shard_format_version={}, not {}; finish the upgrade first",
+                      description, int{min_version}, int{shard_version});
+  }
+};
+
+inline constexpr Feature kTransfersFeature{"migrations and imports", kFormatVersion4};
+inline constexpr Feature kTopologyChangesFeature{"new and removed shards", kFormatVersion4};
+inline constexpr Feature kRecoveryPlansFeature{"recovery plans", kFormatVersion4};
+inline constexpr Feature kCommittedFeedFeature{"resumable feeds", kFormatVersion4};
+inline constexpr Feature kStreamsFeature{"streams", kFormatVersion4};
+
+}  // namespace slotkv
