@@ -1,7 +1,5 @@
 #include "storage/effects/effect.h"
 
-#include <array>
-
 #include "storage/collections/packed_collection.h"
 #include "storage/key_event.h"
 #include "util/check.h"
@@ -10,54 +8,11 @@ namespace slotkv {
 namespace {
 
 // The first byte holds the kind, and a flag for each optional field that is present.
-constexpr uint8_t kKindMask = 0x3f;
+constexpr uint8_t kKindMask = kEffectKindLimit - 1;
 constexpr uint8_t kTimeFlag = 0x40;
 constexpr uint8_t kStagingFlag = 0x80;
 
-// The required fields, in encoding order.
-enum EffectField : uint16_t {
-  kKey = 1 << 0,
-  kName = 1 << 1,
-  kValue = 1 << 2,
-  kType = 1 << 3,
-  kIndex = 1 << 4,
-  kCount = 1 << 5,
-  kSlot = 1 << 6,
-  kPolicy = 1 << 7,
-  kStatus = 1 << 8,
-};
-
-constexpr auto kFieldsByKind = std::to_array<uint16_t>({
-    0,                                        // Invalid.
-    kKey | kValue,                            // kSetString
-    kKey | kValue | kType,                    // kSetCollection
-    kKey,                                     // kDeleteKey
-    kKey,                                     // kSetDeadline
-    kKey | kValue | kIndex,                   // kWriteStringRange
-    kKey | kName | kValue | kType,            // kSetElement
-    kKey | kName | kType,                     // kDeleteElement
-    kKey | kName | kType | kIndex,            // kInsertListItem
-    kKey | kType | kIndex | kCount,           // kEraseListItems
-    kKey | kName | kType,                     // kRenameKey
-    kSlot | kStatus,                          // kSetSlotStatus
-    kSlot | kPolicy,                          // kPublishStagedSlot
-    kSlot,                                    // kDropStagedSlot
-    0,                                        // kDropStaging
-    kSlot,                                    // kDropSlotTables
-    0,                                        // kDeleteAllKeys
-    kName | kValue,                           // kSetRecord
-    kName,                                    // kDeleteRecord
-    kKey | kValue | kType | kIndex | kCount,  // kAddElements
-    kKey | kIndex,                            // kKeyEvent
-    kName | kValue | kIndex,                  // kMessage
-    kName | kValue | kIndex,                  // kShardMessage
-    kKey | kValue | kIndex | kCount,          // kSpliceString
-    kKey | kValue | kType,                    // kSetExpiringHash
-    kKey | kName | kValue | kType,            // kSetExpiringField
-    kKey | kName | kType,                     // kSetFieldDeadline
-    kKey | kValue | kType | kCount,           // kAddExpiringFields
-    kKey | kIndex,                            // kReserveString
-});
+using enum EffectSpec::Field;
 
 // Bounds the encoding of an effect, apart from the bytes of its key, name and value.
 constexpr size_t kMaxOverheadBytes = 96;
@@ -72,7 +27,7 @@ char* store_identifier(char* output, uint64_t value) {
 }
 
 char* store_numeric_fields(char* output, const Effect& effect, unsigned fields) {
-  const auto store_field = [&](EffectField field, auto value) {
+  const auto store_field = [&](EffectSpec::Field field, auto value) {
     if ((fields & field) != 0) {
       output = store_varint(output, static_cast<uint64_t>(value));
     }
@@ -88,7 +43,8 @@ char* store_numeric_fields(char* output, const Effect& effect, unsigned fields) 
 }
 
 void read_numeric_fields(ByteReader& reader, Effect& effect, unsigned fields) {
-  const auto read_field = [&]<typename Value>(EffectField field, Value& value, Value max_value) {
+  const auto read_field = [&]<typename Value>(EffectSpec::Field field, Value& value,
+                                              Value max_value) {
     if ((fields & field) != 0) {
       const uint64_t number = reader.read_varint();
       if (number > static_cast<uint64_t>(max_value)) {
@@ -158,12 +114,8 @@ bool is_well_formed(const Effect& effect) {
       return effect.name.size() <= kMaxKeyBytes && effect.name != effect.key;
     case EffectKind::kKeyEvent:
       return effect.index < kKeyEventSpecs.size();
-    case EffectKind::kPublishStagedSlot:
-    case EffectKind::kDropStagedSlot:
-    case EffectKind::kDropStaging:
-      return static_cast<bool>(effect.staging_id);
     default:
-      return true;
+      return effect.staging_id || !effect.has_trait(EffectSpec::kRequiresStaging);
   }
 }
 
@@ -178,7 +130,7 @@ void encode_effect(const Effect& effect, ByteBuffer& output) {
                                             effect.name.size() + effect.value.size());
   char* end = begin + 1;
   auto header = static_cast<uint8_t>(effect.kind);
-  const unsigned fields = kFieldsByKind[header];
+  const unsigned fields = effect.get_spec().fields;
   if (effect.staging_id) {
     header |= kStagingFlag;
     end = store_identifier(end, effect.staging_id.value);
@@ -213,12 +165,11 @@ void encode_effect(const Effect& effect, ByteBuffer& output) {
 
 bool decode_effect(ByteReader& reader, Effect& effect) {
   const auto header = reader.read_fixed<uint8_t>();
-  const uint8_t kind = header & kKindMask;
-  if (kind == 0 || kind >= kFieldsByKind.size()) {
+  effect.kind = static_cast<EffectKind>(header & kKindMask);
+  if (effect.get_spec().target == EffectSpec::Target::kInvalid) {
     return false;
   }
-  const unsigned fields = kFieldsByKind[kind];
-  effect.kind = static_cast<EffectKind>(kind);
+  const unsigned fields = effect.get_spec().fields;
   effect.type = ValueType::kString;
   effect.staging_id.value = (header & kStagingFlag) == 0 ? 0 : reader.read_fixed<uint64_t>();
   effect.time = (header & kTimeFlag) == 0

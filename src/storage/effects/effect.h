@@ -6,6 +6,7 @@
 #include <span>
 #include <string_view>
 
+#include "storage/effects/effect_kinds.h"
 #include "storage/slot_status.h"
 #include "storage/table/entry.h"
 #include "util/byte_codec.h"
@@ -18,44 +19,6 @@ enum class MergePolicy : uint8_t { kKeepLiveKeys, kReplaceLiveKeys };
 inline bool replaces_served_key(MergePolicy policy, const Entry& served, UnixTime now) {
   return policy == MergePolicy::kReplaceLiveKeys || served.is_expired(now);
 }
-
-// The values are stored on disk. A new format adds kinds and never changes existing ones.
-enum class EffectKind : uint8_t {
-  // Effects on one key.
-  kSetString = 1,
-  kSetCollection = 2,
-  kDeleteKey = 3,
-  kSetDeadline = 4,
-  kWriteStringRange = 5,  // With no bytes at offset 0, releases the string's spare capacity.
-  kSetElement = 6,
-  kDeleteElement = 7,
-  kInsertListItem = 8,
-  kEraseListItems = 9,
-  kRenameKey = 10,  // Also writes the key `name`.
-  // Structural effects.
-  kSetSlotStatus = 11,
-  kPublishStagedSlot = 12,
-  kDropStagedSlot = 13,
-  kDropStaging = 14,
-  kDropSlotTables = 15,
-  kDeleteAllKeys = 16,
-  kSetRecord = 17,
-  kDeleteRecord = 18,
-  // From format version 2. Equals `count` kSetElement or kInsertListItem effects on one key.
-  kAddElements = 19,
-  // Notifications, from format version 2. They change no state, and are delivered when they commit.
-  kKeyEvent = 20,      // The KeyEvent `index` has occurred on `key`.
-  kMessage = 21,       // PUBLISH of `value` to the channel `name`.
-  kShardMessage = 22,  // The same for SPUBLISH.
-  kSpliceString = 23,  // From format version 2. Replaces `count` bytes at `index` with `value`.
-  // Field deadlines, from format version 2.
-  kSetExpiringHash = 24,    // Like kSetCollection, with a deadline after each field's value.
-  kSetExpiringField = 25,   // Like kSetElement. The time is the field's deadline.
-  kSetFieldDeadline = 26,   // Of the existing field `name`.
-  kAddExpiringFields = 27,  // Like kAddElements, with a deadline after each element.
-  // From format version 3. Raises the capacity of a large string to `index` bytes.
-  kReserveString = 28,
-};
 
 // A decoded effect. Each kind uses a few of the fields. Does not own its bytes.
 struct Effect {
@@ -72,17 +35,11 @@ struct Effect {
   UnixTime time = kNoDeadline;  // A key's or field's deadline, or the instant of a publication.
   SlotStatus status;
 
-  bool has_key() const {
-    return kind <= EffectKind::kRenameKey || kind == EffectKind::kAddElements ||
-           kind == EffectKind::kSpliceString || kind == EffectKind::kReserveString ||
-           has_field_deadlines();
-  }
-  bool has_field_deadlines() const {
-    return kind >= EffectKind::kSetExpiringHash && kind <= EffectKind::kAddExpiringFields;
-  }
-  bool is_notification() const {
-    return kind >= EffectKind::kKeyEvent && kind <= EffectKind::kShardMessage;
-  }
+  const EffectSpec& get_spec() const { return kEffectSpecs[static_cast<size_t>(kind)]; }
+  bool has_trait(EffectSpec::Trait trait) const { return (get_spec().traits & trait) != 0; }
+  bool has_key() const { return get_spec().target == EffectSpec::Target::kKey; }
+  bool has_field_deadlines() const { return has_trait(EffectSpec::kHasFieldDeadlines); }
+  bool is_notification() const { return get_spec().target == EffectSpec::Target::kNotification; }
   std::optional<SlotKey> make_key(const KeyHasher& hasher) const {
     return has_key() ? std::optional(hasher.make_key(key)) : std::nullopt;
   }

@@ -147,11 +147,8 @@ class KeyMutation {
 
   MutationOutcome apply_partial_effect() {
     entry_ = state_.tables.find_entry(effect_.staging_id, key_);
-    const bool can_create_key = effect_.kind == EffectKind::kSetElement ||
-                                effect_.kind == EffectKind::kInsertListItem ||
-                                effect_.kind == EffectKind::kSetExpiringField;
     if (entry_ == nullptr
-            ? !can_create_key
+            ? !effect_.has_trait(EffectSpec::kCreatesKey)
             : effect_.kind != EffectKind::kSetDeadline && entry_->get_type() != effect_.type) {
       return kInapplicable;
     }

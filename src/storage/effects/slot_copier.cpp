@@ -26,9 +26,7 @@ class DiscardedStringCounter {
       if (const auto node = max_offsets_.extract(effect.key)) {
         max_offsets_[effect.name] = node.mapped();
       }
-    } else if (effect.kind == EffectKind::kDeleteKey || effect.kind == EffectKind::kSetString ||
-               effect.kind == EffectKind::kSetCollection ||
-               effect.kind == EffectKind::kSetExpiringHash) {
+    } else if (effect.has_trait(EffectSpec::kReplacesKey)) {
       if (const auto node = max_offsets_.extract(effect.key)) {
         discarded_bytes_ += node.mapped();
       }

@@ -208,13 +208,8 @@ void LargeValueEncoder::forward_effect(Effect effect, ByteBuffer& output) {
     return;
   }
   // An effect of another type creates the key anew after its last element was deleted.
-  is_finished_ |= effect.kind == EffectKind::kSetString ||
-                  effect.kind == EffectKind::kSetCollection ||
-                  effect.kind == EffectKind::kSetExpiringHash ||
-                  effect.kind == EffectKind::kDeleteKey || effect.type != type_;
-  const bool is_batch =
-      effect.kind == EffectKind::kAddElements || effect.kind == EffectKind::kAddExpiringFields;
-  if (!is_finished_ && is_batch && type_ != ValueType::kList) {
+  is_finished_ |= effect.has_trait(EffectSpec::kReplacesKey) || effect.type != type_;
+  if (!is_finished_ && effect.has_trait(EffectSpec::kIsBatch) && type_ != ValueType::kList) {
     forward_added_elements(effect, output);
   } else if (is_finished_ || clip_effect(effect)) {
     encode_effect(effect, output);
