@@ -7,7 +7,7 @@ install(DIRECTORY docs TYPE DOC COMPONENT programs)
 install(FILES CHANGELOG.md TYPE DOC COMPONENT programs)
 set(config_files packaging/slotkv.conf packaging/agent.env packaging/proxy.env)
 set(unit_files packaging/slotkv-agent.service packaging/slotkv-proxy.service packaging/slotkv@.service)
-install(FILES ${config_files} ${unit_files} packaging/prometheus/alerts.yml
+install(FILES ${config_files} ${unit_files} packaging/prometheus/alerts.yml examples/users
         DESTINATION ${CMAKE_INSTALL_DOCDIR}/examples COMPONENT programs)
 
 install(FILES ${config_files} DESTINATION /etc/slotkv COMPONENT service EXCLUDE_FROM_ALL)

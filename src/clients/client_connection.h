@@ -34,6 +34,7 @@ enum class WaitEvent : uint8_t {
   kReplication,     // The log index that `replica_count` replicas hold.
   kFreeOutput,      // The bytes that are left below the output limit.
   kOwnOutput,       // Has no level. The connection's next send wakes it.
+  kKey,             // Has no level. The signal of a key's queue wakes the connection.
 };
 
 // Holds once the level of `event` is at least `threshold`.

@@ -168,6 +168,7 @@ void ClientTable::resume_sending(ClientId id) {
 void ClientTable::record_hangup(ClientId id) {
   ClientConnection& connection = get_connection(id);
   connection.has_hung_up = true;
+  connection.session.is_closing |= connection.session.blocked != nullptr;
   if (connection.wait.reason == WaitReason::kHandler) {
     wake_connection(connection);  // Its wait now has a limit.
   }
@@ -184,6 +185,21 @@ void ClientTable::abort_connection(ClientId id) {
   connection.session.is_closing = true;
   connection.is_aborted = true;
   schedule_update(connection);
+}
+
+bool ClientTable::unblock_connection(ClientId id, UnblockReason reason) {
+  ClientConnection* connection = find_connection(id);
+  // Only its proxy can end the wait of a circuit.
+  if (connection == nullptr || !connection->session.blocked || connection->session.is_proxied ||
+      connection->session.is_closing || connection->session.blocked->unblock_reason) {
+    return false;
+  }
+  connection->session.blocked->unblock_reason = reason;
+  if (connection->has_backlog() && connection->wait.reason == WaitReason::kNone) {
+    return true;  // It is already scheduled.
+  }
+  wake_connection(*connection);
+  return true;
 }
 
 void ClientTable::release_replies(ClientConnection& connection, size_t byte_count) {

@@ -46,6 +46,8 @@ class ClientTable final : private ConnectionControl {
   // Discards the connection's unexecuted requests and unsent replies, and closes it at the next
   // flush.
   void abort_connection(ClientId id);
+  // See ClientDirectory::unblock_client.
+  bool unblock_connection(ClientId id, UnblockReason reason);
 
   // Sends `error` as the last reply. No reply may be held.
   void close_with_error(ClientConnection& connection, std::string_view error);

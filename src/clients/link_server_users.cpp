@@ -24,11 +24,17 @@ bool LinkServer::add_user(Link& link, std::string_view encoded_user) {
 }
 
 PermissionSet LinkServer::verify_user(const LinkUser& user) const {
+  const auto role = std::ranges::find(get_user_roles(), user.role_name, &UserRole::name);
   if (const UserCredential* credential =
           find_credential(settings_.credentials, user.user_name, user.password)) {
-    return credential->role->permissions;
+    PermissionSet permissions = credential->role->permissions;
+    // A proxy checks the other permissions of its own users file itself.
+    if (role != get_user_roles().end() &&
+        !role->permissions.contains(Permission::kWriteUnguarded)) {
+      permissions.erase(Permission::kWriteUnguarded);
+    }
+    return permissions;
   }
-  const auto role = std::ranges::find(get_user_roles(), user.role_name, &UserRole::name);
   return settings_.credentials.empty() && role != get_user_roles().end() ? role->permissions
                                                                          : PermissionSet{};
 }

@@ -9,6 +9,8 @@ namespace {
 constexpr Duration kMaxWaitAfterEndOfInput = 10s;
 // A barrier that may prove needless is requested only for this much input.
 constexpr size_t kMinAdvanceBarrierBytes = 32 * kKiB;
+// For this long, a proxy that has stalled can keep an element from the other waiters.
+constexpr Duration kNoticeTimeout = 100ms;
 
 // Returns the last index that `replica_count` members other than this node hold.
 LogIndex compute_replicated_index(const ReplicatedLog& log, size_t replica_count) {
@@ -45,6 +47,10 @@ void WaitQueue::park_connection(ClientConnection& connection, WaitReason reason,
       now - wait.start_time >= kMaxWaitAfterEndOfInput) {
     connection.session.is_closing = true;
   }
+  if (reason == WaitReason::kKey) {
+    wait.timed_offset = 0;  // A later wait for a route gets a whole timeout.
+    connection.session.is_closing |= connection.has_hung_up;
+  }
   wait.reason = reason;
   connection.leave_queues();
   wait.condition = select_condition(connection);
@@ -67,6 +73,9 @@ WaitCondition WaitQueue::select_condition(const ClientConnection& connection) co
                                                               : WaitEvent::kFreeOutput,
             .threshold = std::max<uint64_t>(
                 clients_.get_memory_limiter().get_awaited_free_bytes(connection), 1)};
+  }
+  if (wait.reason == WaitReason::kKey) {
+    return {.event = WaitEvent::kKey, .threshold = 1};
   }
   if (wait.reason == WaitReason::kImportRate) {
     return {.event = WaitEvent::kImportCapacity, .threshold = 1};
@@ -94,6 +103,9 @@ MonotonicTime WaitQueue::select_retry_time(ClientConnection& connection) const {
   const MonotonicTime now = node_.now.monotonic;
   if (wait.reason == WaitReason::kOutput) {
     return MonotonicTime::max();
+  }
+  if (wait.reason == WaitReason::kKey) {
+    return connection.session.blocked->deadline;
   }
   if (wait.reason == WaitReason::kImportRate) {
     const std::optional<MonotonicTime> resume_time = node_.transfers.find_import_resume_time();
@@ -144,6 +156,7 @@ uint64_t WaitQueue::get_level(const WaitCondition& condition) const {
                  ? clients_.get_memory_limiter().get_free_output_bytes()
                  : UINT64_MAX;
     case WaitEvent::kOwnOutput:
+    case WaitEvent::kKey:
       break;
   }
   return 0;
@@ -168,6 +181,7 @@ void WaitQueue::wake_connections() {
   const RoleState role{log.get_serving_role(), primary != nullptr ? primary->id : NodeId{},
                        log.get_term()};
   if (std::exchange(role_, role) != role) {
+    node_.keyspace.get_wait_queues().signal_all_keys();  // For the waiters of proxies.
     while (!waiters_.empty()) {
       wake_waiter(*waiters_.begin());
     }
@@ -218,11 +232,47 @@ void WaitQueue::request_next_barrier(ClientConnection& connection) {
   }
 }
 
+void WaitQueue::record_notice(ClientConnection& connection) {
+  BlockedRequest& blocked = *connection.session.blocked;
+  blocked.notice = BlockedRequest::Notice::kRecent;
+  blocked.notice_deadline = node_.now.monotonic + kNoticeTimeout;
+  notice_deadlines_.emplace_back(blocked.notice_deadline, connection.session.id);
+}
+
+bool WaitQueue::expire_notices() {
+  bool has_overdue_notice = false;
+  for (; !notice_deadlines_.empty(); notice_deadlines_.pop_front()) {
+    const auto [deadline, id] = notice_deadlines_.front();
+    const ClientConnection* connection = clients_.find_connection(id);
+    BlockedRequest* blocked = connection != nullptr ? connection->session.blocked.get() : nullptr;
+    if (blocked == nullptr || blocked->notice != BlockedRequest::Notice::kRecent ||
+        blocked->notice_deadline != deadline) {
+      continue;
+    }
+    if (deadline > node_.now.monotonic) {
+      break;
+    }
+    blocked->notice = BlockedRequest::Notice::kOverdue;
+    blocked->registration->signal_keys();
+    has_overdue_notice = true;
+  }
+  return has_overdue_notice;
+}
+
+size_t WaitQueue::count_connections() const {
+  return node_.keyspace.get_wait_queues().count_registrations() +
+         std::ranges::count_if(waiters_, [](const ClientConnection& connection) {
+           return connection.session.blocked == nullptr;
+         });
+}
+
 MonotonicTime WaitQueue::get_next_wakeup() const {
-  if (find_due_waiter() != nullptr) {
+  if (find_due_waiter() != nullptr || node_.keyspace.get_wait_queues().has_signals()) {
     return node_.now.monotonic;
   }
-  return timers_.empty() ? MonotonicTime::max() : timers_.begin()->wait.retry_time;
+  return std::min(
+      timers_.empty() ? MonotonicTime::max() : timers_.begin()->wait.retry_time,
+      notice_deadlines_.empty() ? MonotonicTime::max() : notice_deadlines_.front().first);
 }
 
 }  // namespace slotkv

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <deque>
+
 #include "clients/client_table.h"
 #include "commands/server_context.h"
 
@@ -42,7 +44,13 @@ class WaitQueue {
   // Moves the connections that should try again to the ready list.
   void wake_connections();
 
-  size_t count_connections() const { return waiters_.size(); }
+  // Follows a ready notice to the proxy of `connection`, and starts the time that it has to react.
+  void record_notice(ClientConnection& connection);
+  // Signals the keys of each notice that has become overdue. Returns whether there was one.
+  bool expire_notices();
+
+  // Includes the circuits that are blocked on keys.
+  size_t count_connections() const;
   MonotonicTime get_next_wakeup() const;
 
  private:
@@ -87,6 +95,7 @@ class WaitQueue {
   ClientTable& clients_;
   ConnectionSet<&ClientConnection::order_hook, ConditionOf> waiters_;
   ConnectionSet<&ClientConnection::timer_hook, RetryTimeOf> timers_;
+  std::deque<std::pair<MonotonicTime, ClientId>> notice_deadlines_;
   uint64_t slot_change_count_ = 0;
   uint64_t progress_count_ = 0;
 

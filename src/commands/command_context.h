@@ -1,6 +1,7 @@
 #pragma once
 
 #include "commands/command_table.h"
+#include "commands/key_wait.h"
 #include "protocol/reply_writer.h"
 #include "storage/key_writer.h"
 #include "util/format_version.h"
@@ -16,6 +17,17 @@ struct CommandContext {
   UnixTime now;
   Random& random;
   FormatVersion format_version = kLatestFormatVersion;  // The shard's.
+  // Null if the command must not block, as in a transaction, a script or an import.
+  std::optional<KeyWait>* key_wait = nullptr;
+
+  // For a command with the flag is_blocking that has found nothing. Its handler must also write the
+  // reply for the case that it cannot block. The changes of its first attempt are kept, so they
+  // must be idempotent. Those of a later attempt that blocks again are rolled back.
+  void block_on_keys(KeyWait wait) const {
+    if (key_wait != nullptr) {
+      *key_wait = std::move(wait);
+    }
+  }
 };
 
 struct ReadContext : CommandContext {

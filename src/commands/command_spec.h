@@ -59,6 +59,8 @@ struct CommandFlags {
   bool has_secret_arguments : 1 = false;    // The slow log redacts them.
   bool is_pubsub : 1 = false;               // Its keys are shard channels.
   bool allows_subscribed_mode : 1 = false;  // See Session::is_in_subscribed_mode.
+  bool is_blocking : 1 = false;             // See CommandContext::block_on_keys.
+  bool needs_block_option : 1 = false;      // It blocks only if one of its arguments is BLOCK.
 };
 
 // Which arguments are keys. The command name has index 0.
@@ -95,6 +97,11 @@ struct CommandSpec {
   }
   bool is_publication() const { return std::holds_alternative<Publication>(handler); }
   bool is_script() const { return std::holds_alternative<ScriptHandler>(handler); }
+  // Whether it writes, publishes, or runs a script that may do either.
+  bool may_change_state() const {
+    return is_write() || is_publication() ||
+           (is_script() && !is_subcommand() && !flags.is_read_only_script);
+  }
   bool is_allowed_in_script() const {
     return !is_script() && !std::holds_alternative<TransactionControl>(handler) &&
            !flags.forbids_script && !flags.forbids_transaction && !flags.bypasses_transaction &&

@@ -39,6 +39,9 @@ Permission derive_permission(const CommandSpec& command) {
   if (flags.is_pubsub) {
     return command.is_publication() ? Permission::kWrite : Permission::kRead;
   }
+  if (command.name == "watch") {
+    return Permission::kWatch;
+  }
   // Each command that a script calls is checked as well.
   if (std::holds_alternative<ReadHandler>(command.handler) || command.keys.first != 0 ||
       command.group == "scripting") {

@@ -23,6 +23,8 @@ class ClientDirectory {
   virtual SubscriptionTable& get_subscriptions() = 0;
   // Closes the connection at the end of the batch.
   virtual void kill_client(ClientId id) = 0;
+  // Returns whether the client was in a blocking command, which then ends.
+  virtual bool unblock_client(ClientId id, UnblockReason reason) = 0;
 };
 
 // For commands that need no shard, so that a proxy runs them too.

@@ -3,6 +3,7 @@
 #include <memory>
 #include <string>
 
+#include "commands/blocked_request.h"
 #include "commands/command_spec.h"
 #include "commands/transaction_queue.h"
 #include "protocol/link_records.h"
@@ -46,6 +47,7 @@ struct Session {
   UnixTime reported_time;  // The last shard time that TIME has returned.
   TransactionQueue transaction;
   std::optional<ReplicationWait> replication_wait;
+  std::unique_ptr<BlockedRequest> blocked;  // Null unless a blocking command has had to wait.
   std::shared_ptr<BackupCopier> backup;
   SlotSet refused_slots;  // Of a proxied request. The proxy learns their owners.
 

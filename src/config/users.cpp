@@ -11,9 +11,11 @@ namespace {
 using enum Permission;
 
 constexpr auto kRoles = std::to_array<UserRole>({
-    {"admin", {kConnect, kRead, kWrite, kInspect, kAdminister}},
-    {"application", {kConnect, kRead, kWrite}},
-    {"read-only", {kConnect, kRead}},
+    {"admin", {kConnect, kRead, kWrite, kInspect, kAdminister, kWatch, kWriteUnguarded}},
+    {"application", {kConnect, kRead, kWrite, kWatch, kWriteUnguarded}},
+    {"application+require-transaction-guard", {kConnect, kRead, kWrite, kWatch}},
+    {"application+require-transaction-guard+deny-watch", {kConnect, kRead, kWrite}},
+    {"read-only", {kConnect, kRead, kWatch, kWriteUnguarded}},
     {"monitor", {kConnect, kInspect}},
 });
 

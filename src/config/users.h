@@ -16,6 +16,9 @@ enum class Permission : uint8_t {
   kWrite = 1 << 3,
   kInspect = 1 << 4,  // Settings, clients, the slow log and transfer jobs.
   kAdminister = 1 << 5,
+  kWatch = 1 << 6,
+  // No command requires it. Without it, a transaction that may write needs a WATCH or an ASSERT.
+  kWriteUnguarded = 1 << 7,
 };
 
 class PermissionSet {
@@ -29,6 +32,7 @@ class PermissionSet {
   constexpr bool contains(Permission permission) const {
     return (bits_ & static_cast<uint8_t>(permission)) != 0;
   }
+  constexpr void erase(Permission permission) { bits_ &= ~static_cast<uint8_t>(permission); }
   friend bool operator==(PermissionSet, PermissionSet) = default;
 
  private:
@@ -36,7 +40,7 @@ class PermissionSet {
 };
 
 struct UserRole {
-  std::string_view name;
+  std::string_view name;  // With its options, each after a plus sign.
   PermissionSet permissions;
 };
 

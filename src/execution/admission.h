@@ -88,6 +88,7 @@ enum class WaitReason : uint8_t {
   kCopiers,     // The copiers that this connection's writes have left behind.
   kOutput,      // Room for the reply.
   kImportRate,  // The node's share of host-transfer-rate.
+  kKey,         // A key of a blocking command, or its timeout.
 };
 
 constexpr bool is_barrier_wait(WaitReason reason) {

@@ -35,6 +35,24 @@ std::string_view get_error_message(std::string_view encoded_reply) {
   return encoded_reply.substr(1, encoded_reply.size() - 3);
 }
 
+// A client library may resend MULTI to EXEC without the WATCH that preceded them. The bytes then
+// equal an unconditional transaction, so only a user who never sends one can be protected.
+bool violates_transaction_guard(const Session& session, const RequestList& requests) {
+  if (session.permissions.contains(Permission::kWriteUnguarded) ||
+      session.transaction.count_watches() > 0) [[likely]] {
+    return false;
+  }
+  bool may_write = false;
+  for (size_t index = 0; index < requests.size(); ++index) {
+    const CommandSpec& command = *requests.get_request(index).command;
+    if (command.name == "assert") {
+      return false;
+    }
+    may_write |= command.may_change_state();
+  }
+  return may_write;
+}
+
 // Tells the proxy to route the request, and those behind it, again.
 void mark_refusal(Attempt& attempt, size_t reply_offset, std::span<const SlotKey> keys) {
   attempt.output.data()[reply_offset] = kRefusalMarker;
@@ -187,6 +205,9 @@ ExecutionResult Executor::execute_request(const Request& request, Attempt& attem
   if (command.flags.is_pubsub) [[unlikely]] {
     return execute_pubsub_request(request, attempt);
   }
+  if (command.flags.is_blocking) [[unlikely]] {
+    return execute_blocking_request(request, attempt);
+  }
   if (attempt.progress.retry_term && command.flags.requires_primary &&
       (!writer_ || attempt.progress.retry_term != node_.log.get_term())) [[unlikely]] {
     ++node_.statistics.unknown_outcome_count;
@@ -220,7 +241,8 @@ std::optional<Error> Executor::check_queue_limit(const Session& session, size_t 
     return std::nullopt;
   }
   return make_error(
-      "OOM queued transactions and watched keys need {} bytes. The limit is {} bytes, and its last "
+      "OOM queued transactions, watched keys and awaited keys need {} bytes. The limit is {} "
+      "bytes, and its last "
       "eighth is for transactions of up to {} bytes",
       queued_bytes_ + added_bytes, node_.settings.clients.max_queued_transaction_bytes,
       kMaxSmallQueueBytes);
@@ -441,7 +463,8 @@ ExecutionResult Executor::defer_or_refuse(const Admission& admission, const Unit
 }
 
 void Executor::run_transaction(Unit& unit, Attempt& attempt, ReplyWriter& reply) {
-  if (attempt.session.transaction.has_changed_watch(get_reader())) {
+  if (attempt.session.transaction.has_changed_watch(get_reader()) ||
+      violates_transaction_guard(attempt.session, transaction_requests_)) {
     return reply.write_null_array();
   }
   if (attempt.session.proxy_view && runs_on_arbitrary_shard(unit)) [[unlikely]] {
@@ -497,8 +520,8 @@ bool Executor::run_handler(const Request& request, Unit& unit, Attempt& attempt,
 bool Executor::dispatch_handler(const Request& request, Unit& unit, Attempt& attempt,
                                 ReplyWriter& reply, CommandStatistics& statistics) {
   const CommandHandler& handler = request.command->handler;
-  const CommandContext common{request.arguments, request.keys, command_time_, random_,
-                              format_version_};
+  const CommandContext common{request.arguments, request.keys,    command_time_,
+                              random_,           format_version_, unit.key_wait};
   if (const auto* read_handler = std::get_if<ReadHandler>(&handler)) {
     ReadContext context{common, get_reader()};
     context.reader.reset_lookup_counts();

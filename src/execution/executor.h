@@ -81,6 +81,9 @@ class Executor {
   const AdmissionState& get_admission_state() const { return admission_state_; }
   // Covers all that the replies which this batch releases have observed.
   ReadPosition get_read_position() const { return read_position_; }
+  bool is_primary() const { return writer_.has_value(); }
+  // Returns a reader of the keys as this batch sees them. No reply may depend on its results.
+  KeyReader make_key_reader() const;
   size_t get_max_reply_bytes() const { return node_.settings.clients.max_output_bytes / 2; }
   // Whether a reply of this batch depends on an expiry that is later than the log's last entry.
   bool needs_time_entry() const;
@@ -103,6 +106,7 @@ class Executor {
     Savepoint savepoint;
     Admission outcome;  // Unless it is granted at the end, the unit is rolled back.
     Duration script_duration{};
+    std::optional<KeyWait>* key_wait = nullptr;  // See CommandContext.
     bool needs_script_source = false;  // The proxy may have the script that this node lacks.
     bool has_computed_error_code = false;
   };
@@ -129,6 +133,13 @@ class Executor {
   bool dispatch_handler(const Request& request, Unit& unit, Attempt& attempt, ReplyWriter& reply,
                         CommandStatistics& statistics);
   void run_script(const Request& request, Unit& unit, Attempt& attempt, ReplyWriter& reply);
+
+  // executor_blocking.cpp
+  ExecutionResult execute_blocking_request(Request request, Attempt& attempt);
+  bool has_ready_key(const BlockedRequest& blocked) const;
+  Status block_session(const Request& request, KeyWait wait, Session& session);
+  // Writes the reply of a request that has timed out or has been unblocked, and returns `result`.
+  static ExecutionResult finish_blocked_request(Attempt& attempt, ExecutionResult result);
 
   // executor_proxy.cpp
   Admission admit_in_view(const AdmissionRequirements& requirements, Session& session) const;

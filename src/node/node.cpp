@@ -67,6 +67,9 @@ struct Node::Components final : NodeControl {
   }
   SubscriptionTable& get_subscriptions() override { return clients.get_subscriptions(); }
   void kill_client(ClientId id) override { clients.abort_connection(id); }
+  bool unblock_client(ClientId id, UnblockReason reason) override {
+    return clients.unblock_connection(id, reason);
+  }
   std::vector<HealthProblem> list_health_problems() const override {
     std::vector<HealthProblem> problems = health.list_problems();
     repairer.collect_problems(problems);

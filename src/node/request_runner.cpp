@@ -40,6 +40,12 @@ void RequestRunner::run_requests() {
   if (awaits_shard_time_) [[unlikely]] {
     return;
   }
+  // A proxy that misses one notice may miss those for all its waiters, one after the other.
+  if (const bool has_overdue_notice = wait_queue_.expire_notices(); key_queues_.has_signals())
+      [[unlikely]] {
+    executor_.start_timing();
+    serve_waiters(/*honors_reservations=*/!has_overdue_notice);
+  }
   scheduler_.begin_iteration(clients_.get_ready_connections(), node_.now.monotonic);
   do {
     fill_window();
@@ -194,6 +200,9 @@ size_t RequestRunner::run_turn(const Turn& turn, size_t index, Duration end_time
     }
     if (connection.has_backlog()) [[unlikely]] {
       return index;  // The request waits.
+    }
+    if (key_queues_.has_signals()) [[unlikely]] {
+      serve_waiters();
     }
     ++index;
     if (request_bytes > kMaxFastUnitBytes) [[unlikely]] {

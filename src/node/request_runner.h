@@ -57,6 +57,13 @@ class RequestRunner {
   // Closes the connection with `error`, or makes it wait until its held replies are released.
   void report_fatal_error(ClientConnection& connection, std::string_view error);
 
+  // request_runner_waiters.cpp
+  // Unless it `honors_reservations`, the waiters of proxies keep no elements from later waiters.
+  void serve_waiters(bool honors_reservations = true);
+  void serve_queue(KeyWaitQueues::Queue& queue, bool honors_reservations);
+  void run_waiter(ClientConnection& connection);
+  void notify_proxy(ClientConnection& connection);
+
   NodeServices& node_;
   ClientTable& clients_;
   WorkScheduler& scheduler_;
@@ -70,6 +77,8 @@ class RequestRunner {
 
   const CommandSpec* import_apply_command_ = find_command("import|apply");
   const CommandSpec* import_begin_command_ = find_command("import|begin");
+  KeyWaitQueues& key_queues_ = node_.keyspace.get_wait_queues();
+  RequestList waiter_requests_;
   KeyPrefetcher prefetcher_ = node_.keyspace.make_prefetcher();
   std::vector<SharedValue> shared_values_;  // Of the running request.
   RequestList window_requests_;

@@ -27,6 +27,12 @@ inline constexpr size_t kMaxLinkUserCount = size_t{1} << 13;
 // one.
 inline constexpr char kRefusalMarker = '?';
 
+// A node answers a circuit's blocking command that finds nothing with a push, the *blocked notice*.
+// It has the timeout in milliseconds, and the index and value of each argument to replace. Once a
+// key is ready, kReadyNotice follows, and the proxy sends the command again.
+inline constexpr char kNoticeMarker = '>';
+inline constexpr std::string_view kReadyNotice = ">0\r\n";
+
 enum class FrameKind : uint8_t {
   kData,    // RESP bytes of a circuit. `value` is a ReadPosition.
   kCredit,  // The circuit may send `value` more bytes.

@@ -90,6 +90,7 @@ void execute_info(ProxyServices& proxy, Arguments arguments, ReplyWriter& reply)
   info.begin_section("Clients");
   info.add_field("connected_clients", proxy.clients.get_totals().client_count);
   info.add_field("maxclients", settings.clients.max_client_count);
+  info.add_field("blocked_clients", proxy.blocked_clients.size());
   info.begin_section("Memory");
   info.add_field("used_memory", usage.heap_bytes);
   info.add_field("used_memory_rss", usage.resident_bytes);

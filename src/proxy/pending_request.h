@@ -66,8 +66,7 @@ struct RequestRoute {
     }
     const CommandSpec& command = *request.command;
     const bool runs_script = command.is_script() && !command.is_subcommand();
-    may_write |= command.is_write() || command.is_publication() ||
-                 (runs_script && !command.flags.is_read_only_script);
+    may_write |= command.may_change_state();
     may_publish |= command.is_publication();
     reads_keys |= !request.keys.empty() || command.flags.is_keyspace_wide;
     has_script |= runs_script;
@@ -78,7 +77,8 @@ struct RequestRoute {
 
 // A command or a whole transaction whose reply the client has yet to get.
 struct PendingRequest {
-  enum class State : uint8_t { kWaiting, kSent, kAnswered };
+  // A kBlocked request keeps its circuit, on which it awaits a ready notice.
+  enum class State : uint8_t { kWaiting, kSent, kBlocked, kAnswered };
 
   std::unique_ptr<PendingRequest> next;  // Of the same client.
   PendingRequest* next_in_circuit = nullptr;
@@ -95,6 +95,7 @@ struct PendingRequest {
   bool has_missed_script = false;
   bool discards_reply = false;
   bool ends_watch = false;
+  bool may_block = false;
   // Its keys name no shard or several, so only running alone keeps its order.
   bool is_exclusive = false;
 

@@ -73,8 +73,12 @@ void Proxy::close_client(ClientId id) {
 }
 
 void Proxy::run_iteration() {
-  if (links_.take_route_change() || now_ >= maintenance_time_) {
+  const bool has_route_changed = links_.take_route_change();
+  if (has_route_changed || now_ >= maintenance_time_) {
     run_maintenance();
+  }
+  if (!services_.blocked_clients.empty()) {
+    wake_blocked_clients(has_route_changed);
   }
   if (links_.take_user_denial()) [[unlikely]] {
     close_denied_subscribers();
@@ -125,6 +129,20 @@ void Proxy::check_circuits() {
     unchecked.pop_front();
     services_.circuits.push_back(circuit);
     circuit.pipeline.check_circuit(circuit);
+  }
+}
+
+void Proxy::wake_blocked_clients(bool has_route_changed) {
+  for (const auto& [deadline, id] : services_.blocked_clients) {
+    if (deadline > now_ && !services_.is_stopping) {
+      break;
+    }
+    connections_.wake_connection(connections_.get_connection(id));
+  }
+  if (has_route_changed) {
+    for (const ShardCircuit& circuit : services_.blocked_circuits) {
+      circuit.pipeline.check_waiter_route();
+    }
   }
 }
 
@@ -225,9 +243,13 @@ bool Proxy::is_shutdown_complete() const {
 }
 
 MonotonicTime Proxy::get_next_wakeup() const {
+  // A client whose deadline has passed awaits the outcome of its request, which then wakes it.
+  const auto next_blocked = services_.blocked_clients.upper_bound({now_, ClientId{UINT64_MAX}});
+  const MonotonicTime block_deadline =
+      next_blocked != services_.blocked_clients.end() ? next_blocked->first : MonotonicTime::max();
   return links_.has_route_changed() || !services_.yielded_client_ids.empty()
              ? now_
-             : std::min({maintenance_time_, connections_.get_next_wakeup(),
+             : std::min({maintenance_time_, block_deadline, connections_.get_next_wakeup(),
                          links_.get_next_flush_time(), feeds_.get_next_wakeup()});
 }
 

@@ -72,6 +72,9 @@ class Proxy final : public ClientReceiver, private ClientIo, private ClientDirec
   std::vector<ClientSummary> list_clients() const override { return connections_.list_clients(); }
   SubscriptionTable& get_subscriptions() override { return connections_.get_subscriptions(); }
   void kill_client(ClientId id) override { connections_.abort_connection(id); }
+  bool unblock_client(ClientId id, UnblockReason reason) override {
+    return connections_.unblock_connection(id, reason);
+  }
 
   void hold_push(ClientConnection& connection, std::string_view push) {
     clients_.at(connection.session.id)->get_pipeline().append_output(push);
@@ -80,6 +83,7 @@ class Proxy final : public ClientReceiver, private ClientIo, private ClientDirec
   void run_maintenance();
   void check_circuits();
   void check_ended_clients();
+  void wake_blocked_clients(bool has_route_changed);
   void run_ready_clients();
   void close_denied_subscribers();
 

@@ -14,6 +14,15 @@ Error make_unsupported_error(const CommandSpec& command) {
                     command.name);
 }
 
+bool may_block(const Request& request) {
+  const CommandFlags flags = request.command->flags;
+  return flags.is_blocking &&
+         (!flags.needs_block_option ||
+          std::ranges::any_of(request.arguments, [](std::string_view argument) {
+            return equals_ignoring_case(argument, "block");
+          }));
+}
+
 }  // namespace
 
 bool ProxyClient::run_requests(RequestList& requests, ByteBuffer& scratch) {
@@ -21,6 +30,12 @@ bool ProxyClient::run_requests(RequestList& requests, ByteBuffer& scratch) {
     return false;
   }
   Session& session = connection_.session;
+  if (session.blocked) [[unlikely]] {
+    pipeline_.advance_waiter();
+    if (session.blocked) {
+      return false;
+    }
+  }
   session.last_request_time = proxy_.now;
   connection_.parser.release_arguments();
   const SubscriptionTable& subscriptions = proxy_.clients.get_subscriptions();
@@ -148,6 +163,10 @@ bool ProxyClient::run_command(const Request& request, size_t request_bytes, Repl
   }
   switch (policy) {
     case CommandPolicy::kForward:
+      if (may_block(request)) [[unlikely]] {
+        return run_blocking_command(request, request_bytes);
+      }
+      [[fallthrough]];
     case CommandPolicy::kForwardScript:
     case CommandPolicy::kForwardToSlot:
       forward_request(create_request(request, request_bytes));
@@ -205,6 +224,17 @@ bool ProxyClient::run_command(const Request& request, size_t request_bytes, Repl
       reply.write_error(make_unsupported_error(*request.command));
       break;
   }
+  return true;
+}
+
+// Only a primary serves it, so that a waiter needs no checks of its replica's health.
+bool ProxyClient::run_blocking_command(const Request& request, size_t request_bytes) {
+  if (!pipeline_.is_empty()) {
+    return false;
+  }
+  std::unique_ptr<PendingRequest> pending = create_request(request, request_bytes);
+  pending->may_block = true;
+  pipeline_.submit_request(std::move(pending));
   return true;
 }
 

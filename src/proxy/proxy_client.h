@@ -39,6 +39,7 @@ class ProxyClient {
   bool run_command(const Request& request, size_t request_bytes, ReplyWriter& reply);
   bool advance_operation(ReplyWriter& reply);
   bool run_watch(const Request& request, size_t request_bytes);
+  bool run_blocking_command(const Request& request, size_t request_bytes);
   bool run_broadcast(const Request& request, ReplyWriter& reply);
 
   void run_local_command(const Request& request, ReplyWriter& reply);

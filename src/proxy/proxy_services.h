@@ -1,6 +1,7 @@
 #pragma once
 
 #include <list>
+#include <set>
 
 #include "clients/client_table.h"
 #include "proxy/script_registry.h"
@@ -33,6 +34,8 @@ struct ProxyServices {
   bool is_stopping = false;  // No further request starts.
   uint64_t last_circuit_number = 0;
   AutoUnlinkList<ShardCircuit> circuits;
+  AutoUnlinkList<ShardCircuit> blocked_circuits;  // Only a change of the routes concerns these.
+  std::set<std::pair<MonotonicTime, ClientId>> blocked_clients;  // By BlockedRequest::deadline.
   std::vector<NodeBroadcast*> broadcasts;
   std::vector<ClientId> waiting_client_ids;  // They have a request that no node accepts yet.
   std::vector<ClientId> yielded_client_ids;  // They continue in the next iteration.

@@ -49,6 +49,7 @@ RequestPipeline::RequestPipeline(ProxyServices& proxy, ClientConnection& connect
       home_slot_(make_slot(proxy.random.draw_below(kSlotCount))) {}
 
 RequestPipeline::~RequestPipeline() {
+  end_waiter();
   shards_.clear();
   while (first_request_) {
     first_request_ = std::move(first_request_->next);
@@ -64,7 +65,7 @@ RequestPipeline::ShardState& RequestPipeline::get_state(const ShardLinks& shard)
 
 bool RequestPipeline::accepts_requests() const {
   proxy_.clients.charge_output(connection_);
-  return !is_blocked_ && request_count_ < kMaxRequestCount &&
+  return !is_blocked_ && !has_blocking_request() && request_count_ < kMaxRequestCount &&
          (is_empty() || last_request_->input_offset + last_request_->input_bytes <
                             first_request_->input_offset + kMaxRequestBytes) &&
          proxy_.clients.get_memory_limiter().get_reply_allowance(connection_) > 0;
@@ -107,7 +108,8 @@ void RequestPipeline::submit_request(std::unique_ptr<PendingRequest> request) {
 
 void RequestPipeline::append_output(std::string_view bytes) {
   proxy_.clients.schedule_update(connection_);
-  if (is_empty()) {
+  // Only a push can follow a blocking command here, and it does not wait for that.
+  if (is_empty() || (has_blocking_request() && !first_request_->has_partial_reply)) {
     return connection_.output.append(bytes);
   }
   // repeat_later_reads may discard the reply of a node.
@@ -178,7 +180,9 @@ void RequestPipeline::output_replies() {
   // A large reply passes through in parts. It can then no longer be retried.
   if (PendingRequest* request = first_request_.get();
       request != nullptr && request->reply.size() >= kSmallBufferBytes &&
-      request->capture == nullptr && !request->circuit->is_refusing) [[unlikely]] {
+      request->capture == nullptr && !request->circuit->is_refusing &&
+      (request->has_partial_reply || request->reply.get_view().front() != kNoticeMarker))
+      [[unlikely]] {
     connection_.output.append(take_reply(*request).get_view());
     request->has_partial_reply = true;
   }
@@ -223,6 +227,9 @@ void RequestPipeline::handle_reply(PendingRequest& request, std::string_view las
   if (request.has_partial_reply) [[unlikely]] {
     circuit.last_answer_time = proxy_.now;
     return finish_request(request, reply);
+  }
+  if (request.may_block && reply.front() == kNoticeMarker) [[unlikely]] {
+    return handle_blocking_notice(request, reply);
   }
   circuit.link.record_latency(proxy_.now - request.send_time);
   if (reply.front() == kRefusalMarker) [[unlikely]] {
@@ -317,7 +324,7 @@ void RequestPipeline::finish_circuit_input(ShardCircuit& circuit, ReadPosition p
 
 bool RequestPipeline::should_read(const ShardCircuit& circuit) const {
   // An operation bounds its own replies, and other clients' operations may be queued behind it.
-  if (circuit.is_internal) {
+  if (circuit.is_internal && !has_blocking_request()) {
     return true;
   }
   const size_t max_bytes = proxy_.clients.get_memory_limiter().has_output_pressure()
@@ -376,7 +383,8 @@ void RequestPipeline::abandon_circuit(ShardCircuit& circuit, bool is_clean) {
     if (request->has_partial_reply) {
       proxy_.clients.abort_connection(connection_.session.id);
     }
-    if (request->route.may_write && !is_clean && !request->is_refused) {
+    if (request->route.may_write && !is_clean && !request->is_refused &&
+        request->state != State::kBlocked) {
       ++proxy_.statistics.unknown_outcome_count;
       fail_request(*request, kUnknownOutcomeReply);
     } else if (is_clean && !request->refusing_link_id && !request->last_error.empty()) {
@@ -413,6 +421,9 @@ void RequestPipeline::finish_request(PendingRequest& request, std::string_view r
   unanswered_watch_ = unanswered_watch_ == &request ? nullptr : unanswered_watch_;
   request.state = State::kAnswered;
   request.circuit = nullptr;
+  if (request.may_block) [[unlikely]] {
+    end_waiter();
+  }
   if (&request == exclusive_request_) [[unlikely]] {
     exclusive_request_ = nullptr;
   }

@@ -52,6 +52,11 @@ class RequestPipeline {
   // any circuit of this pipeline.
   void check_circuit(ShardCircuit& circuit);
 
+  // Ends, moves or repeats the request of a session that is `blocked`, if one of those is due.
+  void advance_waiter();
+  // For a circuit in ProxyServices::blocked_circuits. Wakes the client if its request must move.
+  void check_waiter_route();
+
   // Events of the circuits.
   void handle_partial_reply(PendingRequest& request, std::string_view part);
   void handle_reply(PendingRequest& request, std::string_view last_part, ReadPosition position);
@@ -106,6 +111,14 @@ class RequestPipeline {
   bool enforce_retry_timeout(PendingRequest& request, const ShardLinks& shard,
                              std::string_view cause);
 
+  // request_pipeline_blocking.cpp
+  bool has_blocking_request() const { return first_request_ && first_request_->may_block; }
+  void handle_blocking_notice(PendingRequest& request, std::string_view notice);
+  void replace_arguments(PendingRequest& request,
+                         std::span<const std::string_view> indexes_and_values);
+  bool is_waiter_misrouted() const;
+  void end_waiter();
+
   // request_pipeline_order.cpp
   // Returns a later request that has run or is sent where `request` must precede it, or null.
   const PendingRequest* find_overtaking_request(const PendingRequest& request,
@@ -153,6 +166,7 @@ class RequestPipeline {
   ShardLinks* write_shard_ = nullptr;  // Of the last unanswered write among the reservations.
   bool has_writes_on_several_shards_ = false;  // Or one that is not sent.
   bool is_blocked_ = false;
+  bool is_waiter_ready_ = false;  // The kBlocked request has got its ready notice.
   uint64_t released_offset_ = 0;
   // The client's input before this offset had arrived at `blocked_input_time_`.
   uint64_t blocked_input_offset_ = 0;

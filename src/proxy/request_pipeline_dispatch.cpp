@@ -85,7 +85,8 @@ bool RequestPipeline::dispatch_to_shard(PendingRequest& request, ShardLinks& sha
     fail_request(request, kOvertakenReply);
     return true;
   }
-  const bool is_internal = request.capture != nullptr;
+  // Closing the circuit of a blocking command must not end the watch of its client.
+  const bool is_internal = request.capture != nullptr || request.may_block;
   std::unique_ptr<ShardCircuit>& circuit = get_state(shard).get_circuit(is_internal);
   NodeLink* link = is_split ? shard.primary : select_link(request, shard, circuit.get());
   if (link == nullptr || !link->serves_shard(shard.id)) [[unlikely]] {

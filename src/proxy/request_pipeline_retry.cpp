@@ -71,6 +71,9 @@ void RequestPipeline::requeue_request(PendingRequest& request, std::string_view 
   const ShardCircuit& circuit = *request.circuit;
   ShardLinks& shard = circuit.shard;
   const bool is_refused_by_primary = request.is_refused && &circuit.link == shard.primary;
+  if (request.state == PendingRequest::State::kBlocked) {
+    request.is_retried = false;  // The time since it was sent is no delay.
+  }
   mark_as_waiting(request);
   if (circuit.last_answer_time > request.send_time) {
     request.retry_duration = {};
@@ -118,7 +121,8 @@ bool RequestPipeline::enforce_retry_timeout(PendingRequest& request, const Shard
   if (request.retry_duration >= std::min(timeout, kMapSourceInterval)) {
     proxy_.links.distrust_subscription(kMapSourceInterval);
   }
-  if (request.retry_duration < timeout) {
+  // A command that has begun to block has only its own timeout.
+  if (request.retry_duration < timeout || connection_.session.blocked) {
     return false;
   }
   ++proxy_.statistics.timed_out_request_count;

@@ -60,7 +60,8 @@ std::string encode_error(std::string_view message) {
 
 std::vector<std::string_view> split_array_reply(std::string_view reply) {
   std::vector<std::string_view> elements;
-  reply.remove_prefix(reply.starts_with('*') ? reply.find('\n') + 1 : reply.size());
+  const bool is_array = reply.starts_with('*') || reply.starts_with('>');
+  reply.remove_prefix(is_array ? reply.find('\n') + 1 : reply.size());
   while (!reply.empty()) {
     elements.push_back(reply.substr(0, ReplyScanner().scan_reply(reply)));
     reply.remove_prefix(elements.back().size());

@@ -24,6 +24,7 @@ class ShardCircuit final : public AutoUnlinkHook, private CircuitReceiver {
     link.send_data(*circuit_, header, bytes);
   }
   void await_reply(PendingRequest& request);
+  void forget_requests() { first_request_ = nullptr; }
   // Returns the oldest unanswered request, or null.
   const PendingRequest* find_first_request() const { return first_request_; }
   bool is_reading() const { return circuit_->is_reading; }
@@ -34,7 +35,7 @@ class ShardCircuit final : public AutoUnlinkHook, private CircuitReceiver {
   NodeLink& link;
   const LinkId link_id;
   const uint64_t number;
-  const bool is_internal;    // It carries the rounds of a ClusterOperation.
+  const bool is_internal;    // It carries the rounds of a ClusterOperation, or a blocking command.
   const bool was_primary;    // When it was opened.
   bool is_refusing = false;  // The node is about to close it.
   bool has_stale_watch = false;

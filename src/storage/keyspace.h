@@ -64,6 +64,7 @@ class Keyspace {
   void set_hash_seed(uint64_t hash_seed) {
     SLOTKV_CHECK(get_served_counters().key_count == 0 && state_.tables.get_staged_bytes() == 0);
     state_.context.hasher = KeyHasher(hash_seed);
+    state_.wait_queues.rehash_keys();
   }
   const KeyHasher& get_hasher() const { return state_.context.hasher; }
   const SlotStatus& get_slot_status(Slot slot) const { return state_.tables.get_slot_status(slot); }
@@ -72,6 +73,9 @@ class Keyspace {
   size_t count_slots(SlotState state) const { return state_.tables.count_slots(state); }
   // Control records: small named values in which the upper layers keep their replicated state.
   const RecordMap& get_records() const { return state_.records; }
+
+  // The queues are no replicated state. Each change of a served key signals its queue.
+  KeyWaitQueues& get_wait_queues() const { return state_.wait_queues; }
 
   // All of these take constant time.
   MemoryUsage get_memory_usage() const {

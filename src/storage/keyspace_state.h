@@ -7,6 +7,7 @@
 #include "storage/allocator/compactor.h"
 #include "storage/effects/undo_log.h"
 #include "storage/expiry/expiry_burst_detector.h"
+#include "storage/key_wait_queues.h"
 #include "storage/table/table_store.h"
 #include "storage/watch_registry.h"
 
@@ -25,6 +26,7 @@ struct KeyspaceState {
   Compactor compactor{context, tables, undo_log};
   ExpiryBurstDetector burst_detector;
   mutable WatchRegistry watches{context.hasher, undo_log};  // Read-only sessions add watches too.
+  mutable KeyWaitQueues wait_queues{context.hasher};
   RecordMap records;
   std::set<std::string> changed_records;
   bool has_new_notifications = false;

@@ -1,4 +1,4 @@
-// Usage: node node_buyer.mjs CLIENT PORT
+// Usage: node node_buyer.mjs CLIENT PORT USER PASSWORD
 // Watches a seat and prints its value. After a line of input, it sets the seat in a transaction.
 // If that line is "reload", a read of another key in the slot first updates the slot map.
 
@@ -7,13 +7,14 @@ import { Cluster, Redis } from "ioredis";
 import { createCluster, WatchError } from "redis";
 
 const socket = { host: "127.0.0.1", port: Number(process.argv[3]) };
+const credentials = { username: process.argv[4], password: process.argv[5] };
 const CLIENT_FACTORIES = {
-  ioredis: () => new Cluster([socket], { slotsRefreshTimeout: 30000 }),
-  "ioredis-plain": () => new Redis(socket),
+  ioredis: () => new Cluster([socket], { slotsRefreshTimeout: 30000, redisOptions: credentials }),
+  "ioredis-plain": () => new Redis({ ...socket, ...credentials }),
   "node-redis": () =>
     createCluster({
       rootNodes: [{ socket }],
-      defaults: { socket: { connectTimeout: 30000 } },
+      defaults: { ...credentials, socket: { connectTimeout: 30000 } },
     }).connect(),
 };
 

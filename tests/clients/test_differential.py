@@ -41,6 +41,7 @@ CLUSTER_MODE_SCRIPT = f"""
     CLIENT SETINFO lib-name a; CLIENT SETINFO LIB-VER é; CLIENT SETINFO x y
     CLIENT NO-TOUCH on; CLIENT NO-TOUCH x; CLIENT LIST TYPE pubsub; CLIENT LIST TYPE x
     CLIENT KILL x; CLIENT KILL ID 999999; CLIENT KILL ID 0; CLIENT KILL USER x; CLIENT KILL x y
+    CLIENT UNBLOCK 999999; CLIENT UNBLOCK x; CLIENT UNBLOCK 1 x; CLIENT UNBLOCK -1 error
     CONFIG GET nothing; CONFIG GET maxmemory-policy; CONFIG SET nothing 1; CONFIG SET databases 2
     CONFIG SET maxmemory 1gb maxmemory 2gb; CONFIG SET maxmemory 1gb x; CONFIG RESETSTAT
     COMMAND GETKEYS MSET a 1 b 2; COMMAND GETKEYS MSETEX 2 a 1 b 2 NX; COMMAND GETKEYS PING
@@ -96,7 +97,7 @@ def compare_random_commands(pair, grammar, seed, command_count):
 @pytest.mark.parametrize("protocol", [2, 3])
 @pytest.mark.parametrize("seed", SEEDS)
 def test_random_commands_match_valkey(shard, start_oracle, connect_pair, seed, protocol):
-    valkey_address = start_oracle("valkey")
+    valkey_address = start_oracle("valkey", "--hz", 500)  # It checks timeouts at this rate.
     pair = connect_pair(shard.wait_for_primary(), valkey_address, protocol)
 
     compare_random_commands(pair, VALKEY_GRAMMAR, 2 * seed + protocol, COMMAND_COUNT)

@@ -1,4 +1,4 @@
-"""A client library must not apply a write twice while its own connection works."""
+"""Libraries that apply a write twice, as the fault model in docs/guarantees.md says they may."""
 
 import subprocess
 

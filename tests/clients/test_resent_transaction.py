@@ -1,4 +1,4 @@
-"""A client library must not resend a watched transaction without its WATCH."""
+"""A transaction that a library resends without its WATCH must fail for the examples' user."""
 
 import subprocess
 from collections.abc import Callable
@@ -7,16 +7,22 @@ from pathlib import Path
 import pytest
 
 from clients.interpreters import find_interpreter
-from harness import compute_slot, find_optional_program
+from harness import REPOSITORY_ROOT, compute_slot, find_optional_program
 from harness.cluster import Cluster
 from harness.proxy import Proxy
 from harness.transfers import migrate_slots
 
+USERS_PATH = REPOSITORY_ROOT / "examples/users"
+CREDENTIALS = ["shop", "replace-this-2"]
 BUYER_PROGRAM = """
 import sys, redis
 from redis.backoff import ConstantBackoff
 from redis.retry import Retry
-client = redis.RedisCluster("127.0.0.1", int(sys.argv[1]), retry=Retry(ConstantBackoff(0.05), 12))
+port, user_name, password = sys.argv[1:]
+retry = Retry(ConstantBackoff(0.05), 12)
+client = redis.RedisCluster(
+    "127.0.0.1", int(port), username=user_name, password=password, retry=retry
+)
 with client.pipeline(transaction=True) as pipeline:
     pipeline.watch("seat")
     print(pipeline.get("seat"), flush=True)
@@ -29,12 +35,23 @@ with client.pipeline(transaction=True) as pipeline:
 """
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="redis-py resends only MULTI to EXEC")
+@pytest.fixture
+def start_cluster(start_cluster: Callable[..., Cluster]) -> Callable[..., Cluster]:
+    return lambda count: start_cluster(count, {"users-file": USERS_PATH}, password="secret")
+
+
+@pytest.fixture
+def start_proxy(start_proxy: Callable[..., Proxy]) -> Callable[..., Proxy]:
+    return lambda cluster: start_proxy(cluster, "--users-file", USERS_PATH)
+
+
 def test_watched_transaction_fails_after_a_lost_connection(start_cluster):
     cluster = start_cluster(1)
     primary = cluster.shards[0].wait_for_primary()
     command = [find_optional_program("valkey", "python"), "-c", BUYER_PROGRAM, str(primary.port)]
-    with subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE) as buyer:
+    with subprocess.Popen(
+        [*command, *CREDENTIALS], stdin=subprocess.PIPE, stdout=subprocess.PIPE
+    ) as buyer:
         buyer.stdout.readline()
         cluster.execute("SET", "seat", "bob", "NX")
         primary.execute("CLIENT", "KILL", "TYPE", "normal")
@@ -44,16 +61,15 @@ def test_watched_transaction_fails_after_a_lost_connection(start_cluster):
     assert cluster.execute("GET", "seat") == "bob"
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="valkey-glide resends only MULTI to EXEC"
-)
 def test_watched_transaction_fails_after_a_migration(start_cluster):
     cluster = start_cluster(2)
     slot = cluster.get_seed().execute("CLUSTER", "KEYSLOT", "seat")
     target, source = sorted(cluster.shards, key=lambda shard: slot in shard.get_slots())
     program = Path(__file__).with_name("glide_buyer.mjs")
     command = [find_interpreter(program), program, str(cluster.get_seed().port)]
-    with subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE) as buyer:
+    with subprocess.Popen(
+        [*command, *CREDENTIALS], stdin=subprocess.PIPE, stdout=subprocess.PIPE
+    ) as buyer:
         buyer.stdout.readline()
         migrate_slots(source, target, [slot])
         cluster.execute("SET", "seat", "bob", "NX")
@@ -61,10 +77,6 @@ def test_watched_transaction_fails_after_a_migration(start_cluster):
     if buyer.returncode != 0:
         raise subprocess.CalledProcessError(buyer.returncode, command)
     assert cluster.execute("GET", "seat") == "bob"
-
-
-class OverwrittenWriteError(AssertionError):
-    """The watched transaction has replaced the other buyer's value."""
 
 
 def check_node_buyer(
@@ -77,7 +89,9 @@ def check_node_buyer(
     """Calls `inject_fault` and sells the seat between the WATCH and MULTI of node_buyer.mjs."""
     program = Path(__file__).with_name("node_buyer.mjs")
     command = [str(find_interpreter(program)), str(program), client_name, str(port)]
-    with subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE) as buyer:
+    with subprocess.Popen(
+        [*command, *CREDENTIALS], stdin=subprocess.PIPE, stdout=subprocess.PIPE
+    ) as buyer:
         try:
             assert buyer.stdout is not None
             assert buyer.stdout.readline() == b"null\n"
@@ -87,10 +101,7 @@ def check_node_buyer(
         finally:
             buyer.kill()
     assert buyer.returncode == 0
-    owner = cluster.execute("GET", "seat")
-    if owner == "alice":
-        raise OverwrittenWriteError(f"{client_name} has applied EXEC after a change of 'seat'")
-    assert owner == "bob"
+    assert cluster.execute("GET", "seat") == "bob"
 
 
 @pytest.mark.parametrize("client_name", ["ioredis", "node-redis", "ioredis-plain"])
@@ -102,7 +113,6 @@ def test_node_client_keeps_its_watch_without_a_fault(
     check_node_buyer(cluster, client_name, server.port, lambda: None)
 
 
-@pytest.mark.xfail(strict=True, raises=OverwrittenWriteError, reason="WATCH stays on the source")
 @pytest.mark.parametrize("client_name", ["ioredis", "node-redis"])
 @pytest.mark.parametrize("input_line", [b"\n", b"reload\n"], ids=["redirect", "new-slot-map"])
 def test_node_client_keeps_its_watch_after_a_migration(
@@ -117,7 +127,6 @@ def test_node_client_keeps_its_watch_after_a_migration(
     )
 
 
-@pytest.mark.xfail(strict=True, raises=OverwrittenWriteError, reason="ioredis repeats no WATCH")
 def test_ioredis_keeps_its_watch_after_a_lost_connection(
     start_cluster: Callable[..., Cluster],
 ) -> None:
@@ -127,7 +136,6 @@ def test_ioredis_keeps_its_watch_after_a_lost_connection(
     check_node_buyer(cluster, "ioredis", primary.port, lambda: primary.execute(*kill_command))
 
 
-@pytest.mark.xfail(strict=True, raises=OverwrittenWriteError, reason="ioredis repeats no WATCH")
 def test_ioredis_keeps_its_watch_after_a_proxy_restart(
     start_cluster: Callable[..., Cluster], start_proxy: Callable[..., Proxy]
 ) -> None:

@@ -179,7 +179,7 @@ def test_tools_work_with_only_a_users_file(
         ("ops admin s3cr3t", "users:1: expected 'name = value'"),
         ("ops admin s3cr3t==", "users:1: a user name must have"),
         ("ops = s3cr3t", "users:1: expected 'name = role password'"),
-        ("ops = s3cr3t admin", "must be one of: admin application read-only monitor"),
+        ("ops = s3cr3t admin", "must be one of: admin application application+require-"),
         ("ops = admin s3cr3t\nops = monitor other", "users:2: an earlier line"),
         ("ops = admin s3cr3t\nshop = application s3cr3t", "users:2: a user with the role admin"),
         ("shop = application s3cr3t", "has no user with the role admin"),

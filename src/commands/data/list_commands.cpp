@@ -96,6 +96,15 @@ void pop_items(WriteContext& context, const MultiPop& pop, ReplyWriter& reply) {
   }
 }
 
+// Removes the item at `end` of the list `entry`, and replies with it.
+void pop_item(WriteContext& context, const SlotKey& key, const Entry& entry, VisitOrder end,
+              ReplyWriter& reply) {
+  const size_t index = end == kLeft ? 0 : count_items(&entry) - 1;
+  reply.write_bulk_string(entry.get_list().get_item(index));
+  context.writer.erase_list_items(key, index, 1);
+  context.writer.record_removal_event(get_pop_event(end), key);
+}
+
 // LPOP key [count], RPOP key [count]
 template <VisitOrder kEnd>
 void execute_pop(WriteContext& context, ReplyWriter& reply) {
@@ -110,19 +119,28 @@ void execute_pop(WriteContext& context, ReplyWriter& reply) {
                  : reply.write_null_array();
   }
   SLOTKV_ASSIGN_OR_REPLY(const Entry* entry, find_list(context), reply);
-  if (entry == nullptr) {
-    return reply.write_null();
-  }
-  const size_t index = kEnd == kLeft ? 0 : count_items(entry) - 1;
-  reply.write_bulk_string(entry->get_list().get_item(index));
-  context.writer.erase_list_items(context.keys[0], index, 1);
-  context.writer.record_removal_event(get_pop_event(kEnd), context.keys[0]);
+  entry != nullptr ? pop_item(context, context.keys[0], *entry, kEnd, reply) : reply.write_null();
 }
 
-// LMPOP numkeys key [key ...] LEFT | RIGHT [COUNT count]
+// BLPOP and BRPOP: key [key ...] timeout
+template <VisitOrder kEnd>
+void execute_blocking_pop(WriteContext& context, ReplyWriter& reply) {
+  SLOTKV_ASSIGN_OR_REPLY(const MultiPop pop, prepare_blocking_pop(context, ValueType::kList, kEnd),
+                         reply);
+  if (pop.key == nullptr) {
+    return reply.write_null_array();
+  }
+  reply.write_array_header(2);
+  reply.write_bulk_string(pop.key->get_name());
+  pop_item(context, *pop.key, *pop.entry, kEnd, reply);
+}
+
+// LMPOP numkeys key [key ...] LEFT | RIGHT [COUNT count], and BLMPOP with a timeout before those
+template <bool kHasTimeout>
 void execute_lmpop(WriteContext& context, ReplyWriter& reply) {
   SLOTKV_ASSIGN_OR_REPLY(const MultiPop pop,
-                         prepare_multi_pop(context, ValueType::kList, kListEnds), reply);
+                         prepare_multi_pop(context, ValueType::kList, kListEnds, kHasTimeout),
+                         reply);
   if (pop.key == nullptr) {
     return reply.write_null_array();
   }
@@ -131,10 +149,19 @@ void execute_lmpop(WriteContext& context, ReplyWriter& reply) {
   pop_items(context, pop, reply);
 }
 
+// If `kHasTimeout`, the last argument is a timeout.
+template <bool kHasTimeout>
 void move_item(WriteContext& context, VisitOrder source_end, VisitOrder destination_end,
                ReplyWriter& reply) {
+  std::chrono::milliseconds timeout{};
+  if constexpr (kHasTimeout) {
+    SLOTKV_ASSIGN_OR_REPLY(timeout, parse_timeout(context.arguments.back()), reply);
+  }
   SLOTKV_ASSIGN_OR_REPLY(const Entry* source, find_list(context, 0), reply);
   if (source == nullptr) {
+    if constexpr (kHasTimeout) {
+      context.block_on_keys({.timeout = timeout, .max_key_count = 1});
+    }
     return reply.write_null();
   }
   SLOTKV_ASSIGN_OR_REPLY(const Entry* destination, find_list(context, 1), reply);
@@ -151,18 +178,20 @@ void move_item(WriteContext& context, VisitOrder source_end, VisitOrder destinat
   writer.record_removal_event(get_pop_event(source_end), context.keys[0]);
 }
 
-// LMOVE source destination LEFT | RIGHT LEFT | RIGHT
+// LMOVE source destination LEFT | RIGHT LEFT | RIGHT, and BLMOVE with a timeout after those
+template <bool kHasTimeout>
 void execute_lmove(WriteContext& context, ReplyWriter& reply) {
   SLOTKV_ASSIGN_OR_REPLY(const VisitOrder source_end, parse_end(context.arguments[3], kListEnds),
                          reply);
   SLOTKV_ASSIGN_OR_REPLY(const VisitOrder destination_end,
                          parse_end(context.arguments[4], kListEnds), reply);
-  move_item(context, source_end, destination_end, reply);
+  move_item<kHasTimeout>(context, source_end, destination_end, reply);
 }
 
-// RPOPLPUSH source destination
+// RPOPLPUSH source destination, BRPOPLPUSH source destination timeout
+template <bool kHasTimeout>
 void execute_rpoplpush(WriteContext& context, ReplyWriter& reply) {
-  move_item(context, kRight, kLeft, reply);
+  move_item<kHasTimeout>(context, kRight, kLeft, reply);
 }
 
 // LINSERT key BEFORE | AFTER pivot item
@@ -326,11 +355,23 @@ void execute_lpos(ReadContext& context, ReplyWriter& reply) {
 }
 
 constexpr auto kCommands = std::to_array<CommandSpec>({
+    {"blmove", 6, execute_lmove<true>, kTwoKeys, kBlockingGrowing,
+     "Like LMOVE, but waits for an item."},
+    {"blmpop", -5, execute_lmpop<true>, kCountedKeysAfterTimeout, kBlocking,
+     "Like LMPOP, but waits for an item."},
+    {"blpop", -3, execute_blocking_pop<kLeft>, kKeysBeforeTimeout, kBlocking,
+     "Pops the first item of the first existing list, or waits for one."},
+    {"brpop", -3, execute_blocking_pop<kRight>, kKeysBeforeTimeout, kBlocking,
+     "Pops the last item of the first existing list, or waits for one."},
+    {"brpoplpush", 4, execute_rpoplpush<true>, kTwoKeys, kBlockingGrowing,
+     "Same as BLMOVE with RIGHT LEFT."},
     {"lindex", 3, execute_lindex, kOneKey, kSlow, "Returns the item at an index."},
     {"linsert", 5, execute_linsert, kOneKey, kSlowGrowing, "Inserts an item next to another."},
     {"llen", 2, execute_llen, kOneKey, kFast, "Returns the number of items."},
-    {"lmove", 5, execute_lmove, kTwoKeys, kSlowGrowing, "Moves an item between ends of lists."},
-    {"lmpop", -4, execute_lmpop, kCountedKeys, kSlow, "Pops items from the first existing list."},
+    {"lmove", 5, execute_lmove<false>, kTwoKeys, kSlowGrowing,
+     "Moves an item between ends of lists."},
+    {"lmpop", -4, execute_lmpop<false>, kCountedKeys, kSlow,
+     "Pops items from the first existing list."},
     {"lpop", -2, execute_pop<kLeft>, kOneKey, kFast, "Removes and returns the first items."},
     {"lpos", -3, execute_lpos, kOneKey, kSlow, "Returns the indexes of matching items."},
     {"lpush", -3, execute_push<kLeft, true>, kOneKey, kFastGrowing, "Prepends items."},
@@ -341,7 +382,8 @@ constexpr auto kCommands = std::to_array<CommandSpec>({
     {"lset", 4, execute_lset, kOneKey, kSlowGrowing, "Replaces the item at an index."},
     {"ltrim", 4, execute_ltrim, kOneKey, kSlow, "Removes the items outside a range."},
     {"rpop", -2, execute_pop<kRight>, kOneKey, kFast, "Removes and returns the last items."},
-    {"rpoplpush", 3, execute_rpoplpush, kTwoKeys, kSlowGrowing, "Same as LMOVE with RIGHT LEFT."},
+    {"rpoplpush", 3, execute_rpoplpush<false>, kTwoKeys, kSlowGrowing,
+     "Same as LMOVE with RIGHT LEFT."},
     {"rpush", -3, execute_push<kRight, true>, kOneKey, kFastGrowing, "Appends items."},
     {"rpushx", -3, execute_push<kRight, false>, kOneKey, kFastGrowing,
      "Appends items to an existing list."},

@@ -202,10 +202,30 @@ void execute_pop(WriteContext& context, ReplyWriter& reply) {
   delete_selection(context.writer, context.keys[0], selection, get_pop_event(kOrder));
 }
 
-// ZMPOP numkeys key [key ...] MIN | MAX [COUNT count]
-void execute_zmpop(WriteContext& context, ReplyWriter& reply) {
+// BZPOPMIN and BZPOPMAX: key [key ...] timeout
+template <VisitOrder kOrder>
+void execute_blocking_pop(WriteContext& context, ReplyWriter& reply) {
   SLOTKV_ASSIGN_OR_REPLY(const MultiPop pop,
-                         prepare_multi_pop(context, ValueType::kSortedSet, {"min", "max"}), reply);
+                         prepare_blocking_pop(context, ValueType::kSortedSet, kOrder), reply);
+  if (pop.key == nullptr) {
+    return reply.write_null_array();
+  }
+  const Selection selection = select_leading_members(pop.entry, kOrder, 1);
+  reply.write_array_header(3);
+  reply.write_bulk_string(pop.key->get_name());
+  selection.visit_members([&reply](ScoredMember member) {
+    reply.write_bulk_string(member.name);
+    reply.write_double(member.score);
+  });
+  delete_selection(context.writer, *pop.key, selection, get_pop_event(kOrder));
+}
+
+// ZMPOP numkeys key [key ...] MIN | MAX [COUNT count], and BZMPOP with a timeout before those
+template <bool kHasTimeout>
+void execute_zmpop(WriteContext& context, ReplyWriter& reply) {
+  SLOTKV_ASSIGN_OR_REPLY(
+      const MultiPop pop,
+      prepare_multi_pop(context, ValueType::kSortedSet, {"min", "max"}, kHasTimeout), reply);
   if (pop.key == nullptr) {
     return reply.write_null_array();
   }
@@ -218,9 +238,16 @@ void execute_zmpop(WriteContext& context, ReplyWriter& reply) {
 }
 
 constexpr auto kCommands = std::to_array<CommandSpec>({
+    {"bzmpop", -5, execute_zmpop<true>, kCountedKeysAfterTimeout, kBlocking,
+     "Like ZMPOP, but waits for a member."},
+    {"bzpopmax", -3, execute_blocking_pop<kDescending>, kKeysBeforeTimeout, kFastBlocking,
+     "Pops the highest-scored member of the first existing key, or waits for one."},
+    {"bzpopmin", -3, execute_blocking_pop<kAscending>, kKeysBeforeTimeout, kFastBlocking,
+     "Pops the lowest-scored member of the first existing key, or waits for one."},
     {"zcount", 4, execute_count<kScore>, kOneKey, kFast, "Counts the members in a score range."},
     {"zlexcount", 4, execute_count<kName>, kOneKey, kFast, "Counts the members in a name range."},
-    {"zmpop", -4, execute_zmpop, kCountedKeys, kSlow, "Pops members from the first existing key."},
+    {"zmpop", -4, execute_zmpop<false>, kCountedKeys, kSlow,
+     "Pops members from the first existing key."},
     {"zpopmax", -2, execute_pop<kDescending>, kOneKey, kFast, "Pops the highest-scored members."},
     {"zpopmin", -2, execute_pop<kAscending>, kOneKey, kFast, "Pops the lowest-scored members."},
     {"zrange", -4, execute_zrange, kOneKey, kSlow, "Returns a range by rank, score or name."},

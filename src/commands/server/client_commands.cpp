@@ -25,6 +25,7 @@ std::string format_client_flags(const Session& session) {
   std::string flags;
   flags += session.subscriber != nullptr ? "P" : "";
   flags += session.transaction.is_open() ? "x" : "";
+  flags += session.blocked ? "b" : "";
   flags += session.is_closing ? "c" : "";
   flags += session.allows_replica_reads ? "r" : "";
   return flags.empty() ? "N" : flags;
@@ -215,6 +216,23 @@ void execute_kill(ConnectionContext& context, ReplyWriter& reply) {
   reply.write_count(kill_clients(context, filter));
 }
 
+// CLIENT UNBLOCK id [TIMEOUT | ERROR]
+void execute_unblock(ConnectionContext& context, ReplyWriter& reply) {
+  if (context.arguments.size() > 4) {
+    return reply.write_error(make_arity_error("client|unblock"));
+  }
+  const std::string reason =
+      context.arguments.size() == 4 ? to_lower_case(context.arguments[3]) : "timeout";
+  if (reason != "timeout" && reason != "error") {
+    return reply.write_error("ERR CLIENT UNBLOCK reason should be TIMEOUT or ERROR");
+  }
+  SLOTKV_ASSIGN_OR_REPLY(const int64_t id, parse_integer(context.arguments[2]), reply);
+  const bool was_blocked = context.clients.unblock_client(
+      ClientId{static_cast<uint64_t>(id)},
+      reason == "error" ? UnblockReason::kError : UnblockReason::kTimeout);
+  reply.write_count(was_blocked ? 1 : 0);
+}
+
 // CLIENT ID
 void execute_id(ConnectionContext& context, ReplyWriter& reply) {
   reply.write_count(context.session.id.value);
@@ -276,6 +294,7 @@ constexpr auto kCommands = std::to_array<CommandSpec>({
     {"client|no-touch", 3, execute_no_touch, {}, {}, "Accepted for compatibility. Has no effect."},
     {"client|setinfo", 4, execute_setinfo, {}, kChangesSession, "Records the client library."},
     {"client|setname", 3, execute_setname, {}, kChangesSession, "Names the connection."},
+    {"client|unblock", -3, execute_unblock, {}, kAdminAction, "Ends a blocking command."},
 });
 
 }  // namespace

@@ -30,6 +30,7 @@ std::vector<std::string_view> list_flags(const CommandSpec& command) {
                        {"admin", command.flags.is_admin},
                        {"pubsub", command.flags.is_pubsub},
                        {"noscript", !command.is_allowed_in_script()},
+                       {"blocking", command.flags.is_blocking},
                        {"fast", command.flags.is_fast},
                        {"no_auth", command.flags.allows_unauthenticated},
                        {"no_multi", command.flags.forbids_transaction},
@@ -131,7 +132,8 @@ std::vector<std::string_view> list_acl_categories(const CommandSpec& command) {
                        {"pubsub", command.flags.is_pubsub},
                        {"admin", command.flags.is_admin},
                        {"fast", command.flags.is_fast},
-                       {"slow", !command.flags.is_fast}});
+                       {"slow", !command.flags.is_fast},
+                       {"blocking", command.flags.is_blocking}});
 }
 
 void write_command_info(const CommandSpec& command, ReplyWriter& reply) {

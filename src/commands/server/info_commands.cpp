@@ -60,6 +60,7 @@ void add_clients_section(const NodeServices& node, InfoText& info) {
   info.add_number("connected_clients", totals.client_count);
   info.add_number("maxclients", node.settings.clients.max_client_count);
   info.add_number("blocked_clients", totals.waiting_client_count);
+  info.add_number("total_blocking_keys", node.keyspace.get_wait_queues().count_keys());
   info.add_number("pubsub_clients", node.control.get_subscriptions().count_subscribers());
 }
 

@@ -634,6 +634,7 @@ class KeyMutation {
     state_.undo_log.retire_object(effect_.staging_id, entry_);
     if (!effect_.staging_id) {
       state_.watches.signal_key(destination);
+      state_.wait_queues.signal_key(destination);
     }
     return alias;
   }
@@ -654,6 +655,7 @@ MutationOutcome apply_key_effect(KeyspaceState& state, const Effect& effect, con
   if (signals_watches(effect)) {
     state.watches.signal_key(key);
   }
+  state.wait_queues.signal_key(key);
   return outcome;
 }
 
@@ -666,6 +668,7 @@ bool apply_element_run(KeyspaceState& state, const ElementRun& run, const SlotKe
       if (signals_watches(run.effect)) {
         state.watches.signal_key(key);
       }
+      state.wait_queues.signal_key(key);
     } else if (apply_key_effect(state, remainder.effect, key) == kInapplicable) {
       return false;
     } else {

@@ -16,6 +16,7 @@ void set_slot_status(KeyspaceState& state, Slot slot, const SlotStatus& status) 
   if (!can_hold_keys(status.state)) {
     drop_table(state, {slot});
     state.watches.signal_slot(slot, nullptr);
+    state.wait_queues.signal_slot(slot);
   }
   state.undo_log.record_action([&state, slot, old_status = state.tables.get_slot_status(slot)] {
     state.tables.set_slot_status(slot, old_status);
@@ -204,6 +205,7 @@ MutationOutcome apply_structural_effect(KeyspaceState& state, const Effect& effe
         return MutationOutcome::kInapplicable;
       }
       publish_staged_slot(state, effect, conflicts);
+      state.wait_queues.signal_slot(effect.slot);
       break;
     case EffectKind::kDropStagedSlot:
       drop_table(state, {effect.slot, effect.staging_id});
@@ -218,6 +220,7 @@ MutationOutcome apply_structural_effect(KeyspaceState& state, const Effect& effe
       for (size_t index = 0; state.tables.get_served_counters().key_count > 0; ++index) {
         drop_table(state, {make_slot(index)});
       }
+      state.wait_queues.signal_all_keys();
       break;
     case EffectKind::kSetRecord:
       write_record(state, std::string(effect.name), std::string(effect.value));

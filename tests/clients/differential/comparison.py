@@ -55,7 +55,7 @@ def execute_normalized(client: TypedClient, command: list[str]) -> TypedReply:
     if group_size := UNORDERED_GROUP_SIZES.get(command[0]):
         groups = sorted(split_into_groups(reply.elements, group_size))
         return reply._replace(elements=tuple(element for group in groups for element in group))
-    return normalize_scores(reply) if command[0].startswith("Z") else reply
+    return normalize_scores(reply) if command[0].startswith(("Z", "BZ")) else reply
 
 
 def get_structure(reply: TypedReply) -> TypedReply:

@@ -120,6 +120,7 @@ PLACEHOLDERS: dict[str, Callable[[Random], str]] = {
     "pattern": lambda random: random.choice(PATTERNS),
     "digest": lambda random: random.choice(DIGESTS),
     "time": draw_time,
+    "timeout": lambda random: random.choice(["0.001", "0.001", "1e-5", ".002", "-0.5", "1e17"]),
     "payload": draw_payload,
 }
 
@@ -181,7 +182,8 @@ def mutate_arguments(arguments: list[str], syntax: Group, random: Random) -> Non
 def depends_on_timing(command: list[str]) -> bool:
     """Returns whether `command` may set a deadline that is near the present or another deadline."""
     words = [argument.upper() for argument in command]
-    if re.fullmatch(r"H?P?EXPIRE(AT)?|P?SETEX", words[0]):
+    is_relative_restore = words[0].startswith("RESTORE") and "ABSTTL" not in words
+    if is_relative_restore or re.fullmatch(r"H?P?EXPIRE(AT)?|P?SETEX", words[0]):
         times = [(words[0], text) for text in words[2:3]]
     else:
         times = [pair for pair in pairwise(words) if pair[0] in ("EX", "PX", "EXAT", "PXAT")]
@@ -191,6 +193,14 @@ def depends_on_timing(command: list[str]) -> bool:
         and not (keyword.endswith("AT") and text == "1")
         for keyword, text in times
     )
+
+
+def may_block_for_long(command: list[str]) -> bool:
+    """Returns whether a mutation has given a blocking command a valid timeout of 0 or over 1 s."""
+    if not re.match(r"B[LRZ]", command[0]) or len(command) < 2:
+        return False
+    timeout = command[1 if command[0].endswith("MPOP") else -1]
+    return bool(re.fullmatch(r"-0|\+?[0-9]{1,15}|0x10", timeout))
 
 
 def generate_commands(grammar: Mapping[str, str], seed: int) -> Iterator[list[str]]:
@@ -203,5 +213,5 @@ def generate_commands(grammar: Mapping[str, str], seed: int) -> Iterator[list[st
         while random.random() < MUTATION_PROBABILITY:
             mutate_arguments(arguments, syntax, random)
         command = name.split() + arguments
-        if not depends_on_timing(command):
+        if not depends_on_timing(command) and not may_block_for_long(command):
             yield command

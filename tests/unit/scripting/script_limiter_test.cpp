@@ -19,6 +19,7 @@ class SlowBatchControl final : public NodeControl {
   ClientTotals get_client_totals() const override { return {}; }
   SubscriptionTable& get_subscriptions() override { std::abort(); }
   void kill_client(ClientId /*id*/) override {}
+  bool unblock_client(ClientId /*id*/, UnblockReason /*reason*/) override { return false; }
   std::vector<HealthProblem> list_health_problems() const override { return {}; }
   ProcessUsage read_process_usage() override { return {}; }
   Status bootstrap_shard(const ClusterMap& /*map*/, const SlotSet& /*reserved_slots*/) override {

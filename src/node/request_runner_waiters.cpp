@@ -1,0 +1,87 @@
+// Serves the clients that are blocked on keys. See journal/blocking-commands.md.
+//
+// A direct waiter runs right after the request that has made its key ready. A proxy's waiter is
+// only told to send its request again, so a proxy knows that a sleeping waiter has taken nothing.
+
+#include "node/request_runner.h"
+#include "protocol/link_frame.h"
+#include "storage/collections/large_collection.h"
+
+namespace slotkv {
+namespace {
+
+using Notice = BlockedRequest::Notice;
+
+size_t count_poppable_elements(const Entry* entry) {
+  const bool is_poppable = entry != nullptr && (entry->get_type() == ValueType::kList ||
+                                                entry->get_type() == ValueType::kSortedSet);
+  return is_poppable ? count_collection_elements(*entry) : 0;
+}
+
+}  // namespace
+
+void RequestRunner::serve_waiters(bool honors_reservations) {
+  key_queues_.visit_signaled_queues(
+      [&](KeyWaitQueues::Queue& queue) { serve_queue(queue, honors_reservations); });
+}
+
+void RequestRunner::serve_queue(KeyWaitQueues::Queue& queue, bool honors_reservations) {
+  // The waiters of a slot that has left the shard run to get their redirects.
+  const bool is_slot_lost = !can_hold_keys(node_.keyspace.get_slot_state(queue.key.get_slot()));
+  size_t reserved_count = 0;
+  for (auto next = queue.positions.begin(); next != queue.positions.end();) {
+    const KeyWaitQueues::Position& position = *next++;
+    const Entry* entry = executor_.make_key_reader().find_key(queue.key);
+    const bool has_free_element = count_poppable_elements(entry) > reserved_count;
+    if (!has_free_element && queue.observer_count == 0 && !is_slot_lost) {
+      return;
+    }
+    ClientConnection& connection = clients_.get_connection(position.client_id);
+    const BlockedRequest& blocked = *connection.session.blocked;
+    const bool is_observer = blocked.wait.is_ready != nullptr;
+    if (connection.session.is_closing ||
+        !(is_slot_lost || ((is_observer || has_free_element) &&
+                           blocked.wait.is_key_ready(position.key_index, entry)))) {
+      continue;
+    }
+    if (connection.session.is_proxied) {
+      notify_proxy(connection);
+      reserved_count += honors_reservations && !is_observer && blocked.notice == Notice::kRecent;
+    } else if (connection.wait.reason == WaitReason::kKey) {
+      run_waiter(connection);
+    }
+  }
+}
+
+void RequestRunner::run_waiter(ClientConnection& connection) {
+  RequestParser parser;
+  waiter_requests_.clear();
+  const ParseResult result = parser.parse_request(
+      connection.input.get_view(), node_.settings.requests, waiter_requests_.get_argument_sink());
+  clients_.wake_connection(connection);
+  if (result.status != ParseStatus::kComplete) {
+    return;  // The limits have been lowered, and its next turn reports that.
+  }
+  clients_.schedule_update(connection);
+  run_request(connection, waiter_requests_.finish_request(node_.keyspace.get_hasher()),
+              result.request_bytes);
+  if (connection.input.empty()) {
+    connection.leave_queues();
+  }
+}
+
+// A former primary stays silent. A request that it then held would have an unknown outcome, whereas
+// the proxy moves a sleeping waiter safely once its map names the successor.
+void RequestRunner::notify_proxy(ClientConnection& connection) {
+  BlockedRequest& blocked = *connection.session.blocked;
+  if (blocked.notice != Notice::kNone || !executor_.is_primary()) {
+    return;
+  }
+  wait_queue_.record_notice(connection);
+  const size_t reply_offset = connection.held_replies.size();
+  connection.held_replies.append(kReadyNotice);
+  hold_reply(connection, reply_offset, {});
+  clients_.schedule_update(connection);
+}
+
+}  // namespace slotkv

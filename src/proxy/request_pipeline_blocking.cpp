@@ -1,0 +1,115 @@
+// A blocking command in a RequestPipeline. It is the pipeline's only request.
+//
+// A node answers it with a *blocked notice* if it finds nothing, and later sends a *ready notice*,
+// after which the proxy repeats the request. Between the two notices the request cannot take an
+// element. So the proxy can then end it, or move it to another node, by closing its circuit.
+
+#include "proxy/request_pipeline.h"
+
+namespace slotkv {
+namespace {
+
+using State = PendingRequest::State;
+
+}  // namespace
+
+void RequestPipeline::handle_blocking_notice(PendingRequest& request, std::string_view notice) {
+  ShardCircuit& circuit = *request.circuit;
+  circuit.await_reply(request);
+  circuit.last_answer_time = proxy_.now;
+  if (notice == kReadyNotice) {
+    is_waiter_ready_ = true;
+    // The next turn follows the input of this iteration, which may show that the client has left.
+    return proxy_.clients.wake_connection(connection_);
+  }
+  const std::vector<std::string_view> fields = split_array_reply(notice);
+  Session& session = connection_.session;
+  if (!session.blocked) {
+    session.blocked = std::make_unique<BlockedRequest>(
+        request.send_time, std::chrono::milliseconds(get_reply_integer(fields.at(0))));
+    proxy_.blocked_clients.emplace(session.blocked->deadline, session.id);
+  }
+  if (fields.size() > 1) {
+    replace_arguments(request, std::span(fields).subspan(1));
+  }
+  request.state = State::kBlocked;
+  request.retry_duration = {};
+  request.refusing_link_id = {};
+  request.last_error.clear();
+  is_waiter_ready_ = false;
+  circuit.shard.is_down = false;
+  circuit.unlink();
+  proxy_.blocked_circuits.push_back(circuit);
+  proxy_.clients.wake_connection(connection_);  // The wait may have ended meanwhile.
+}
+
+void RequestPipeline::replace_arguments(PendingRequest& request,
+                                        std::span<const std::string_view> indexes_and_values) {
+  RequestParser parser;
+  std::vector<std::string_view> arguments;
+  parser.parse_request(get_request_bytes(request), proxy_.settings.common.requests, arguments);
+  for (size_t index = 0; index + 1 < indexes_and_values.size(); index += 2) {
+    arguments.at(get_reply_integer(indexes_and_values[index])) =
+        get_bulk_text(indexes_and_values[index + 1]);
+  }
+  request.generated_bytes = encode_command(arguments);
+  request.input_bytes = 0;
+}
+
+bool RequestPipeline::is_waiter_misrouted() const {
+  const ShardCircuit& circuit = *first_request_->circuit;
+  return &circuit.link != circuit.shard.primary ||
+         proxy_.routes.find_owner(first_request_->route.slot.value_or(home_slot_)) !=
+             &circuit.shard;
+}
+
+void RequestPipeline::check_waiter_route() {
+  if (is_waiter_misrouted()) {
+    proxy_.clients.wake_connection(connection_);
+  }
+}
+
+void RequestPipeline::advance_waiter() {
+  Session& session = connection_.session;
+  PendingRequest& request = *first_request_;
+  if (request.state == State::kSent || session.is_closing) {
+    return;
+  }
+  if (connection_.has_hung_up || proxy_.is_stopping) {
+    session.is_closing = true;
+    return proxy_.clients.schedule_update(connection_);
+  }
+  if (session.blocked->unblock_reason || proxy_.now >= session.blocked->deadline) {
+    if (request.circuit != nullptr) {
+      get_state(request.circuit->shard).get_circuit(request.circuit->is_internal).reset();
+    }
+    ByteBuffer reply;
+    session.blocked->write_empty_reply({reply, session.resp_version});
+    finish_request(request, reply.get_view());
+    is_blocked_ = false;
+    return advance();
+  }
+  if (request.state != State::kBlocked) {
+    return;
+  }
+  ShardCircuit& circuit = *request.circuit;
+  if (is_waiter_misrouted()) {
+    abandon_circuit(circuit, /*is_clean=*/true);
+  } else if (is_waiter_ready_) {
+    circuit.forget_requests();
+    circuit.unlink();
+    proxy_.circuits.push_back(circuit);
+    mark_as_waiting(request);
+    send_request(request, circuit);
+  }
+}
+
+void RequestPipeline::end_waiter() {
+  Session& session = connection_.session;
+  if (session.blocked) {
+    proxy_.blocked_clients.erase({session.blocked->deadline, session.id});
+    session.blocked.reset();
+  }
+}
+
+}  // namespace slotkv

@@ -1,0 +1,117 @@
+#pragma once
+
+#include <bitset>
+#include <boost/unordered/unordered_flat_set.hpp>
+#include <deque>
+#include <memory>
+#include <span>
+#include <string>
+#include <vector>
+
+#include "storage/slot_key.h"
+#include "util/auto_unlink_list.h"
+#include "util/identifiers.h"
+
+namespace slotkv {
+
+// One FIFO queue for each key on which a client waits. A change of a key *signals* its queue. A
+// signal is only a hint, which a rollback does not withdraw, so its consumer must examine the key.
+class KeyWaitQueues {
+ public:
+  struct Queue;
+  // One client's position in one queue.
+  struct Position : AutoUnlinkHook {
+    Queue* queue = nullptr;
+    ClientId client_id;
+    size_t key_index = 0;  // Among the keys on which the client waits.
+  };
+  struct Queue {
+    Queue(const KeyHasher& hasher, std::string_view key_name)
+        : name(key_name), key(hasher.make_key(name)) {}
+
+    std::string name;
+    SlotKey key;  // Points into `name`.
+    AutoUnlinkList<Position> positions;
+    size_t observer_count = 0;  // Of the positions whose Registration has `is_observer`.
+    bool is_signaled = false;
+  };
+
+  // Keeps a client at the end of the queues of `keys` until it is destroyed. An observer may be
+  // interested in any state of a key. Any other client is interested only in its elements.
+  class Registration {
+   public:
+    Registration(KeyWaitQueues& queues, ClientId client_id, std::span<const SlotKey> keys,
+                 bool is_observer);
+    Registration(const Registration&) = delete;
+    Registration& operator=(const Registration&) = delete;
+    ~Registration();
+
+    // Estimates the memory of a registration for `keys`.
+    static size_t measure_bytes(std::span<const SlotKey> keys);
+    // A repeated key has only one position.
+    std::span<const Position> get_positions() const { return positions_; }
+    void signal_keys();
+
+   private:
+    KeyWaitQueues& queues_;
+    std::vector<Position> positions_;
+    bool is_observer_;
+  };
+
+  explicit KeyWaitQueues(const KeyHasher& hasher) : hasher_(hasher) {}
+
+  size_t count_keys() const { return queues_.size(); }
+  size_t count_registrations() const { return registration_count_; }
+
+  void signal_key(const SlotKey& key) {
+    if (!queues_.empty()) [[unlikely]] {
+      find_and_signal_queue(key);
+    }
+  }
+  // Both take constant time. The next call of visit_signaled_queues then examines all queues.
+  void signal_slot(Slot slot);
+  void signal_all_keys();
+  bool has_signals() const { return has_signals_; }
+  size_t count_signaled_queues() const { return signaled_queues_.size(); }
+  // Withdraws the signals that have followed the first `count`.
+  void truncate_signals(size_t count);
+
+  // Passes the signaled queues to `visit_queue` in the order of their signals, until none is left.
+  // `visit_queue` may end registrations and cause signals. Those of the visited queue are ignored.
+  template <typename Visitor>
+  void visit_signaled_queues(Visitor visit_queue) {
+    for (expand_slot_signals(); !signaled_queues_.empty(); expand_slot_signals()) {
+      Queue& queue = *signaled_queues_.front();
+      signaled_queues_.pop_front();
+      visit_queue(queue);
+      clear_signal(queue);
+    }
+    has_signals_ = false;
+  }
+
+  // Must follow a change of the hasher's seed.
+  void rehash_keys();
+
+ private:
+  struct QueueOwner {
+    const SlotKey& get_slot_key() const { return queue->key; }
+
+    mutable std::unique_ptr<Queue> queue;  // rehash_keys moves it out of a table.
+  };
+
+  void find_and_signal_queue(const SlotKey& key);
+  void signal_queue(Queue& queue);
+  void expand_slot_signals();
+  void clear_signal(Queue& queue);
+  void erase_if_unused(Queue& queue);
+
+  boost::unordered_flat_set<QueueOwner, SlotKeyHash, SlotKeyEqual> queues_;
+  bool has_signals_ = false;
+  bool has_slot_signals_ = false;
+  const KeyHasher& hasher_;
+  size_t registration_count_ = 0;
+  std::deque<Queue*> signaled_queues_;
+  std::bitset<kSlotCount> signaled_slots_;
+};
+
+}  // namespace slotkv

@@ -1,0 +1,187 @@
+"""Blocking commands on a node and through a proxy."""
+
+import socket
+
+import pytest
+
+from harness import ReplyError, compute_slot, get_error_code, wait_until
+from harness.assertions import make_redirect
+from harness.transfers import ImportSource, migrate_slots
+
+pytestmark = pytest.mark.sanitize
+
+
+def wait_for_waiters(server, count):
+    wait_until(
+        lambda: server.get_info("clients")["blocked_clients"] == count,
+        f"{server} has {count} blocked clients",
+    )
+
+
+@pytest.fixture(params=["direct", "proxied"])
+def server(request, start_cluster, start_proxy):
+    cluster = start_cluster(1)
+    return (
+        start_proxy(cluster) if request.param == "proxied" else cluster.shards[0].wait_for_primary()
+    )
+
+
+@pytest.fixture
+def start_waiter(cleanup):
+    """Sends commands of which the first blocks, and returns the client once it is blocked."""
+
+    def start(server, *commands):
+        count = server.get_info("clients")["blocked_clients"]
+        client = cleanup.enter_context(server.connect())
+        client.send_commands(commands)
+        wait_for_waiters(server, count + 1)
+        return client
+
+    return start
+
+
+def test_waiters_are_served_in_order_and_their_later_requests_follow(server, start_waiter):
+    waiters = [
+        start_waiter(server, ["BLPOP", "other", "jobs", 0], ["RPUSH", "done", index])
+        for index in range(4)
+    ]
+    with server.connect() as client:
+        assert client.execute("EXISTS", "done") == 0
+        assert client.execute("CLIENT", "LIST").count(" flags=b ") == 4
+        client.execute("RPUSH", "jobs", "a", "b", "c")
+
+        assert [waiter.read_reply() for waiter in waiters[:3]] == [["jobs", job] for job in "abc"]
+        assert sorted(waiter.read_reply() for waiter in waiters[:3]) == [1, 2, 3]
+        assert client.execute("EXISTS", "jobs") == 0
+    wait_for_waiters(server, 1)
+
+
+def test_each_way_of_creating_a_key_wakes_a_waiter(server, start_waiter):
+    with server.connect() as client:
+        client.execute("RPUSH", "template", "x")
+        client.execute("ZADD", "scores", 1, "x")
+        payload = client.execute("DUMP", "template")
+        for commands in (
+            [["COPY", "template", "key"]],
+            [["RESTORE", "key", 0, payload]],
+            [["RPUSH", "source", "x"], ["RENAME", "source", "key"]],
+            [["RPUSH", "source", *["x"] * 5000], ["RENAME", "source", "key"]],
+            [["RPUSH", "source", "x"], ["LMOVE", "source", "key", "LEFT", "LEFT"]],
+            [["EVAL", "redis.call('RPUSH', KEYS[1], 'x')", 1, "key"]],
+            [["MULTI"], ["RPUSH", "key", "y"], ["LPUSH", "key", "x"], ["EXEC"]],
+            [["SET", "key", "text"], ["COPY", "template", "key", "REPLACE"]],
+        ):
+            waiter = start_waiter(server, ["BLPOP", "key", 0])
+            client.execute_pipeline(commands)
+            assert waiter.read_reply() == ["key", "x"], commands
+            client.execute("DEL", "key")
+        for command in (
+            ["ZUNIONSTORE", "key", 1, "scores"],
+            ["ZRANGESTORE", "key", "scores", 0, 0],
+        ):
+            waiter = start_waiter(server, ["BZPOPMIN", "key", 0])
+            client.execute(*command)
+            assert waiter.read_reply() == ["key", "x", "1"], command
+
+
+def test_rolled_back_push_and_another_type_wake_nobody(server, start_waiter):
+    waiter = start_waiter(server, ["BLPOP", "jobs", 0])
+    with server.connect() as client:
+        reply = client.execute_transaction(["RPUSH", "jobs", "a"], ["ASSERT", "none", "EXISTS"])
+        assert get_error_code(reply) == "EXECABORT"
+        client.execute_transaction(["RPUSH", "jobs", "b"], ["DEL", "jobs"])
+        client.execute_pipeline([["ZADD", "jobs", 1, "c"], ["DEL", "jobs"], ["RPUSH", "jobs", "d"]])
+
+    assert waiter.read_reply() == ["jobs", "d"]
+
+
+def test_moved_item_wakes_the_next_waiter(server, start_waiter):
+    mover = start_waiter(server, ["BLMOVE", "first", "second", "LEFT", "RIGHT", 0])
+    consumer = start_waiter(server, ["BLMPOP", 0, 1, "second", "LEFT", "COUNT", 5])
+    with server.connect() as client:
+        client.execute("RPUSH", "first", "a")
+
+    assert (mover.read_reply(), consumer.read_reply()) == ("a", ["second", ["a"]])
+
+
+def test_timeout_and_transactions_return_null_and_keep_the_watch(server):
+    with server.connect() as client:
+        client.execute("WATCH", "seat")
+        assert client.execute("BRPOPLPUSH", "jobs", "active", 0.02) is None
+        assert (
+            client.execute_transaction(["BLPOP", "jobs", 0], ["BZPOPMAX", "jobs", 0]) == [None] * 2
+        )
+        assert client.execute("EVAL", "return redis.call('BRPOP', KEYS[1], 0)", 1, "jobs") is None
+    wait_for_waiters(server, 0)
+
+
+def test_client_unblock_ends_a_wait(server, cleanup):
+    waiter, client = (cleanup.enter_context(server.connect()) for _ in range(2))
+    waiter_id = waiter.execute("CLIENT", "ID")
+    error = ReplyError("UNBLOCKED client unblocked via CLIENT UNBLOCK")
+    for options, expected in ([], None), (["TIMEOUT"], None), (["ERROR"], error):
+        assert client.execute("CLIENT", "UNBLOCK", waiter_id) == 0
+        waiter.send_commands([["BLPOP", "jobs", 0]])
+        wait_for_waiters(server, 1)
+        unblock = ["CLIENT", "UNBLOCK", waiter_id, *options]
+        assert client.execute_pipeline([unblock, ["RPUSH", "jobs", "a"]]) == [1, 1]
+        assert waiter.read_reply() == expected
+        assert client.execute("LPOP", "jobs") == "a"
+
+
+def test_disconnected_waiter_takes_nothing(server, start_waiter):
+    closed, half_closed, survivor = (start_waiter(server, ["BLPOP", "jobs", 0]) for _ in range(3))
+    closed.close()
+    half_closed.socket.shutdown(socket.SHUT_WR)
+    wait_for_waiters(server, 1)
+
+    with server.connect() as client:
+        client.execute("RPUSH", "jobs", "a", "b")
+        assert survivor.read_reply() == ["jobs", "a"]
+        assert client.execute("LRANGE", "jobs", 0, -1) == ["b"]
+
+
+def test_blocked_subscriber_gets_its_messages(server):
+    with server.connect() as subscriber, server.connect() as client:
+        subscriber.execute_pipeline([["HELLO", 3], ["SUBSCRIBE", "news"]])
+        subscriber.send_commands([["BZPOPMIN", "scores", 0]])
+        wait_for_waiters(server, 1)
+        client.execute("PUBLISH", "news", "hello")
+        assert subscriber.read_reply() == ["message", "news", "hello"]
+        client.execute("ZADD", "scores", 1.5, "a")
+        assert subscriber.read_reply() == ["scores", "a", 1.5]
+
+
+def test_import_commit_wakes_a_waiter(shard, start_waiter, cleanup):
+    primary = shard.wait_for_primary()
+    waiter = start_waiter(primary, ["BLPOP", "jobs", 0])
+    source = ImportSource(cleanup.enter_context(primary.connect()), range(16384))
+    source.try_apply("RPUSH", "jobs", "a")
+    wait_for_waiters(primary, 1)
+
+    source.try_commit()
+
+    assert waiter.read_reply() == ["jobs", "a"]
+
+
+def test_migration_and_failover_redirect_only_direct_waiters(cluster, start_proxy, start_waiter):
+    slot = compute_slot("jobs")
+    target, source = sorted(cluster.shards, key=lambda shard: slot in shard.get_slots())
+    proxied = start_waiter(start_proxy(cluster), ["BLPOP", "jobs", 0])
+    direct = start_waiter(source.wait_for_primary(), ["BLPOP", "jobs", 0])
+
+    migrate_slots(source, target, [slot])
+    primary = target.wait_for_primary()
+    assert direct.read_reply() == make_redirect("jobs", primary)
+    wait_for_waiters(primary, 1)
+
+    direct = start_waiter(primary, ["BLPOP", "jobs", 0])
+    successor = target.get_replicas()[0]
+    successor.execute("CLUSTER", "FAILOVER")
+    assert direct.read_reply() == make_redirect("jobs", successor)
+    wait_for_waiters(successor, 1)
+
+    successor.kill()
+    wait_for_waiters(target.wait_for_primary(excluded=successor), 1)
+    cluster.execute("RPUSH", "jobs", "a")
+    assert proxied.read_reply() == ["jobs", "a"]
