@@ -76,8 +76,8 @@ SEEDED_BUGS = (
     ),
     SeededBug(
         "expiry-without-time-entry",
-        "src/node/node.cpp",
-        " || components.executor.needs_time_entry()",
+        "src/node/shard_replica.cpp",
+        " || executor_.needs_time_entry()",
         "",
     ),
     SeededBug(

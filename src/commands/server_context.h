@@ -9,6 +9,7 @@
 #include "commands/slow_log.h"
 #include "metrics/health_problem.h"
 #include "metrics/node_statistics.h"
+#include "replication/serving_state.h"
 #include "util/process_control.h"
 #include "util/process_monitor.h"
 #include "util/slot_set.h"
@@ -33,10 +34,17 @@ struct ClientTotals {
 class NodeControl : public ClientDirectory {
  public:
   virtual ClientTotals get_client_totals() const = 0;
-  virtual std::vector<HealthProblem> list_health_problems() const = 0;
   virtual ProcessUsage read_process_usage() = 0;
   // The time for which the present batch has been running.
   virtual Duration read_batch_duration() = 0;
+};
+
+// The operations that server commands need from the replica's control plane.
+class ShardControl {
+ public:
+  virtual ~ShardControl() = default;
+
+  virtual std::vector<HealthProblem> list_health_problems() const = 0;
   // Founds the shard in which `map` lists this node, with the slots that `map` assigns to it.
   virtual Status bootstrap_shard(const ClusterMap& map, const SlotSet& reserved_slots) = 0;
   // On a primary: once the batch commits, the shard's members remove it from the cluster map.
@@ -74,7 +82,9 @@ struct NodeServices {
   PubSubRouter& pubsub;
   const PeerSender& peers;
   NodeControl& control;
+  ShardControl& shard;
   ClockReading now;
+  ServingState serving_state = ServingState::kUnconfigured;  // Of the present batch.
   bool is_membership_check_pending = false;
   bool awaits_handoff_survey = false;
   SlotSet disputed_slots;         // See HandoffVerifier.

@@ -102,12 +102,19 @@ Admission defer_to_primary(const AdmissionState& state, const AdmissionRequireme
   return {.refusal = redirect_to_primary(state, get_first_slot(requirements.keys))};
 }
 
-Admission admit_while_unavailable(const AdmissionState& state,
-                                  const AdmissionRequirements& requirements,
-                                  const RequestProgress& progress) {
-  if (state.is_removed) {
-    return refuse_routing("CLUSTERDOWN This node was removed from the cluster");
+Admission route_from_removed_node(const AdmissionState& state,
+                                  const AdmissionRequirements& requirements) {
+  if (const std::optional<Slot> slot = get_first_slot(requirements.keys)) {
+    return redirect_to_shard(state, "MOVED", *slot, state.cluster_map.get_assignment(*slot).owner);
   }
+  return refuse_routing(requirements.is_keyspace_wide
+                            ? kSlotNotServedError
+                            : "CLUSTERDOWN This node was removed from the cluster");
+}
+
+Admission route_from_unavailable_node(const AdmissionState& state,
+                                      const AdmissionRequirements& requirements,
+                                      const RequestProgress& progress) {
   const bool is_replica_read =
       !requirements.is_write && (requirements.allows_replica_reads || requirements.keys.empty());
   if (is_replica_read && progress.waited < state.settings.slot_move_timeout) {
@@ -116,11 +123,32 @@ Admission admit_while_unavailable(const AdmissionState& state,
   return defer_to_primary(state, requirements, progress);
 }
 
+// Never grants the request.
+Admission route_while_not_serving(const AdmissionState& state,
+                                  const AdmissionRequirements& requirements,
+                                  const RequestProgress& progress) {
+  if (state.serving_state == ServingState::kUnconfigured) {
+    return refuse_routing(kSlotNotServedError);
+  }
+  if (state.serving_state == ServingState::kConfirmingMembership) {
+    return progress.waited < state.settings.unavailable_timeout
+               ? Admission{WaitReason::kRouting}
+               : refuse_routing(
+                     "CLUSTERDOWN This node has restarted and its membership is not confirmed");
+  }
+  if (spans_shards(state, requirements)) {
+    return refuse_routing(kCrossShardError);
+  }
+  return state.serving_state == ServingState::kRemoved
+             ? route_from_removed_node(state, requirements)
+             : route_from_unavailable_node(state, requirements, progress);
+}
+
 // A primary's redirect during a handoff would only come back. So it waits longer if the handoff
 // ends by itself, which a broken link or a failover can delay.
 Duration get_move_timeout(const AdmissionState& state, const std::optional<SlotMove>& move) {
   const NodeSettings& settings = state.settings;
-  return move && !move->awaits_operator && state.role == ServingRole::kPrimary
+  return move && !move->awaits_operator && state.serving_state == ServingState::kPrimary
              ? std::max(settings.slot_move_timeout, settings.unavailable_timeout)
              : settings.slot_move_timeout;
 }
@@ -220,28 +248,8 @@ Admission admit_request(const AdmissionState& state, const AdmissionRequirements
   if (!requirements.uses_replicated_state()) {
     return {};
   }
-  if (state.role == ServingRole::kUnconfigured) [[unlikely]] {
-    return refuse_routing(kSlotNotServedError);
-  }
-  if ((state.is_removed || state.role == ServingRole::kUnavailable) &&
-      spans_shards(state, requirements)) [[unlikely]] {
-    return refuse_routing(kCrossShardError);
-  }
-  if (state.is_removed && (!requirements.keys.empty() || requirements.is_keyspace_wide))
-      [[unlikely]] {
-    const std::optional<Slot> slot = get_first_slot(requirements.keys);
-    return slot ? redirect_to_shard(state, "MOVED", *slot,
-                                    state.cluster_map.get_assignment(*slot).owner)
-                : refuse_routing(kSlotNotServedError);
-  }
-  if (state.role == ServingRole::kUnavailable) [[unlikely]] {
-    return admit_while_unavailable(state, requirements, progress);
-  }
-  if (state.is_membership_check_pending) [[unlikely]] {
-    return progress.waited < state.settings.unavailable_timeout
-               ? Admission{WaitReason::kRouting}
-               : refuse_routing(
-                     "CLUSTERDOWN This node has restarted and its membership is not confirmed");
+  if (!is_serving_state(state.serving_state)) [[unlikely]] {
+    return route_while_not_serving(state, requirements, progress);
   }
   if (state.is_time_unconfirmed) [[unlikely]] {
     return {WaitReason::kLog};
@@ -273,7 +281,7 @@ Admission admit_request(const AdmissionState& state, const AdmissionRequirements
     }
   }
 
-  const bool is_replica = state.role == ServingRole::kReplica;
+  const bool is_replica = state.serving_state == ServingState::kReplica;
   if (is_replica &&
       (requirements.is_write ||
        (!requirements.keys.empty() && (!requirements.allows_replica_reads || state.is_drained)))) {

@@ -9,6 +9,7 @@
 #include "commands/command_spec.h"
 #include "config/node_settings.h"
 #include "replication/replicated_log.h"
+#include "replication/serving_state.h"
 #include "storage/memory_budget.h"
 #include "topology/cluster_map.h"
 #include "transfer/transfer_manager.h"
@@ -59,11 +60,9 @@ struct AdmissionState {
   const Keyspace& keyspace;
   const ClusterMap& cluster_map;
   const TransferManager& transfers;
-  ServingRole role = ServingRole::kUnconfigured;
+  ServingState serving_state = ServingState::kUnconfigured;
+  ServingRole role = ServingRole::kUnconfigured;  // Says only whether the state is speculative.
   ShardId shard_id;
-  // The cluster has removed the shard or this member of it, whatever this node's log says.
-  bool is_removed = false;
-  bool is_membership_check_pending = false;     // `is_removed` may be out of date after a restart.
   const SlotSet* disputed_slots = nullptr;      // See HandoffVerifier.
   const bool* awaits_handoff_survey = nullptr;  // See HandoffSurvey::blocks_requests.
   const NodeAddress* remote_primary = nullptr;  // Null if it is unknown or is this node.

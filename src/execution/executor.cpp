@@ -108,9 +108,7 @@ void Executor::begin_batch() {
   const bool is_remote = primary != nullptr && primary->id != log.get_node_id();
   admission_state_.role = log.get_serving_role();
   admission_state_.shard_id = log.get_shard_id();
-  admission_state_.is_removed = node_.cluster_map.is_member_removed(
-      log.get_shard_id(), log.get_node_id(), log.get_term().value);
-  admission_state_.is_membership_check_pending = node_.is_membership_check_pending;
+  admission_state_.serving_state = node_.serving_state;
   admission_state_.disputed_slots = &node_.disputed_slots;
   admission_state_.awaits_handoff_survey = &node_.awaits_handoff_survey;
   admission_state_.remote_primary = is_remote ? &primary->address : nullptr;

@@ -138,7 +138,7 @@ void add_log_metrics(const NodeServices& node, PrometheusText& text) {
 
 void add_health_metrics(const NodeServices& node, PrometheusText& text) {
   std::array<uint64_t, kHealthProblemNames.size()> counts{};
-  for (const HealthProblem& problem : node.control.list_health_problems()) {
+  for (const HealthProblem& problem : node.shard.list_health_problems()) {
     ++counts[static_cast<size_t>(problem.kind)];
   }
   text.begin_gauge("health_problems", "Problems that slotkv cluster check describes.");
@@ -222,7 +222,7 @@ void add_connection_metrics(const NodeServices& node, PrometheusText& text) {
 
 MonitoringReport build_monitoring_report(const NodeServices& node) {
   const ServingRole role = node.log.get_serving_role();
-  const std::string unavailable_reason = node.control.describe_unavailability();
+  const std::string unavailable_reason = node.shard.describe_unavailability();
   const bool is_ready = unavailable_reason.empty();
   PrometheusText text;
   text.add_gauge("ready", "1 on a serving primary or replica.", is_ready);

@@ -1,8 +1,6 @@
 #pragma once
 
 #include <memory>
-#include <set>
-#include <string>
 #include <string_view>
 
 #include "agent/agent_client.h"
@@ -14,15 +12,18 @@ namespace slotkv {
 
 struct LoopDelays;
 struct NodeServices;
+struct SharedServices;
+class ShardReplica;
 
-// One copy of one shard: everything between the sockets and the disk. Performs no I/O and reads no
-// clock, so equal inputs and `random_seed` give equal outputs. Not thread-safe.
+// Everything between a process's sockets and its disk: the SharedServices and one ShardReplica, to
+// which it routes each input. Performs no I/O and reads no clock, so equal inputs and `random_seed`
+// give equal outputs. Not thread-safe.
 //
 // After loading, each loop iteration calls set_time, the input functions, and run_batch.
-class Node final : public ClientReceiver {
+class Node {
  public:
   Node(NodeSettings settings, const NodeIo& io, ClockReading now, uint64_t random_seed);
-  ~Node() override;
+  ~Node();
 
   // Receives the data directory's contents before the first iteration.
   StoredStateLoader& get_loader();
@@ -36,16 +37,10 @@ class Node final : public ClientReceiver {
   // See ReplicatedLog::set_timeout_extension.
   void set_timeout_extension(Duration extension);
   void set_loop_delays(const LoopDelays& delays);
-  void set_host_sharing(HostSharing sharing) { host_sharing_ = sharing; }
+  void set_host_sharing(HostSharing sharing);
 
-  void handle_client_connected(ClientId id, std::string remote_address) override;
-  std::span<char> prepare_client_input(ClientId id) override;
-  void commit_client_input(ClientId id, size_t byte_count) override;
-  void handle_client_input(ClientId id, std::string_view bytes) override;
-  void handle_client_writable(ClientId id) override;
-  void handle_client_end_of_input(ClientId id) override;
-  void handle_client_hangup(ClientId id) override;
-  void handle_client_error(ClientId id) override;
+  // Takes the events of the connections to the client port.
+  ClientReceiver& get_client_receiver();
   void set_segment_relay(SegmentRelay& relay);
   void handle_relayed_segment(ClientId relay_connection_id, const Segment& segment);
 
@@ -76,7 +71,7 @@ class Node final : public ClientReceiver {
 
   // Starts an orderly stop: a primary transfers leadership, and held replies are resolved.
   void begin_shutdown();
-  bool is_stopping() const { return shutdown_deadline_.has_value(); }
+  bool is_stopping() const;
   // Becomes true within a bounded time after begin_shutdown.
   bool is_shutdown_complete() const;
 
@@ -84,23 +79,8 @@ class Node final : public ClientReceiver {
   const NodeServices& get_services() const;
 
  private:
-  struct Components;
-
-  void adopt_state_changes();
-  void begin_batch();
-  void deliver_notifications();
-  void reclaim_expired_keys();
-  void seal_batch();
-  void transfer_leadership_if_stopping();
-  bool has_finished_serving() const;
-  void prepare_exit_if_finished();
-
-  std::unique_ptr<Components> components_;
-  Term last_primary_term_;
-  HostSharing host_sharing_;
-  std::optional<MonotonicTime> shutdown_deadline_;
-  bool is_exit_prepared_ = false;
-  std::set<Endpoint> stopped_peers_;  // Since begin_shutdown.
+  std::unique_ptr<SharedServices> shared_;
+  std::unique_ptr<ShardReplica> replica_;
 };
 
 }  // namespace slotkv

@@ -134,7 +134,7 @@ Duration Server::prepare_poll(MonotonicTime now, MonotonicTime deadline) {
 }
 
 void Server::deliver_client_events(Node& node, MonotonicTime now) {
-  clients_.handle_events(events_, now, node);
+  clients_.handle_events(events_, now, node.get_client_receiver());
   for (const PollEvent& event : events_) {
     if (event.token.source == EventSource::kSignal && event.token.id == kControlEventId) {
       control_.handle_event();

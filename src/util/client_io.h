@@ -41,8 +41,8 @@ class ClientIo {
  public:
   virtual ~ClientIo() = default;
 
-  // Returns how many bytes were accepted. After a short count, Node::handle_client_writable or
-  // Node::handle_client_error follows.
+  // Returns how many bytes were accepted. After a short count,
+  // ClientReceiver::handle_client_writable or ClientReceiver::handle_client_error follows.
   virtual size_t send_to_client(ClientId id, std::string_view bytes) = 0;
   // The same for the concatenation of `parts`. Not for TLS connections.
   virtual size_t send_parts_to_client(ClientId id, std::span<const std::string_view> parts) = 0;

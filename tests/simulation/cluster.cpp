@@ -52,7 +52,7 @@ const Shard& Cluster::get_shard_of(const Machine& machine) const {
 void Cluster::add_spare(Machine& machine, const Machine& seed) {
   machine.start_process();
   machine.post_input([map = seed.get_services().cluster_map.encode_map()](Node& node) {
-    SLOTKV_CHECK(node.get_services().control.become_spare(map));
+    SLOTKV_CHECK(node.get_services().shard.become_spare(map));
   });
 }
 
@@ -134,7 +134,7 @@ void Cluster::bootstrap_shards() {
   }
   for (const Shard& shard : shards_) {
     shard.machines.front()->post_input(
-        [map](Node& node) { SLOTKV_CHECK(node.get_services().control.bootstrap_shard(*map, {})); });
+        [map](Node& node) { SLOTKV_CHECK(node.get_services().shard.bootstrap_shard(*map, {})); });
   }
 }
 

@@ -164,7 +164,8 @@ ClientId Machine::accept_socket(std::shared_ptr<Socket> socket) {
   }
   const ClientId id{++last_client_id_};
   process_->sockets[id] = std::move(socket);
-  post_input([id](Node& node) { node.handle_client_connected(id, "client:0"); });
+  post_input(
+      [id](Node& node) { node.get_client_receiver().handle_client_connected(id, "client:0"); });
   return id;
 }
 
@@ -174,7 +175,7 @@ void Machine::post_client_input(ClientId id, std::function<void(ClientReceiver&)
   }
   process_->client_inputs.emplace_back([this, id, input = std::move(input)](Node& node) {
     if (process_->sockets.contains(id)) {
-      input(node);
+      input(node.get_client_receiver());
     }
   });
   wake_event_loop(std::max(process_->client_poll_time - world_.get_elapsed(), Duration{}));

@@ -34,7 +34,7 @@ Status bootstrap_shard(ServerContext& context) {
   if (const Status status = map.merge_encoded(context.arguments[2]); !status) {
     return make_error("ERR {}", status.get_error().message);
   }
-  return context.node.control.bootstrap_shard(map, *reserved_slots);
+  return context.node.shard.bootstrap_shard(map, *reserved_slots);
 }
 
 // FORCE changes nothing, because the replicas of a dead primary hold an election by themselves.
@@ -107,7 +107,7 @@ Status remove_member(ServerContext& context) {
 
 Status force_recovery(ServerContext& context) {
   if (context.arguments.size() == 3 && equals_ignoring_case(context.arguments[2], "skipshards")) {
-    return context.node.control.skip_handoff_survey();
+    return context.node.shard.skip_handoff_survey();
   }
   const bool is_fenced =
       context.arguments.size() == 2 || !equals_ignoring_case(context.arguments[2], "unfenced");
@@ -116,11 +116,11 @@ Status force_recovery(ServerContext& context) {
     SLOTKV_ASSIGN_OR_RETURN(const NodeId id, parse_node_id(argument));
     running_ids.push_back(id);
   }
-  return context.node.control.force_recovery(std::move(running_ids), is_fenced);
+  return context.node.shard.force_recovery(std::move(running_ids), is_fenced);
 }
 
 Status add_spare(ServerContext& context) {
-  return context.node.control.become_spare(context.arguments[2]);
+  return context.node.shard.become_spare(context.arguments[2]);
 }
 
 Status remove_spare(ServerContext& context) {
@@ -141,7 +141,7 @@ Status retire_shard(ServerContext& context) {
   if (context.node.transfers.has_unfinished_jobs()) {
     return make_error("ERR the shard has a running transfer or an unconfirmed handoff");
   }
-  context.node.control.retire_shard();
+  context.node.shard.retire_shard();
   return {};
 }
 
@@ -174,14 +174,14 @@ Status cancel_planned_shard(ServerContext& context) {
 template <bool kIsFenced>
 Status set_shard_fence(ServerContext& context) {
   SLOTKV_ASSIGN_OR_RETURN(const ShardId id, parse_other_shard_id(context));
-  context.node.control.set_shard_fence(id, kIsFenced);
+  context.node.shard.set_shard_fence(id, kIsFenced);
   return {};
 }
 
 void execute_addsubstitute(ServerContext& context, ReplyWriter& reply) {
   const Result<ShardId> id = parse_other_shard_id(context);
   const Result<std::string> earlier_substitutes =
-      id ? context.node.control.register_substitutes(*id, context.arguments[3]) : id.get_error();
+      id ? context.node.shard.register_substitutes(*id, context.arguments[3]) : id.get_error();
   if (!earlier_substitutes) {
     return reply.write_error(earlier_substitutes.get_error());
   }

@@ -4,14 +4,9 @@
 
 namespace slotkv {
 
-bool is_node_serving(const NodeServices& node) {
-  const ServingRole role = node.log.get_serving_role();
-  return (role == ServingRole::kPrimary || role == ServingRole::kReplica) &&
-         !node.is_membership_check_pending;
-}
-
 ClusterView::ClusterView(const NodeServices& node)
-    : local_node_id_(node.log.get_node_id()), is_local_serving_(is_node_serving(node)) {
+    : local_node_id_(node.log.get_node_id()),
+      is_local_serving_(is_serving_state(node.serving_state)) {
   for (const auto& [id, shard] : node.cluster_map.get_shards()) {
     shards_.push_back(&shard);
   }

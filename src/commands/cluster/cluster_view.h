@@ -7,9 +7,6 @@
 
 namespace slotkv {
 
-// Whether the node serves as a primary or as a replica.
-bool is_node_serving(const NodeServices& node);
-
 // The cluster map as one node reports it to clients: corrected by what the node knows about itself.
 // Valid while the map does not change.
 class ClusterView {

@@ -75,7 +75,7 @@ void execute_slots(ServerContext& context, ReplyWriter& reply) {
   NodeServices& node = context.node;
   CachedReply& cache = node.cluster_slots_replies[reply.is_resp3() ? 1 : 0];
   const uint64_t map_version = node.cluster_map.get_version();
-  const bool is_serving = is_node_serving(node);
+  const bool is_serving = is_serving_state(node.serving_state);
   if (cache.map_version != map_version || cache.is_serving != is_serving) {
     cache = {map_version, is_serving, encode_slots_reply(node, reply.get_version())};
   }
@@ -229,7 +229,8 @@ uint64_t compute_own_epoch(const NodeServices& node) {
 // CLUSTER INFO
 void execute_info(ServerContext& context, ReplyWriter& reply) {
   const ClusterTotals totals = compute_totals(context.node);
-  const bool is_ok = totals.served_slot_count == kSlotCount && is_node_serving(context.node);
+  const bool is_ok =
+      totals.served_slot_count == kSlotCount && is_serving_state(context.node.serving_state);
   std::string text = format_text("cluster_state:{}\r\n", is_ok ? "ok" : "fail");
   const auto append_line = [&](std::string_view name, uint64_t value) {
     text += format_text("{}:{}\r\n", name, value);

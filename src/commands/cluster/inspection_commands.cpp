@@ -84,7 +84,7 @@ void execute_nodestate(ServerContext& context, ReplyWriter& reply) {
   write_field(reply, "format_version", int{kLatestFormatVersion});
   write_field(reply, "shard_format_version", int{node.log.get_format_version()});
   write_field(reply, "role", get_role_name(node.log.get_serving_role()));
-  write_field(reply, "reason", node.control.describe_unavailability());
+  write_field(reply, "reason", node.shard.describe_unavailability());
   write_field(reply, "has_primary", node.log.find_primary() != nullptr);
   write_field(reply, "term", node.log.get_term().value);
   write_field(reply, "commit_index", node.log.get_commit_index().value);
@@ -106,7 +106,7 @@ void execute_nodestate(ServerContext& context, ReplyWriter& reply) {
   write_field(reply, "max_served_bytes", node.settings.memory.get_serving_bytes());
   write_field(reply, "served_bytes", node.keyspace.get_memory_usage().served_bytes);
   reply.write_bulk_string("problems");
-  write_problems(node.control.list_health_problems(), reply);
+  write_problems(node.shard.list_health_problems(), reply);
   reply.write_bulk_string("members");
   write_members(node.log.list_member_progress(), reply);
 }

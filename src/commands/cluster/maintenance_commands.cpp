@@ -81,8 +81,11 @@ Status check_can_erase(const NodeServices& node) {
     return {};
   }
   const ShardRecord* shard = node.cluster_map.find_shard(log.get_shard_id());
+  const ServingRole role = log.get_serving_role();
+  const bool is_active_member = (role == ServingRole::kPrimary || role == ServingRole::kReplica) &&
+                                !node.is_membership_check_pending;
   if (shard == nullptr || shard->term < log.get_term().value ||
-      shard->find_node(log.get_node_id()) != nullptr || is_node_serving(node)) {
+      shard->find_node(log.get_node_id()) != nullptr || is_active_member) {
     return make_error("only a node that its shard has replaced can erase its data");
   }
   return check_safe_to_stop(*shard, log.get_node_id());
@@ -127,13 +130,13 @@ void execute_process_operation(ServerContext& context, ReplyWriter& reply) {
 
 // Returns why commits would stall if they depended on this node, or else an empty string.
 std::string describe_commit_problem(const NodeServices& node) {
-  for (const HealthProblem& problem : node.control.list_health_problems()) {
+  for (const HealthProblem& problem : node.shard.list_health_problems()) {
     if (problem.kind == HealthProblemKind::kLogWrites ||
         problem.kind == HealthProblemKind::kReplicaLag) {
       return problem.description;
     }
   }
-  return node.control.describe_unavailability();
+  return node.shard.describe_unavailability();
 }
 
 // CLUSTER PROCESSSTATE

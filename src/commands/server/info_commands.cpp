@@ -99,7 +99,7 @@ void add_persistence_section(const NodeServices& node, InfoText& info) {
 
 void add_stats_section(const NodeServices& node, InfoText& info) {
   const NodeStatistics& statistics = node.statistics;
-  info.add_number("health_problems", node.control.list_health_problems().size());
+  info.add_number("health_problems", node.shard.list_health_problems().size());
   info.add_number("total_connections_received", statistics.accepted_connection_count);
   info.add_number("total_commands_processed", statistics.count_calls());
   info.add_number("instantaneous_ops_per_sec",
@@ -167,7 +167,7 @@ void add_replication_section(const NodeServices& node, InfoText& info) {
   info.add_text("master_replid", format_identifier(log.get_shard_id()));
   info.add_number("master_repl_offset", log.get_commit_index().value);
   info.add_text("serving_role", kRoleNames[static_cast<size_t>(role)]);
-  if (const std::string reason = node.control.describe_unavailability(); !reason.empty()) {
+  if (const std::string reason = node.shard.describe_unavailability(); !reason.empty()) {
     info.add_text("unavailable_reason", reason);
   }
   info.add_number("term", log.get_term().value);
@@ -242,14 +242,9 @@ void add_cluster_section(const NodeServices& /*node*/, InfoText& info) {
 
 // INFO never waits for a barrier, so a node that may have missed a handoff reports no keys.
 bool can_count_keys(const NodeServices& node) {
-  const ReplicatedLog& log = node.log;
-  const ServingRole role = log.get_serving_role();
-  const bool is_current_replica =
-      role == ServingRole::kReplica && log.find_primary() != nullptr && log.is_lag_proven();
-  return (role == ServingRole::kPrimary || is_current_replica) &&
-         !node.is_membership_check_pending &&
-         !node.cluster_map.is_member_removed(log.get_shard_id(), log.get_node_id(),
-                                             log.get_term().value);
+  return node.serving_state == ServingState::kPrimary ||
+         (node.serving_state == ServingState::kReplica && node.log.find_primary() != nullptr &&
+          node.log.is_lag_proven());
 }
 
 // The shard time omits a pause until a round trip has confirmed it.

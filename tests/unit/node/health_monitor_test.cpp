@@ -12,7 +12,7 @@ class HealthMonitorTest : public ShardTest {
  protected:
   static std::vector<std::string> list_problems(const Machine& machine) {
     std::vector<std::string> problems;
-    std::ranges::transform(machine.get_services().control.list_health_problems(),
+    std::ranges::transform(machine.get_services().shard.list_health_problems(),
                            std::back_inserter(problems), &HealthProblem::description);
     return problems;
   }
@@ -66,7 +66,7 @@ TEST_F(HealthMonitorTest, ReportsFailingCheckpointsUntilOneSucceeds) {
 }
 
 TEST_F(HealthMonitorTest, PrimaryThatMakesAllWritesWaitIsNotReady) {
-  const NodeControl& control = primary.get_services().control;
+  const ShardControl& control = primary.get_services().shard;
   BlockingClient backup_client = cluster.connect_to(primary);
   const std::string stream_id = backup_client.run_command({"BACKUP", "BEGIN", "FOLLOW"});
   do {

@@ -25,7 +25,7 @@ std::string run_write(Cluster& cluster, Machine& machine) {
 }
 
 std::string describe_unavailability(const Machine& machine) {
-  return machine.get_services().control.describe_unavailability();
+  return machine.get_services().shard.describe_unavailability();
 }
 
 TEST(DiscardedNodeTest, RestartedQuorumAcknowledgesNothingWhileTheSurvivorIsUnreachable) {

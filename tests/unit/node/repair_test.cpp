@@ -62,7 +62,7 @@ class RepairTest : public ShardTest {
   }
   static std::string describe_problems(const Machine& machine) {
     std::string text;
-    for (const HealthProblem& problem : machine.get_services().control.list_health_problems()) {
+    for (const HealthProblem& problem : machine.get_services().shard.list_health_problems()) {
       text += problem.description;
     }
     return text;
@@ -128,7 +128,7 @@ TEST_F(RepairTest, ReplacedNodeThatReturnsSaysSoAndDisturbsNothing) {
     replaced->start_process();
     world.run_for(3s);
 
-    EXPECT_THAT(replaced->get_services().control.describe_unavailability(),
+    EXPECT_THAT(replaced->get_services().shard.describe_unavailability(),
                 HasSubstr("was replaced"));
     BlockingClient reader = cluster.connect_to(*replaced);
     reader.run_command({"READONLY"});
@@ -398,7 +398,7 @@ class AddressChangeTest : public ShardTest {
         return node.address == cluster.get_machine_at(node.address.host).get_address();
       };
       return !machine.is_running() ||
-             (machine.get_services().control.describe_unavailability().empty() &&
+             (machine.get_services().shard.describe_unavailability().empty() &&
               std::ranges::all_of(machine.get_services().cluster_map.list_members(), is_current));
     };
     return world.run_until(
@@ -421,7 +421,7 @@ TEST_F(AddressChangeTest, SeveralMovedMembersNeedOneSeed) {
        {std::vector{&primary, &replica}, {&primary, &replica, &other_replica}, all_machines}) {
     move_machines(machines);
     ASSERT_FALSE(wait_until_rejoined());
-    EXPECT_THAT(replica.get_services().control.describe_unavailability(),
+    EXPECT_THAT(replica.get_services().shard.describe_unavailability(),
                 testing::HasSubstr("rejoin-seed"));
 
     const std::string seed =
@@ -574,7 +574,7 @@ TEST_F(AddressChangeTest, NewNodeThatMovesBeforeItHasALogSaysHowToReuseIt) {
   move_machines({&new_machine});
   world.run_for(1s);
 
-  EXPECT_THAT(new_machine.get_services().control.describe_unavailability(),
+  EXPECT_THAT(new_machine.get_services().shard.describe_unavailability(),
               testing::HasSubstr("empty its data directory"));
 }
 

@@ -20,23 +20,7 @@ class SlowBatchControl final : public NodeControl {
   SubscriptionTable& get_subscriptions() override { std::abort(); }
   void kill_client(ClientId /*id*/) override {}
   bool unblock_client(ClientId /*id*/, UnblockReason /*reason*/) override { return false; }
-  std::vector<HealthProblem> list_health_problems() const override { return {}; }
   ProcessUsage read_process_usage() override { return {}; }
-  Status bootstrap_shard(const ClusterMap& /*map*/, const SlotSet& /*reserved_slots*/) override {
-    return {};
-  }
-  Status force_recovery(std::vector<NodeId> /*running_ids*/, bool /*is_fenced*/) override {
-    return {};
-  }
-  Status skip_handoff_survey() override { return {}; }
-  std::string describe_unavailability() const override { return {}; }
-  void retire_shard() override {}
-  Status become_spare(std::string_view /*encoded_map*/) override { return {}; }
-  void set_shard_fence(ShardId /*shard_id*/, bool /*is_fenced*/) override {}
-  Result<std::string> register_substitutes(ShardId /*shard_id*/,
-                                           std::string_view /*encoded_map*/) override {
-    return std::string();
-  }
 };
 
 TEST(ScriptLimiterTest, InterruptsAParserThatOnlyFindsExistingStrings) {

@@ -1,0 +1,178 @@
+#include "node/shard_manager.h"
+
+#include <algorithm>
+
+#include "topology/handoff_survey_reason.h"
+
+namespace slotkv {
+namespace {
+
+constexpr std::string_view kDeletedDirectoryProblem =
+    "the data directory has been deleted; restart the node, which then copies its shard's data";
+
+}  // namespace
+
+ShardManager::ShardManager(NodeServices& node, Keyspace& keyspace, CommitPipeline& pipeline,
+                           PeerSender& peers)
+    : node_(node), keyspace_(keyspace), pipeline_(pipeline), peers_(peers) {}
+
+void ShardManager::handle_gossip(const Endpoint& sender, const GossipMessage::Body& body) {
+  membership_check_.handle_message(sender, body);
+  handoff_verifier_.handle_message(sender, body);
+  handoff_survey_.handle_message(sender, body);
+  registrar_.handle_message(body);
+  repairer_.handle_message(sender, body);
+  spare_.handle_message(sender, body, node_.now.wall);
+  locator_.handle_message(sender, body);
+}
+
+void ShardManager::run_before_log_timers() {
+  health_.sample_commit_index(node_.now.monotonic);
+  topology_.discard_if_removed();
+  spare_.run_timers();
+}
+
+void ShardManager::update_serving_state() {
+  membership_check_.run_timers(node_.now.monotonic);
+  log_.set_membership_evidence(
+      {.is_confirmed = membership_check_.is_confirmed(),
+       .is_former_address_fenced = node_.settings.rejoin_seed.has_value()});
+  node_.is_membership_check_pending = membership_check_.is_pending();
+  const ServingState state = read_serving_state();
+  has_routing_change_ |= std::exchange(node_.serving_state, state) != state;
+  // In other roles the keyspace may hold part of an uncommitted snapshot.
+  if (const ServingRole role = log_.get_serving_role();
+      role == ServingRole::kPrimary || role == ServingRole::kReplica) {
+    for (const SlotAssignmentUpdate& update : take_assignment_updates()) {
+      map_.merge_assignment({update.slot, update.slot}, update.assignment);
+    }
+  }
+}
+
+void ShardManager::run_before_requests() {
+  const MonotonicTime now = node_.now.monotonic;
+  if (advisor_.is_update_due()) {
+    advisor_.update_advice(node_.transfers.count_transfers() > 0 || !node_.backup.expired());
+  }
+  topology_.publish_changes(now, handoff_survey_.is_complete());
+  repairer_.run_timers(is_confirmed_primary());
+  locator_.run_timers();
+  verify_handoffs();
+  health_.sample_write_capacity(now);
+}
+
+void ShardManager::run_after_requests(bool can_propose) {
+  registrar_.run_timers(node_.now.monotonic, can_propose && is_confirmed_primary());
+}
+
+MonotonicTime ShardManager::get_next_wakeup() const {
+  return std::min({membership_check_.get_next_wakeup(), handoff_verifier_.get_next_wakeup(),
+                   handoff_survey_.get_next_wakeup()});
+}
+
+std::vector<SlotAssignmentUpdate> ShardManager::take_assignment_updates() {
+  std::vector<SlotAssignmentUpdate> updates;
+  if (!membership_check_.is_confirmed()) [[unlikely]] {
+    return updates;
+  }
+  for (const Slot slot : keyspace_.take_changed_slots()) {
+    handoff_verifier_.handle_slot_change(slot);
+    has_routing_change_ = true;
+    if (const SlotStatus& status = keyspace_.get_slot_status(slot); status.owner) {
+      updates.push_back({slot, {status.epoch, status.owner}});
+    }
+  }
+  return updates;
+}
+
+bool ShardManager::is_confirmed_primary() const {
+  return log_.get_serving_role() == ServingRole::kPrimary && !node_.is_membership_check_pending;
+}
+
+std::vector<HealthProblem> ShardManager::list_health_problems() const {
+  std::vector<HealthProblem> problems = health_.list_problems();
+  repairer_.collect_problems(problems);
+  if (node_.process != nullptr && node_.process->is_data_directory_deleted()) {
+    problems.emplace_back(HealthProblemKind::kLogWrites, std::string(kDeletedDirectoryProblem));
+  }
+  return problems;
+}
+
+Status ShardManager::force_recovery(std::vector<NodeId> running_ids, bool is_fenced) {
+  if (repairer_.is_replaced() || log_.find_removal_record()) {
+    return make_error("ERR {}", describe_unavailability());
+  }
+  if (membership_check_.is_pending() && log_.find_primary() != nullptr) {
+    membership_check_.confirm_membership();
+    return {};
+  }
+  ForcedRecovery request{.running_ids = std::move(running_ids), .is_fenced = is_fenced};
+  if (const ShardRecord* shard = map_.find_shard(log_.get_shard_id())) {
+    request.published_term = Term{shard->term};
+    for (const NodeRecord& node : shard->nodes) {
+      request.published_members.push_back({node.id, node.address, node.is_voter});
+    }
+  }
+  return log_.force_recovery(std::move(request));
+}
+
+Status ShardManager::skip_handoff_survey() {
+  if (!is_confirmed_primary()) {
+    return make_error("ERR this node is not serving as the primary of its shard");
+  }
+  handoff_survey_.allow_requests();
+  return {};
+}
+
+std::string ShardManager::describe_unavailability() const {
+  if (repairer_.is_replaced()) {
+    return std::string(kReplacedNodeDescription);
+  }
+  switch (read_serving_state()) {
+    case ServingState::kUnconfigured:
+      return spare_.is_spare() ? "this node is a spare" : log_.describe_unavailability();
+    case ServingState::kRemoved:
+      if (std::string reason = log_.describe_unavailability(); !reason.empty()) {
+        return reason;
+      }
+      return "this node was removed from the cluster";
+    case ServingState::kUnavailable:
+      return log_.describe_unavailability();
+    case ServingState::kConfirmingMembership:
+      return membership_check_.describe_missing_answers();
+    case ServingState::kReplica:
+    case ServingState::kPrimary:
+      break;
+  }
+  if (std::string reason = health_.describe_write_stall(node_.now.monotonic); !reason.empty()) {
+    return reason;
+  }
+  if (node_.awaits_handoff_survey) {
+    return std::string(kHandoffSurveyReason);
+  }
+  return handoff_survey_.get_unsettled_slots().is_empty() ? "" : std::string(kUnsettledSlotsReason);
+}
+
+ServingState ShardManager::read_serving_state() const {
+  return compute_serving_state({.role = log_.get_serving_role(),
+                                .is_removed = map_.is_member_removed(
+                                    log_.get_shard_id(), log_.get_node_id(), log_.get_term().value),
+                                .is_membership_check_pending = membership_check_.is_pending()});
+}
+
+void ShardManager::verify_handoffs() {
+  const MonotonicTime now = node_.now.monotonic;
+  handoff_verifier_.run_timers(now, is_confirmed_primary(), handoff_survey_.has_all_answers());
+  SlotSet disputed_slots = handoff_verifier_.get_disputed_slots();
+  handoff_survey_.run_timers(now, is_confirmed_primary(), !disputed_slots.is_empty());
+  disputed_slots.insert_set(handoff_survey_.get_unsettled_slots());
+  if (disputed_slots != node_.disputed_slots) [[unlikely]] {
+    node_.disputed_slots = std::move(disputed_slots);
+    has_routing_change_ = true;
+  }
+  const bool blocks_requests = handoff_survey_.blocks_requests();
+  has_routing_change_ |=
+      std::exchange(node_.awaits_handoff_survey, blocks_requests) != blocks_requests;
+}
+
+}  // namespace slotkv

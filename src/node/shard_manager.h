@@ -1,0 +1,95 @@
+#pragma once
+
+#include "commands/server_context.h"
+#include "node/commit_pipeline.h"
+#include "node/handoff_survey.h"
+#include "node/handoff_verifier.h"
+#include "node/health_monitor.h"
+#include "node/member_locator.h"
+#include "node/membership_check.h"
+#include "node/placement_advisor.h"
+#include "node/shard_registrar.h"
+#include "node/shard_repairer.h"
+#include "node/spare_node.h"
+#include "node/topology_publisher.h"
+
+namespace slotkv {
+
+// The control plane of one replica: it reconciles the shard's log with the cluster map, repairs the
+// membership, and sets NodeServices::serving_state. It knows nothing of connections or requests.
+//
+// A batch calls the four phases in the order of their declarations.
+class ShardManager final : public ShardControl {
+ public:
+  ShardManager(NodeServices& node, Keyspace& keyspace, CommitPipeline& pipeline, PeerSender& peers);
+
+  // Takes each gossip message after Gossip has merged it into the cluster map.
+  void handle_gossip(const Endpoint& sender, const GossipMessage::Body& body);
+  void handle_record_change(std::string_view name) { topology_.handle_record_change(name); }
+
+  // Precedes the log's timers, so that a discarded node never campaigns.
+  void run_before_log_timers();
+  // Follows the log's timers. The serving state then stays the same until the next batch.
+  void update_serving_state();
+  // Needs an empty open batch, to which a primary may add.
+  void run_before_requests();
+  void run_after_requests(bool can_propose);
+  MonotonicTime get_next_wakeup() const;
+
+  // Returns the owners of the slots whose status has changed since the last call.
+  std::vector<SlotAssignmentUpdate> take_assignment_updates();
+  // Returns whether waiting requests may be routed differently than at the last call.
+  bool take_routing_change() { return std::exchange(has_routing_change_, false); }
+  // Unlike ServingState::kPrimary, this holds for a retired shard, which still answers its peers.
+  bool is_confirmed_primary() const;
+  bool may_have_lost_handoffs() const { return !handoff_survey_.is_complete(); }
+  const std::string& get_outdated_member_address() const {
+    return registrar_.get_outdated_member_address();
+  }
+
+  std::vector<HealthProblem> list_health_problems() const override;
+  Status bootstrap_shard(const ClusterMap& map, const SlotSet& reserved_slots) override {
+    return topology_.bootstrap_shard(map, reserved_slots);
+  }
+  void retire_shard() override { topology_.retire_shard(); }
+  Status become_spare(std::string_view encoded_map) override {
+    return spare_.join_cluster(encoded_map);
+  }
+  void set_shard_fence(ShardId shard_id, bool is_fenced) override {
+    membership_check_.set_shard_fence(shard_id, is_fenced);
+  }
+  Result<std::string> register_substitutes(ShardId shard_id,
+                                           std::string_view encoded_map) override {
+    return membership_check_.register_substitutes(shard_id, encoded_map);
+  }
+  Status force_recovery(std::vector<NodeId> running_ids, bool is_fenced) override;
+  Status skip_handoff_survey() override;
+  std::string describe_unavailability() const override;
+
+ private:
+  ServingState read_serving_state() const;
+  void verify_handoffs();
+
+  NodeServices& node_;
+  Keyspace& keyspace_;
+  CommitPipeline& pipeline_;
+  PeerSender& peers_;
+  ReplicatedLog& log_ = node_.log;
+  ClusterMap& map_ = node_.cluster_map;
+  bool has_routing_change_ = false;
+
+  // Each state machine follows those that it uses.
+  MembershipCheck membership_check_{keyspace_, log_, map_, peers_, node_.statistics.run_id};
+  HealthMonitor health_{log_, node_.transfers};
+  PlacementAdvisor advisor_{node_.settings.health, log_, map_};
+  TopologyPublisher topology_{advisor_, node_.statistics, node_.settings.profile, keyspace_, log_,
+                              map_,     membership_check_};
+  HandoffVerifier handoff_verifier_{keyspace_, log_, map_, node_.transfers, pipeline_};
+  HandoffSurvey handoff_survey_{keyspace_, log_, map_, node_.transfers, peers_, pipeline_};
+  ShardRegistrar registrar_{keyspace_, log_, map_, peers_};
+  SpareNode spare_{node_.settings, log_, map_, peers_, node_.statistics.run_id};
+  ShardRepairer repairer_{node_.settings.repair, node_.statistics, keyspace_, log_, map_, peers_};
+  MemberLocator locator_{node_.settings, log_, map_, peers_};
+};
+
+}  // namespace slotkv

@@ -1,0 +1,304 @@
+#include "node/shard_replica.h"
+
+#include <algorithm>
+
+#include "commands/backup_copier.h"
+
+namespace slotkv {
+
+ShardReplica::ShardReplica(NodeSettings settings, SharedServices& shared, ClockReading now,
+                           const RandomSeeds& seeds)
+    : shared_(shared),
+      settings_(std::move(settings)),
+      statistics_{.start_time = now.monotonic, .run_id = seeds.run_id},
+      keyspace_(seeds.keyspace, shared.io.prefault_handler),
+      log_(settings_.replication, settings_.address, state_machine_, shared.io.peers,
+           shared.io.disk, now, seeds.log),
+      transfers_(settings_.transfer, keyspace_, shared.cluster_map, pipeline_, shared.io.peers,
+                 seeds.transfers),
+      services_{settings_,      statistics_, keyspace_,       log_,  shared.cluster_map, transfers_,
+                shared.scripts, pubsub_,     shared.io.peers, *this, manager_,           now},
+      executor_(services_, keyspace_, queued_transaction_bytes_, seeds.executor) {
+  keyspace_.set_max_memory_bytes(settings_.memory.max_memory_bytes);
+  clients_.get_import_flow().set_max_socket_count(shared.io.clients.get_max_connection_count());
+  services_.process = shared.io.process_control;
+}
+
+void ShardReplica::set_time(ClockReading now) {
+  services_.now = now;
+  log_.set_time(now);
+  log_.set_memory_limits(settings_.memory);
+  keyspace_.set_max_memory_bytes(settings_.memory.max_memory_bytes);
+  clients_.set_time(now.monotonic);
+}
+
+void ShardReplica::replace_credentials(const NodeSettings& settings) {
+  const std::set<std::string> revoked_names =
+      list_revoked_users(settings_.credentials, settings.credentials);
+  settings_.credentials = settings.credentials;
+  settings_.cluster_secret = settings.cluster_secret;
+  links_.verify_users();
+  std::vector<ClientId> revoked_ids;
+  for (const ClientSummary& client : list_clients()) {
+    const Session& session = *client.session;
+    // A proxy's link serves all of its users, and verify_users has closed the revoked ones'
+    // circuits.
+    if (session.is_link ? !revoked_names.empty() && !links_.has_verified_user(session.id)
+                        : session.is_authenticated() && revoked_names.contains(session.user_name)) {
+      revoked_ids.push_back(session.id);
+    }
+  }
+  for (const ClientId id : revoked_ids) {
+    kill_client(id);
+  }
+}
+
+void ShardReplica::handle_peer_message(const Endpoint& sender, PeerChannel channel,
+                                       std::string_view message) {
+  if (channel == PeerChannel::kTransfer) {
+    transfers_.handle_message(sender, message);
+  } else if (channel == PeerChannel::kPubSub) {
+    notifier_.handle_peer_message(sender, message);
+  } else {
+    log_.handle_message(sender, message);
+  }
+}
+
+void ShardReplica::handle_peer_progress(const Endpoint& sender, PeerChannel channel) {
+  if (channel == PeerChannel::kReplication) {
+    log_.handle_peer_progress(sender);
+  } else if (channel == PeerChannel::kSnapshot) {
+    log_.handle_snapshot_progress(sender);
+  } else if (channel == PeerChannel::kTransfer) {
+    transfers_.handle_partial_message(sender);
+  }
+}
+
+void ShardReplica::handle_peer_disconnect(const Endpoint& peer, PeerChannel channel) {
+  if (channel == PeerChannel::kPubSub) {
+    notifier_.handle_peer_disconnect(peer);
+  } else if (channel == PeerChannel::kReplication) {
+    log_.handle_peer_disconnect(peer);
+    shutdown_.handle_member_disconnect(peer);
+  }
+}
+
+void ShardReplica::handle_disk_completion(const DiskCompletion& completion) {
+  statistics_.disk_error_count += completion.status ? 0 : 1;
+  log_.handle_disk_completion(completion);
+}
+
+void ShardReplica::run_batch() {
+  ++statistics_.batch_count;
+  statistics_.sample_call_count(services_.now.monotonic);
+  advance_log();
+  release_replies();
+  run_requests();
+  run_transfers();
+  if (is_primary()) {
+    shutdown_.transfer_leadership(services_.now.monotonic);
+  }
+  log_.flush_output();
+}
+
+// Runs the log's timers, and passes on what it has applied, rolled back or loaded since the last
+// batch. No later phase changes the role.
+void ShardReplica::advance_log() {
+  manager_.run_before_log_timers();
+  shutdown_.prepare_exit_if_finished(services_.now.monotonic, has_successor());
+  log_.run_timers();
+  for (const std::string& name : keyspace_.take_changed_records()) {
+    manager_.handle_record_change(name);
+    transfers_.handle_record_change(name);
+    notifier_.handle_record_change(name);
+  }
+  manager_.update_serving_state();
+  // A new process does not announce what was committed before it accepted subscribers.
+  const ServingRole role = log_.get_serving_role();
+  state_machine_.enable_notifications_from(
+      role == ServingRole::kPrimary || role == ServingRole::kReplica ? UnixTime::min()
+                                                                     : services_.now.wall);
+}
+
+// The replies of a deposed primary become redirects, so they need this batch's admission state.
+void ShardReplica::release_replies() {
+  deliver_notifications();
+  begin_batch();
+  pipeline_.resolve_batches(log_, executor_.get_admission_state(), services_.now.monotonic);
+}
+
+// The effects of this phase form one log entry.
+void ShardReplica::run_requests() {
+  manager_.run_before_requests();
+  report_routing_change();
+  wait_queue_.wake_connections();
+  request_runner_.run_requests();
+  if (clients_.get_subscriptions().has_clients()) {
+    // The wall clock cannot tell which entries follow a subscription.
+    state_machine_.enable_notifications_from(UnixTime::min());
+  }
+  notifier_.flush_if_due();
+  if (can_propose()) {
+    notifier_.store_event_classes();
+  }
+  transfers_.finish_client_batch();
+  reclaim_expired_keys();
+  seal_batch();
+}
+
+// The transfers have their own log entry, so that the copiers have seen the requests' effects.
+void ShardReplica::run_transfers() {
+  pace_copiers();
+  manager_.run_after_requests(can_propose());
+  transfers_.run_jobs();
+  seal_batch();
+  report_routing_change();
+}
+
+void ShardReplica::send_replies() {
+  if (ImportFlowController& import_flow = clients_.get_import_flow(); import_flow.needs_quota()) {
+    import_flow.grant_quota({.uncommitted_bytes = pipeline_.get_unresolved_entry_bytes(),
+                             .has_lagging_member = log_.has_lagging_member(),
+                             .paced_iteration_bytes = transfers_.get_iteration_bytes(),
+                             .max_iteration_bytes = settings_.transfer.max_bytes_per_iteration});
+  }
+  for (const ClientId source_id :
+       links_.flush_connections({log_.get_shard_id(), executor_.get_read_position(),
+                                 services_.now.monotonic, &transfers_})) {
+    transfers_.handle_client_closed(source_id);
+  }
+  background_jobs_.run_jobs(can_propose());
+}
+
+MonotonicTime ShardReplica::get_next_wakeup() const {
+  const MonotonicTime now = services_.now.monotonic;
+  if (scheduler_.has_work() || links_.needs_flush()) {
+    return now;
+  }
+  const MonotonicTime pause_end =
+      log_.are_proposals_paused() ? std::max(get_backup_pause_end(), now) : MonotonicTime::max();
+  return std::min({pause_end, log_.get_next_wakeup(), manager_.get_next_wakeup(),
+                   notifier_.get_next_wakeup(), log_.compute_wakeup(transfers_.get_next_wakeup()),
+                   clients_.get_next_wakeup(), wait_queue_.get_next_wakeup(),
+                   pipeline_.get_next_wakeup(), reclaimer_.get_next_wakeup(),
+                   shutdown_.get_next_wakeup(now, has_successor())});
+}
+
+SleepReasons ShardReplica::get_sleep_reasons() const {
+  const bool is_idle_primary = is_primary() && pipeline_.is_empty() &&
+                               log_.get_commit_index() == log_.get_last_position().index;
+  return {.is_primary = is_primary(),
+          .awaits_messages = !is_idle_primary || log_.is_measuring_delays(),
+          .awaits_write = log_.awaits_write_completion() || log_.is_measuring_delays()};
+}
+
+ClientTotals ShardReplica::get_client_totals() const {
+  ClientTotals totals = clients_.get_totals();
+  totals.waiting_client_count = wait_queue_.count_connections();
+  totals.buffer_bytes += queued_transaction_bytes_;
+  return totals;
+}
+
+// Precedes the release of replies, so that a connection's next message cannot overtake these.
+void ShardReplica::deliver_notifications() {
+  if (state_machine_.take_skip_flag()) [[unlikely]] {
+    notifier_.restart_feeds();
+  }
+  if (state_machine_.take_snapshot_flag()) [[unlikely]] {
+    notifier_.close_subscribers();
+  }
+  if (std::vector<LogEntry>& entries = state_machine_.get_notifying_entries(); !entries.empty())
+      [[unlikely]] {
+    for (const LogEntry& entry : entries) {
+      notifier_.deliver_committed_entry(entry, state_machine_.get_own_term());
+    }
+    entries.clear();
+  }
+  services_.notified_position = state_machine_.get_applied_position();
+  notifier_.flush_if_due();
+}
+
+void ShardReplica::begin_batch() {
+  const bool is_primary = manager_.is_confirmed_primary();
+  advance_backup();
+  if (is_primary && std::exchange(last_primary_term_, log_.get_term()) != log_.get_term()) {
+    ++statistics_.won_election_count;
+  }
+  clients_.get_import_flow().release_former_sources(transfers_);
+  const bool can_run_transfers =
+      is_primary && log_.has_proposal_capacity() && !log_.has_single_voter() &&
+      keyspace_.get_undo_bytes() < settings_.replication.max_uncommitted_bytes;
+  transfers_.begin_batch({.now = log_.get_running_time(),
+                          .shard_time = log_.get_shard_time(),
+                          .shard_id = log_.get_shard_id(),
+                          .node_id = log_.get_node_id(),
+                          .primary_term = is_primary ? log_.get_term().value : 0,
+                          .has_proposal_capacity = can_run_transfers,
+                          .has_lagging_member = log_.has_lagging_member(),
+                          .may_have_lost_handoffs = manager_.may_have_lost_handoffs(),
+                          .memory_limits = log_.get_shard_memory_limits(),
+                          .source_buffer_bytes = clients_.get_import_flow().get_buffer_bytes(),
+                          .client_request_count = request_runner_.count_client_requests(),
+                          .format_version = log_.get_format_version(),
+                          .host = shared_.host_sharing,
+                          .next_log_index = log_.get_last_position().index.value + 1,
+                          .commit_index = log_.get_commit_index().value,
+                          .outdated_member_address = manager_.get_outdated_member_address()});
+  clients_.get_import_flow().set_max_buffer_bytes(transfers_.get_max_source_buffer_bytes());
+  executor_.begin_batch();
+}
+
+void ShardReplica::advance_backup() {
+  if (const std::shared_ptr<BackupCopier> backup = services_.backup.lock();
+      backup && log_.get_serving_role() == ServingRole::kPrimary) {
+    backup->advance_copy(keyspace_, log_.get_state_time());
+  }
+  log_.set_proposals_paused(services_.now.monotonic < get_backup_pause_end());
+}
+
+void ShardReplica::reclaim_expired_keys() {
+  if (can_propose()) {
+    statistics_.expired_key_count += reclaimer_.reclaim_keys(
+        services_.now.monotonic, log_.get_shard_time(), notifier_.are_expiry_subscribers_behind());
+    statistics_.expired_field_count += keyspace_.take_reclaimed_field_count();
+    return;
+  }
+  reclaimer_.suspend_steps();
+}
+
+void ShardReplica::seal_batch() {
+  const std::string_view effects = keyspace_.get_open_effects();
+  if (!is_primary()) {
+    SLOTKV_CHECK(effects.empty() && !pipeline_.has_open_output());
+  } else if (!effects.empty() || executor_.needs_time_entry()) {
+    const LogPosition position = log_.propose_effects(effects);
+    state_machine_.handle_proposal(position);
+    pipeline_.seal_with_entry(position, effects.size(), manager_.take_assignment_updates());
+    keyspace_.seal_batch();
+  } else if (pipeline_.has_open_output()) {
+    pipeline_.seal_with_round(log_.get_last_position(), log_.request_quorum_round());
+  }
+}
+
+void ShardReplica::pace_copiers() {
+  if (keyspace_.has_open_copiers()) [[unlikely]] {
+    const Duration duration = read_batch_duration();
+    keyspace_.pace_copiers(
+        {services_.now.monotonic + duration, duration, pipeline_.get_oldest_held_time()});
+  }
+  keyspace_.set_replica_backlogged(log_.has_backlogged_member());
+  log_.set_copier_backlogged(keyspace_.is_copier_backlogged());
+}
+
+void ShardReplica::report_routing_change() {
+  if (manager_.take_routing_change()) {
+    wait_queue_.handle_slot_change();
+  }
+}
+
+MonotonicTime ShardReplica::get_backup_pause_end() const {
+  const std::shared_ptr<BackupCopier> backup = services_.backup.lock();
+  return backup ? backup->get_pause_end_time() : MonotonicTime::min();
+}
+
+}  // namespace slotkv
