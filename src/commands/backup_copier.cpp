@@ -18,8 +18,7 @@ void BackupCopier::advance_copy(Keyspace& keyspace, UnixTime state_time) {
     return cancel_copy(status.get_error());
   }
   if (!copier_) {
-    copier_ =
-        std::make_unique<SlotCopier>(keyspace, options_.max_backlog_bytes, options_.format_version);
+    copier_ = std::make_unique<SlotCopier>(keyspace, options_.max_backlog_bytes);
   }
   const uint64_t debt_bytes = copier_->get_pacer().get_debt_bytes();
   const size_t capacity = std::min({kBackupBufferBytes + debt_bytes, kMaxBackupBufferBytes,

@@ -34,7 +34,6 @@ class BackupCopier {
     bool follows_writes = false;  // Otherwise the copier ends once it has caught up.
     size_t max_backlog_bytes = 0;
     size_t max_chunk_bytes = SIZE_MAX;  // Splits effects if necessary.
-    FormatVersion format_version = kFormatVersion1;
   };
 
   BackupCopier(const Options& options, MonotonicTime now)

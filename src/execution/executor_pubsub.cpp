@@ -73,10 +73,6 @@ void Executor::run_publish(const Request& request, Unit& unit, Attempt& attempt,
 
 Admission Executor::admit_message(const PublishedMessage& message, bool is_logged, const Unit& unit,
                                   const RequestProgress& progress) const {
-  if (writer_ && format_version_ < kFormatVersion2) {
-    return {.refusal = Error{"ERR publishing needs format version 2 on every member of the shard: "
-                             "finish the upgrade first"}};
-  }
   // Recipients expect no message of a shard after its removal.
   if (keyspace_.get_records().contains(kRetiredRecordName) ||
       node_.cluster_map.is_shard_removed(admission_state_.shard_id)) {
@@ -115,10 +111,8 @@ Admission Executor::admit_message(const PublishedMessage& message, bool is_logge
 }
 
 void Executor::adopt_event_setting() {
-  if (format_version_ >= kFormatVersion2) {
-    keyspace_.set_event_classes(node_.pubsub.get_shard_event_classes() |
-                                get_published_classes(node_.settings.keyspace_event_flags));
-  }
+  keyspace_.set_event_classes(node_.pubsub.get_shard_event_classes() |
+                              get_published_classes(node_.settings.keyspace_event_flags));
 }
 
 void Executor::record_misses(const Request& request) {

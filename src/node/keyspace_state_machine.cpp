@@ -8,8 +8,8 @@ namespace {
 
 class KeyspaceSnapshot : public SnapshotSource {
  public:
-  KeyspaceSnapshot(Keyspace& keyspace, size_t max_backlog_bytes, FormatVersion format_version)
-      : copier_(keyspace, max_backlog_bytes, format_version) {}
+  KeyspaceSnapshot(Keyspace& keyspace, size_t max_backlog_bytes)
+      : copier_(keyspace, max_backlog_bytes) {}
 
   void read_chunk(size_t target_bytes, ByteBuffer& chunk) override {
     copier_.read_chunk(target_bytes, chunk);
@@ -110,8 +110,8 @@ uint64_t KeyspaceStateMachine::get_state_bytes() const {
   return usage.served_bytes + usage.staged_bytes;
 }
 
-std::unique_ptr<SnapshotSource> KeyspaceStateMachine::open_snapshot(FormatVersion format_version) {
-  return std::make_unique<KeyspaceSnapshot>(keyspace_, config_.max_backlog_bytes, format_version);
+std::unique_ptr<SnapshotSource> KeyspaceStateMachine::open_snapshot() {
+  return std::make_unique<KeyspaceSnapshot>(keyspace_, config_.max_backlog_bytes);
 }
 
 void KeyspaceStateMachine::clear_state() {

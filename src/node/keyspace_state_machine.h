@@ -32,7 +32,7 @@ class KeyspaceStateMachine : public StateMachine {
   void discard_replies() override { pipeline_.handle_skipped_entries(); }
   void roll_back_proposals() override;
   uint64_t get_state_bytes() const override;
-  std::unique_ptr<SnapshotSource> open_snapshot(FormatVersion format_version) override;
+  std::unique_ptr<SnapshotSource> open_snapshot() override;
   void clear_state() override;
   Status apply_snapshot_chunk(std::string_view chunk) override;
   void finish_snapshot(LogPosition position) override {

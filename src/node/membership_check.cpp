@@ -92,10 +92,6 @@ ClusterMap MembershipCheck::read_substitutes(ShardId shard_id) const {
 
 Result<std::string> MembershipCheck::register_substitutes(ShardId shard_id,
                                                           std::string_view encoded_map) {
-  if (log_.get_format_version() < kFormatVersion3) {
-    return make_error("ERR the shard has format_version={}; finish the upgrade first",
-                      int{log_.get_format_version()});
-  }
   ClusterMap substitutes = read_substitutes(shard_id);
   std::string earlier_substitutes = substitutes.encode_map();
   if (const Status status = substitutes.merge_encoded(encoded_map); !status) {
@@ -193,25 +189,11 @@ void MembershipCheck::expire_replies(MonotonicTime now) {
   }
 }
 
-// A version 1 node answers only with its record of this shard.
-void MembershipCheck::record_version1_reply(const Endpoint& sender) {
-  for (const auto& [shard_id, shard] : map_.get_shards()) {
-    for (const NodeRecord& node : shard.nodes) {
-      if (node.address.get_peer_endpoint() == sender) {
-        record_reply({nonce_, node.id, shard_id == log_.get_shard_id()});
-      }
-    }
-  }
-}
-
 void MembershipCheck::handle_message(const Endpoint& sender, const GossipMessage::Body& body) {
   if (const auto* query = std::get_if<GossipMessage::MembershipQuery>(&body)) {
     answer_query(sender, *query);
   } else if (const auto* reply = std::get_if<GossipMessage::MembershipReply>(&body)) {
     record_reply(*reply);
-  } else if (is_pending() && std::holds_alternative<GossipMessage::BucketContents>(body) &&
-             peers_.find_peer_version(sender) == kFormatVersion1) {
-    record_version1_reply(sender);
   }
 }
 

@@ -74,7 +74,6 @@ class MembershipCheck {
   void answer_query(const Endpoint& sender, const GossipMessage::MembershipQuery& query);
   bool can_witness(const GossipMessage::MembershipQuery& query) const;
   void record_reply(const GossipMessage::MembershipReply& reply);
-  void record_version1_reply(const Endpoint& sender);
   void expire_replies(MonotonicTime now);
   std::vector<Member> list_silent_members() const;
   bool is_sole_owner() const;

@@ -17,8 +17,6 @@ Node::~Node() = default;
 
 StoredStateLoader& Node::get_loader() { return replica_->get_log(); }
 
-Status Node::verify_stored_identity() const { return replica_->get_log().verify_stored_identity(); }
-
 const NodeServices& Node::get_services() const { return replica_->get_services(); }
 
 ClientReceiver& Node::get_client_receiver() { return *replica_; }

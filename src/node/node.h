@@ -27,8 +27,6 @@ class Node {
 
   // Receives the data directory's contents before the first iteration.
   StoredStateLoader& get_loader();
-  // Fails if the loaded data directory belongs to a node at another address.
-  Status verify_stored_identity() const;
 
   // May be repeated until run_batch. The process can be paused at any point, so read the clocks
   // after receiving a peer message, and again after receiving the batch's requests. A request could

@@ -264,9 +264,6 @@ void Notifier::handle_record_change(std::string_view name) {
 }
 
 void Notifier::store_event_classes() {
-  if (node_.log.get_format_version() < kFormatVersion3) {
-    return;
-  }
   if (const std::optional<std::string> value =
           node_.pubsub.get_event_demand().take_record_update()) {
     keyspace_.set_record(kEventClassesRecordName, *value);
@@ -382,7 +379,7 @@ void Notifier::flush_output() {
     get_router().flush_output(request);
   }
   const KeyEventFlags classes = node_.pubsub.get_shard_event_classes();
-  keyspace_.set_event_classes(node_.log.get_format_version() >= kFormatVersion2 ? classes : 0);
+  keyspace_.set_event_classes(classes);
   has_events_ = classes != 0;
   had_subscribers_ = subscriptions_.count_subscribers() > 0;
   next_wakeup_ = std::min(

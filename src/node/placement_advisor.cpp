@@ -23,7 +23,7 @@ bool PlacementAdvisor::should_withdraw(const NodeRecord& replica) const {
 }
 
 bool PlacementAdvisor::is_primary_movable() const {
-  return policy_.balances_primaries && log_.get_format_version() >= kFormatVersion2 &&
+  return policy_.balances_primaries &&
          !(log_.was_term_requested() &&
            log_.get_running_time() - term_.start_time < kOperatorChoiceLifetime);
 }

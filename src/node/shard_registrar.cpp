@@ -80,7 +80,7 @@ void ShardRegistrar::send_next_query() {
 }
 
 void ShardRegistrar::run_timers(MonotonicTime now, bool is_confirmed_primary) {
-  if (!is_confirmed_primary || log_.get_format_version() < kFormatVersion3) {
+  if (!is_confirmed_primary) {
     return;
   }
   if (const std::pair inputs{log_.get_term(), map_.get_shard_version()};

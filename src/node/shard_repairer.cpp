@@ -4,6 +4,7 @@
 
 #include "node/topology_publisher.h"
 #include "placement/repair_planner.h"
+#include "util/features.h"
 #include "util/log.h"
 #include "util/serialization.h"
 
@@ -51,7 +52,7 @@ void ShardRepairer::collect_problems(std::vector<HealthProblem>& problems) const
 bool ShardRepairer::is_older_than_membership(const ShardRecord& shard) const {
   const auto record = keyspace_.get_records().find(kMapRecordName);
   ClusterMap stored_map;
-  if (log_.get_format_version() >= kFormatVersion3 ||
+  if (kPromptMapRecordsFeature.is_enabled(log_.get_format_version()) ||
       !log_.get_committed_membership().has_voter(log_.get_node_id()) ||
       record == keyspace_.get_records().end() || !stored_map.merge_encoded(record->second)) {
     return false;
@@ -143,13 +144,10 @@ void ShardRepairer::remove_used_spares(const ShardRecord& shard) {
 }
 
 void ShardRepairer::send_claim(const ShardRecord& shard, const SpareRecord& spare) {
-  const std::optional<UnixTime> shard_time = log_.get_format_version() >= kFormatVersion3
-                                                 ? std::optional(log_.get_shard_time())
-                                                 : std::nullopt;
-  peers_.send_message(
-      spare.node.address.get_peer_endpoint(), PeerChannel::kGossip,
-      encode_value(GossipMessage{map_.get_cluster_id(),
-                                 GossipMessage::SpareClaim{spare.id, shard, shard_time}}));
+  peers_.send_message(spare.node.address.get_peer_endpoint(), PeerChannel::kGossip,
+                      encode_value(GossipMessage{
+                          map_.get_cluster_id(),
+                          GossipMessage::SpareClaim{spare.id, shard, log_.get_shard_time()}}));
 }
 
 Status ShardRepairer::claim_spare(const ShardRecord& shard,
@@ -230,7 +228,6 @@ Status ShardRepairer::advance_repair(const ShardRecord& shard) {
   });
   // Learners mean that an operator or an uncommitted entry is changing the membership.
   if (voter == shard.nodes.end() || !settings_.is_enabled ||
-      membership.format_version < kFormatVersion2 ||
       log_.list_members().size() != membership.count_voters()) {
     pending_claim_ = {};
     silent_spare_ids_.clear();

@@ -149,9 +149,7 @@ NodeRecord TopologyPublisher::make_node_record(const MemberProgress& progress) c
   record.is_withdrawn =
       progress.is_serving && member.id != log_.get_node_id() && advisor_.should_withdraw(record);
   record.is_serving = progress.is_serving && !record.is_withdrawn;
-  record.is_down = !progress.is_serving &&
-                   (record.is_down || progress.silence >= kMinDownSilence) &&
-                   log_.get_format_version() >= kFormatVersion2;
+  record.is_down = !progress.is_serving && (record.is_down || progress.silence >= kMinDownSilence);
   return record;
 }
 

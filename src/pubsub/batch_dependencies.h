@@ -1,7 +1,7 @@
 #pragma once
 
 // The effects of a MessageBatch or FeedBatch can start with a kSetRecord effect that holds their
-// MessageDependencies. Recipients of format version 2 skip it. It is left out once the recipient
+// MessageDependencies. It is left out once the recipient
 // has it, so it also applies to the later batches.
 
 #include <memory>

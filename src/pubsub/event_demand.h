@@ -6,7 +6,7 @@
 
 namespace slotkv {
 
-// From format version 3, a control record with the encoded MemberEventClasses of each member that
+// A control record with the encoded MemberEventClasses of each member that
 // has any. A restarted node thus knows those of a member that is silent.
 inline constexpr std::string_view kEventClassesRecordName = "pubsub/event-classes";
 

@@ -8,7 +8,6 @@
 namespace slotkv {
 namespace {
 
-// A proxy of format version 2 skips it.
 std::string_view get_end_effect() {
   static const ByteBuffer kEffect = [] {
     ByteBuffer output;

@@ -8,7 +8,7 @@ void PubSubSender::send_message(const Endpoint& recipient, PubSubPeerMessage::Bo
   peers_.send_message(
       recipient, PeerChannel::kPubSub,
       encode_value(PubSubPeerMessage{map_.get_cluster_id(), run_id_, std::move(body)},
-                   peers_.find_peer_version(recipient).value_or(kFormatVersion2)));
+                   peers_.find_peer_version(recipient).value_or(kMinPeerFormatVersion)));
 }
 
 }  // namespace slotkv

@@ -72,7 +72,6 @@ struct EventRequest {
   friend bool operator==(EventRequest, EventRequest) = default;
 };
 
-// From format version 3.
 struct ProgressRequest {
   ShardId shard_id;
 };
@@ -104,8 +103,6 @@ class PubSubSender {
       : map_(map), peers_(peers), run_id_(run_id) {}
 
   uint64_t get_run_id() const { return run_id_; }
-  // Also to a node of format version 1, which refuses the channel: it may have been upgraded since
-  // its version was learned.
   void send_message(const Endpoint& recipient, PubSubPeerMessage::Body body);
 
  private:

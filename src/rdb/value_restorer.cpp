@@ -30,11 +30,6 @@ class ValueRestorer final : public RdbHandler {
     if (effect_bytes_ > kMaxEffectBytes) {
       return error_ = make_error("ERR the restored value exceeds {} bytes", kMaxEffectBytes);
     }
-    if (element.field_deadline != kNoDeadline) {
-      if (const Status status = check_field_deadline_support(format_version_); !status) {
-        return error_ = status.get_error();
-      }
-    }
     return insert_rdb_element(writer_, key_, type_, element, element_count_++, deadline_) ? Status{}
                                                                                           : error_;
   }

@@ -68,9 +68,9 @@ void RaftFollower::handle_append(const Endpoint& sender, const AppendRequest& re
   const bool knows_incarnation =
       message.header.recipient_incarnation == messenger_.get_incarnation();
   if (request.is_established) {
-    shard_clock_.follow_leader(
-        request.shard_time, knows_incarnation ? find_clock_echo(request, message) : std::nullopt);
-    track_lag(request, message.version, knows_incarnation);
+    shard_clock_.follow_leader(request.shard_time,
+                               knows_incarnation ? request.clock_echo : std::nullopt);
+    track_lag(request, knows_incarnation);
   }
   if (request.is_time_disputed) [[unlikely]] {
     shard_clock_.follow_dispute();
@@ -88,15 +88,6 @@ void RaftFollower::handle_read_index(const ReadIndexReply& reply) {
   shard_clock_.advance_to(log_.get_state_time());
   read_index_barriers_.record_grant(reply.barrier, reply.commit);
   complete_barriers();
-}
-
-// A leader of version 1 sends no echo. It only confirms that its reports arrive promptly.
-std::optional<ClockEcho> RaftFollower::find_clock_echo(const AppendRequest& request,
-                                                       const ReplicationMessage& message) const {
-  if (message.version == kFormatVersion1 && request.is_clock_confirmed) {
-    return shard_clock_.derive_echo(request.shard_time);
-  }
-  return request.clock_echo;
 }
 
 void RaftFollower::complete_barriers() {
@@ -151,16 +142,13 @@ void RaftFollower::accept_entries(const AppendRequest& request, std::span<LogEnt
 }
 
 // The sender led after the echoed reading, and this node was then in its term. If the two are a
-// quorum, no later leader existed at that reading. A leader of version 1 sends no echo.
-void RaftFollower::track_lag(const AppendRequest& request, FormatVersion version,
-                             bool knows_incarnation) {
+// quorum, no later leader existed at that reading.
+void RaftFollower::track_lag(const AppendRequest& request, bool knows_incarnation) {
   const Duration max_lag = config_.replica_read_timeout;
   if (request.clock_echo && knows_incarnation) {
     const bool is_quorum = has_quorum(
         log_, [&](NodeId id) { return id == log_.get_node_id() || id == session_.leader.id; });
     lag_.add_target({request.commit_index, request.clock_echo->reading, is_quorum}, max_lag);
-  } else if (version == kFormatVersion1) {
-    lag_.add_target({request.commit_index, clock_.get_reading()}, max_lag);
   }
   lag_.record_applied_index(std::min(log_.get_commit().index, session_.match_index));
 }
@@ -215,7 +203,6 @@ void RaftFollower::flush_output(bool is_serving) {
       .barrier = entry_barriers_.report_barrier(),
       .wall_time = clock_.get_reading().wall,
       .shard_time = shard_clock_.get_time(),
-      .is_clock_synchronized = shard_clock_.is_synchronized(),
       .memory_limits = resources_.memory_limits,
       .has_state = log_.has_state(),
       .is_disk_healthy = disk_health_.is_healthy(),

@@ -90,9 +90,7 @@ class RaftFollower {
 
   void begin_session(const Endpoint& sender, const ReplicationHeader& header);
   void accept_entries(const AppendRequest& request, std::span<LogEntry> entries, bool is_serving);
-  void track_lag(const AppendRequest& request, FormatVersion version, bool knows_incarnation);
-  std::optional<ClockEcho> find_clock_echo(const AppendRequest& request,
-                                           const ReplicationMessage& message) const;
+  void track_lag(const AppendRequest& request, bool knows_incarnation);
   void complete_barriers();
   std::optional<LogIndex> find_index_for_held_reply() const;
   void request_read_index(bool is_serving);

@@ -54,7 +54,7 @@ void HealthExchange::take_sample(RaftLeader* leader, const Member* primary) {
   sample_time_ = clock_.get_time() + kHealthSampleInterval;
   const Membership& membership = log_.get_committed_membership();
   const NodeId local_id = log_.get_node_id();
-  if (membership.format_version < kFormatVersion2 || membership.find_member(local_id) == nullptr) {
+  if (membership.find_member(local_id) == nullptr) {
     return;
   }
   const LocalDelays delays = measure_local_delays();

@@ -261,24 +261,18 @@ void RaftLeader::handle_reply(const ReplicationHeader& header, const AppendReply
 
 void RaftLeader::record_clock_sample(const ReplicationHeader& header, const AppendReply& reply) {
   shard_clock_.record_wall_time(header.sender_id, reply.wall_time);
-  if (!reply.send_time) {
+  if (!reply.send_time || !reply.clock_report) {
     if (shard_clock_.is_sample_overdue(header.sender_id, reply.wall_time)) [[unlikely]] {
       heartbeat_time_ = clock_.get_time();
     }
     return;
   }
-  // A member of version 1 reports only its shard time. That follows this node's, so it is no count.
-  const ClockReport derived_report{MonotonicTime(reply.shard_time.time_since_epoch()), std::nullopt,
-                                   reply.shard_time};
-  const std::optional<uint64_t> derived_origin_id =
-      reply.is_clock_synchronized ? std::optional<uint64_t>(0) : std::nullopt;
-  shard_clock_.record_sample(
-      {.member_id = header.sender_id,
-       .origin_id = reply.clock_report ? header.sender_incarnation.value : derived_origin_id,
-       .wall_time = reply.wall_time,
-       .report = reply.clock_report.value_or(derived_report),
-       .request_time = *reply.send_time,
-       .receive_time = clock_.get_reading().monotonic});
+  shard_clock_.record_sample({.member_id = header.sender_id,
+                              .origin_id = header.sender_incarnation.value,
+                              .wall_time = reply.wall_time,
+                              .report = *reply.clock_report,
+                              .request_time = *reply.send_time,
+                              .receive_time = clock_.get_reading().monotonic});
 }
 
 // The sender and this node were both in this term after the barrier was requested. If they are a
@@ -388,12 +382,10 @@ void RaftLeader::record_log_progress() {
   disk_health_.record_progress(log_.get_last().index.value, log_.get_commit().index.value);
 }
 
-// Another member must have written what this node could not. Otherwise its disk is no better. A
-// shard of version 1 has no health reports, which would reveal a stall sooner.
+// Another member must have written what this node could not. Otherwise its disk is no better.
 bool RaftLeader::has_failed_disk() const {
   if (!disk_health_.has_failed_write()) [[likely]] {
-    return log_.get_committed_membership().format_version < kFormatVersion2 &&
-           !disk_health_.is_healthy() && is_behind_quorum();
+    return false;
   }
   return std::ranges::any_of(replicators_, [this](const Replicator& replicator) {
     return is_eligible_successor(replicator) &&
@@ -497,6 +489,9 @@ void RaftLeader::confirm_shard_time() {
 void RaftLeader::try_establish() {
   if (log_.get_commit().index < first_index_) {
     return;
+  }
+  if (log_.get_committed_membership().format_version < kMinPeerFormatVersion) [[unlikely]] {
+    return raise_format_version();
   }
   if (!shard_clock_.is_confirmed()) {
     if (!std::exchange(is_waiting_for_clocks_, true)) {

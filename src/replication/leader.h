@@ -28,7 +28,8 @@ class RaftLeader {
   RaftLeader(const RaftLeader&) = delete;
   ~RaftLeader() { shard_clock_.end_leading(); }
 
-  // Whether an entry of this term is committed and the shard clock is set.
+  // Whether an entry of this term is committed, the shard has kMinPeerFormatVersion or a later one,
+  // and the shard clock is set.
   bool is_established() const { return status_.is_established; }
   bool is_serving() const { return status_.is_established && !leadership_transfer_; }
   std::string_view describe_unavailability() const;

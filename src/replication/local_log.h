@@ -92,9 +92,7 @@ class LocalLog {
   CheckpointMetadata describe_state() const;
 
   uint64_t get_state_bytes() const { return state_machine_.get_state_bytes(); }
-  std::unique_ptr<SnapshotSource> open_snapshot() {
-    return state_machine_.open_snapshot(get_committed_membership().format_version);
-  }
+  std::unique_ptr<SnapshotSource> open_snapshot() { return state_machine_.open_snapshot(); }
   void discard_state();
   Status apply_snapshot_chunk(std::string_view chunk);
   // Declares the applied chunks a complete and durable state. Keeps the entries if they contain

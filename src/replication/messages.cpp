@@ -80,9 +80,7 @@ void encode_replication_message(const ReplicationHeader& header, const Replicati
                                 AddressEpoch sender_address_epoch) {
   boost::pfr::for_each_field(header, [&](auto field) { append_fixed(output, field.value); });
   append_versioned_value(output, body, version);
-  if (version > kFormatVersion1) {
-    append_varint(output, sender_address_epoch.value);
-  }
+  append_varint(output, sender_address_epoch.value);
 }
 
 std::optional<ReplicationMessage> decode_replication_message(std::string_view bytes) {
@@ -91,10 +89,8 @@ std::optional<ReplicationMessage> decode_replication_message(std::string_view by
   ReplicationHeader& header = message.header;
   boost::pfr::for_each_field(header,
                              [&](auto& field) { field.value = reader.read_fixed<uint64_t>(); });
-  message.version = read_versioned_value(reader, message.body);
-  if (message.version > kFormatVersion1) {
-    message.sender_address_epoch.value = reader.read_varint();
-  }
+  read_versioned_value(reader, message.body);
+  message.sender_address_epoch.value = reader.read_varint();
   if (reader.has_failed() || !header.shard_id || !header.sender_id || !header.recipient_id ||
       header.sender_id == header.recipient_id || !header.sender_incarnation ||
       !read_trailer(reader, message)) {

@@ -35,13 +35,11 @@ struct AppendRequest {
   // The recipient's `barrier` completes when it applies this term's entry at `barrier_index`.
   BarrierId barrier;
   LogIndex barrier_index;
-  bool is_clock_confirmed = false;  // For version 1: the recipient's shard time is nearly right.
-  bool is_established = false;      // The leader has committed an entry of its term.
-  bool should_campaign = false;     // The leader transfers leadership to the recipient.
-  static constexpr size_t kVersion1FieldCount = 13;
+  bool unused_flag = false;             // Keeps the offsets of the later fields.
+  bool is_established = false;          // The leader has committed an entry of its term.
+  bool should_campaign = false;         // The leader transfers leadership to the recipient.
   std::optional<ClockEcho> clock_echo;  // In heartbeats only.
-  static constexpr size_t kVersion2FieldCount = 14;
-  bool is_time_disputed = false;  // See ShardClock::is_disputed.
+  bool is_time_disputed = false;        // See ShardClock::is_disputed.
 
   bool is_valid() const;
 };
@@ -59,13 +57,12 @@ struct AppendReply {
   BarrierId barrier;  // The latest incomplete barrier, or zero.
   UnixTime wall_time;
   UnixTime shard_time;
-  bool is_clock_synchronized = false;
+  bool unused_flag = false;  // Keeps the offsets of the later fields.
   MemoryLimits memory_limits;
   bool has_state = true;
   bool is_disk_healthy = true;
   bool is_serving = false;
   bool requests_leadership = false;
-  static constexpr size_t kVersion1FieldCount = 17;
   std::optional<ClockReport> clock_report;  // Accompanies `send_time`.
   bool is_copier_backlogged = false;
   std::optional<NodeProfile> profile;  // In about one reply per heartbeat.
@@ -77,7 +74,6 @@ struct AppendReply {
 // then knows that no later term had begun when `barrier` was requested. Any other stays silent.
 struct ReadIndexRequest {
   BarrierId barrier;
-  static constexpr size_t kVersion2FieldCount = 1;
   std::optional<UnixTime> wall_time;  // Reveals a pause that the leader's clocks have missed.
 
   bool is_valid() const;
@@ -101,18 +97,15 @@ struct VoteRequest {
 struct VoteReply {
   ExchangeId campaign_id;
   bool is_granted = false;
-  static constexpr size_t kVersion1FieldCount = 2;
   // Tells a candidate that it no longer needs a majority of the former voters.
   LogPosition committed_membership_position;
-  static constexpr size_t kVersion2FieldCount = 3;
   // The voter's AddressTable, so that a leader knows every epoch that a quorum has stored.
   std::vector<MemberAddress> moved_members;
 };
 
 // From a node that does not trust its disk.
 struct ProbeRequest {
-  bool is_forced = false;  // An operator has forced recovery on the sender.
-  static constexpr size_t kVersion1FieldCount = 1;
+  bool is_forced = false;         // An operator has forced recovery on the sender.
   std::optional<CleanStop> stop;  // Found on the sender's disk.
 };
 
@@ -124,11 +117,9 @@ struct ProbeReply {
   bool is_leader = false;
   bool is_damaged = false;  // The sender knows that it lost data, and has not recovered yet.
   std::optional<LogPosition> floor;
-  static constexpr size_t kVersion1FieldCount = 7;
   bool is_recovering = false;              // The sender's disk may be an old copy.
   LogPosition missed_membership_position;  // See HardState.
   bool confirms_stop = false;              // The asker's disk is current (stop_witness.h).
-  static constexpr size_t kVersion2FieldCount = 10;
   bool has_moved = false;       // The sender's member may still run at its former address.
   bool is_unconfirmed = false;  // A forced recovery may have discarded the sender.
   bool is_former_address_fenced = false;  // See MembershipEvidence.
@@ -182,7 +173,6 @@ enum class AddressNoticeKind : uint8_t {
 struct AddressNotice {
   AddressNoticeKind kind = AddressNoticeKind::kRequest;
   std::vector<MemberAddress> moved_members;
-  static constexpr size_t kVersion2FieldCount = 2;
   bool is_tentative = false;  // The sender has moved, and may be a copy of a running member.
 
   bool is_valid() const { return kind <= AddressNoticeKind::kRefusal; }
@@ -208,10 +198,9 @@ struct ReplicationHeader {
 struct ReplicationMessage {
   ReplicationHeader header;
   ReplicationBody body;
-  std::vector<LogEntry> entries;  // What follows an AppendRequest or a FetchReply.
-  std::string_view chunk_data;    // What follows a SnapshotChunk. Points into the input.
-  FormatVersion version = kLatestFormatVersion;  // Fields that it lacks have their defaults.
-  AddressEpoch sender_address_epoch;             // Follows the body, from version 2.
+  std::vector<LogEntry> entries;      // What follows an AppendRequest or a FetchReply.
+  std::string_view chunk_data;        // What follows a SnapshotChunk. Points into the input.
+  AddressEpoch sender_address_epoch;  // Follows the body.
 };
 
 // Encodes everything but the entries or the chunk data, which the caller sends after it.

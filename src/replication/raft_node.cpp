@@ -78,20 +78,6 @@ void RaftNode::finish_loading(const HardState& hard_state, DiskTrust trust) {
   }
 }
 
-Status RaftNode::verify_stored_identity() const {
-  const Member* member = log_.find_member(get_node_id());
-  if (member != nullptr && member->address != address_ &&
-      log_.get_committed_membership().format_version == kFormatVersion1) {
-    return make_error(
-        "the data directory belongs to the node at {} with peer-port={}, but this node is at {} "
-        "with peer-port={}; use that address until its shard is upgraded, or an empty data "
-        "directory",
-        format_endpoint(member->address.get_client_endpoint()), member->address.peer_port,
-        format_endpoint(address_.get_client_endpoint()), address_.peer_port);
-  }
-  return {};
-}
-
 void RaftNode::join_shard(ShardId shard_id) {
   log_info("joining shard {} as node {}", format_identifier(shard_id),
            format_identifier(initial_node_id_));
@@ -205,8 +191,7 @@ void RaftNode::leave_term(std::string_view reason) {
 void RaftNode::record_clean_stop() {
   const ShardPeer* leader = follower_.find_leader();
   if (!recovery_ && log_.has_state() && leader != nullptr &&
-      stop_witness_.has_replied(leader->incarnation) && forms_blocking_pair(log_, leader->id) &&
-      log_.get_committed_membership().format_version >= kFormatVersion2) {
+      stop_witness_.has_replied(leader->incarnation) && forms_blocking_pair(log_, leader->id)) {
     log_info("a voter is down: {} will confirm this clean stop at the next start",
              format_endpoint(leader->endpoint));
     leave_term("it is stopping");
@@ -224,8 +209,7 @@ void RaftNode::query_member_at(NodeId id, const Endpoint& endpoint) {
 // If the shard knows this node at another address or under a later epoch, another process may have
 // voted in its name. So the node continues as a new incarnation with an old disk.
 void RaftNode::adopt_address_changes() {
-  const bool has_moved =
-      is_configured_ && address_exchange_.has_moved(address_) && verify_stored_identity();
+  const bool has_moved = is_configured_ && address_exchange_.has_moved(address_);
   if (has_moved || messenger_.is_displaced()) {
     RecoveringMember state = recovery_ ? recovery_->get_state() : RecoveringMember{};
     state.has_moved = state.has_moved || has_moved;

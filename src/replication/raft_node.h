@@ -26,7 +26,6 @@ class RaftNode {
            PeerSender& peers, DiskQueue& disk, ClockReading now, uint64_t random_seed);
 
   void finish_loading(const HardState& hard_state, DiskTrust trust);
-  Status verify_stored_identity() const;
 
   void set_time(ClockReading now) {
     clock_.set_reading(now);

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "replication/quorum.h"
+#include "util/features.h"
 #include "util/log.h"
 #include "util/recovery_epoch.h"
 
@@ -26,7 +27,8 @@ bool may_hold_abandoned_handoff(std::span<const RecoveryReport> reports, Term la
   if (!has_quorum_of_logs(reports)) {
     return true;
   }
-  return reports.front().reply.committed_membership.format_version < kFormatVersion3
+  return !kHandoffApprovalsFeature.is_enabled(
+             reports.front().reply.committed_membership.format_version)
              ? published_term > last_term
              : get_recovery_epoch(published_term.value) > get_recovery_epoch(last_term.value);
 }
@@ -227,11 +229,7 @@ bool LogRecovery::acquire_epoch(std::span<const RecoveryReport> reports) {
   if (messenger_.holds_epoch()) {
     return true;
   }
-  const auto has_version3 = [](const ProbeReply& reply) {
-    return reply.committed_membership.format_version >= kFormatVersion3;
-  };
-  if (std::ranges::none_of(reports, has_version3, &RecoveryReport::reply) ||
-      std::ranges::any_of(reports, &ProbeReply::confirms_stop, &RecoveryReport::reply)) {
+  if (std::ranges::any_of(reports, &ProbeReply::confirms_stop, &RecoveryReport::reply)) {
     messenger_.set_held_epoch(log_.get_address_epoch());
     return true;
   }

@@ -53,8 +53,6 @@ void ReplicatedLog::finish_loading(const HardState& hard_state, DiskTrust trust)
   node_->finish_loading(hard_state, trust);
 }
 
-Status ReplicatedLog::verify_stored_identity() const { return node_->verify_stored_identity(); }
-
 void ReplicatedLog::set_time(ClockReading now) { node_->set_time(now); }
 
 void ReplicatedLog::set_timeout_extension(Duration extension) {
@@ -232,11 +230,6 @@ Status ReplicatedLog::remove_surplus_member(NodeId id, size_t min_voter_count) {
 
 Status ReplicatedLog::replace_member(NodeId old_id, NodeId new_id, const NodeAddress& address) {
   SLOTKV_RETURN_IF_ERROR(require_primary(*node_));
-  if (get_format_version() < kFormatVersion2) {
-    return make_error(
-        "ERR shard_format_version={} has no replacement record: finish the upgrade first",
-        get_format_version());
-  }
   return request_member_replacement(*node_->find_leader(), old_id, new_id, address,
                                     /*is_automatic=*/false);
 }
@@ -358,11 +351,7 @@ UnixTime ReplicatedLog::get_shard_time() const { return node_->get_shard_clock()
 bool ReplicatedLog::is_time_confirmed() const { return node_->get_shard_clock().is_confirmed(); }
 
 std::optional<UnixTime> ReplicatedLog::compute_max_primary_time() const {
-  const std::optional<UnixTime> bound = node_->get_shard_clock().compute_upper_bound();
-  // A primary of version 1 sends no echo, so only the wall clock reveals a delayed report.
-  return bound && get_format_version() == kFormatVersion1
-             ? std::max(*bound, node_->get_clock().get_reading().wall)
-             : bound;
+  return node_->get_shard_clock().compute_upper_bound();
 }
 
 bool ReplicatedLog::is_time_estimate_recent() const {

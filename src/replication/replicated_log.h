@@ -43,9 +43,6 @@ class ReplicatedLog : public StoredStateLoader {
   Status load_checkpoint_metadata(const CheckpointMetadata& metadata) override;
   Status load_entry(LogEntry entry) override;
   void finish_loading(const HardState& hard_state, DiskTrust trust) override;
-  // Fails if the loaded identity belongs to another address in a shard of format version 1. The
-  // node must then not run, because two processes could vote under one identity.
-  Status verify_stored_identity() const;
 
   // Inputs and outputs.
 
@@ -136,7 +133,7 @@ class ReplicatedLog : public StoredStateLoader {
   Status remove_surplus_member(NodeId id, size_t min_voter_count);
   // Records the replacement of the voter `old_id` in the log. Every later primary continues it.
   Status replace_member(NodeId old_id, NodeId new_id, const NodeAddress& address);
-  // The same with MemberReplacement::is_automatic. Requires a kPrimary of format version 2.
+  // The same with MemberReplacement::is_automatic. Requires a kPrimary.
   Status start_repair(NodeId old_id, NodeId new_id, const NodeAddress& address);
   // If the members that answer are no quorum, the others are removed.
   Status force_recovery(ForcedRecovery request);

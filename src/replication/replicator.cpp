@@ -5,7 +5,6 @@
 namespace slotkv {
 namespace {
 
-constexpr Duration kMaxConfirmedClockLag = 100ms;
 // Beyond this size, the cost of a message is negligible beside that of its bytes.
 constexpr size_t kMaxCoalescedBytes = 128 * kKiB;
 constexpr int kMaxCoalescedIntervalCount = 4;
@@ -66,7 +65,6 @@ void Replicator::handle_incarnation(IncarnationId incarnation) {
   exchange_id_ = first_valid_exchange_id_ = messenger_.allocate_exchange_id();
   match_index_ = {};
   barrier_ = {};
-  is_clock_confirmed_ = false;
   last_reply_.reset();
   if (is_sending_snapshot()) {
     progress_ = ProbeState{};
@@ -95,8 +93,6 @@ bool Replicator::handle_reply(IncarnationId incarnation, const AppendReply& repl
     profile_ = reply.profile;
   }
   detector_.record_message();
-  is_clock_confirmed_ = shard_clock_.is_confirmed() &&
-                        shard_clock_.get_time() - reply.shard_time <= kMaxConfirmedClockLag;
   if (reply.send_time) {
     detector_.record_round_trip(clock_.get_reading().monotonic - *reply.send_time);
   }
@@ -257,7 +253,6 @@ void Replicator::send_request(bool should_campaign) {
       .send_time = needs_reply ? std::optional(clock_.get_reading().monotonic) : std::nullopt,
       .barrier = barrier_,
       .barrier_index = barrier_index_,
-      .is_clock_confirmed = is_clock_confirmed_,
       .is_established = leader_.is_established,
       .should_campaign = should_campaign,
       .clock_echo = needs_heartbeat_ ? shard_clock_.make_echo(peer_.id, peer_.incarnation.value)

@@ -142,19 +142,6 @@ void ShardClock::begin_gap() {
   gap_end_time_ = reading_.monotonic;
 }
 
-std::optional<ClockEcho> ShardClock::derive_echo(UnixTime reported_time) {
-  if (estimate_ && !is_plausible(estimate_, TimeInterval::from_reading(reported_time))) {
-    // Reports that waited, during a pause or on a cut link, arrive together.
-    first_late_report_time_ = first_late_report_time_.value_or(reading_.monotonic);
-    if (reading_.monotonic - *first_late_report_time_ <= max_heartbeat_gap_) {
-      is_synchronized_ = false;
-      return std::nullopt;
-    }
-  }
-  first_late_report_time_.reset();
-  return ClockEcho{reading_, reported_time};
-}
-
 void ShardClock::adopt_echo(const ClockEcho& echo) {
   const Duration age = reading_.monotonic - echo.reading.monotonic;
   if (age < Duration{} || (echo_ && echo.reading.monotonic < echo_->reading.monotonic)) {

@@ -53,8 +53,6 @@ class ShardClock {
   // The leader gives no echo while it disputes the time, and the local clocks may be the wrong
   // ones. Until the next echo, the time follows the leader's reports and has no upper bound.
   void follow_dispute();
-  // Stands in for the echo of a version 1 leader, which only says that its reports were punctual.
-  std::optional<ClockEcho> derive_echo(UnixTime reported_time);
 
   // For a leader.
 
@@ -109,7 +107,6 @@ class ShardClock {
 
   UnixTime lower_bound_;
   std::optional<ClockEcho> echo_;
-  std::optional<MonotonicTime> first_late_report_time_;  // Of consecutive ones, from version 1.
 
   std::optional<ClockWitnesses> witnesses_;       // Present while this node leads.
   std::optional<ClockSample> first_step_sample_;  // The first one that called for a forward step.

@@ -5,7 +5,8 @@
 namespace slotkv {
 
 FormatVersion ShardMessenger::get_message_version(const Endpoint& peer) const {
-  const FormatVersion shard_version = log_.get_latest_membership().format_version;
+  const FormatVersion shard_version =
+      std::max(log_.get_latest_membership().format_version, kMinPeerFormatVersion);
   return shard_version == kLatestFormatVersion
              ? shard_version
              : std::max(shard_version, peers_.find_peer_version(peer).value_or(shard_version));

@@ -4,7 +4,6 @@
 #include <string_view>
 
 #include "util/byte_buffer.h"
-#include "util/format_version.h"
 #include "wal/log_entry.h"
 
 namespace slotkv {
@@ -47,7 +46,7 @@ class StateMachine {
 
   // An estimate of the size of the state. It only affects when checkpoints start.
   virtual uint64_t get_state_bytes() const = 0;
-  virtual std::unique_ptr<SnapshotSource> open_snapshot(FormatVersion format_version) = 0;
+  virtual std::unique_ptr<SnapshotSource> open_snapshot() = 0;
   // Empties the state before a snapshot is received, so that a node never holds two copies.
   virtual void clear_state() = 0;
   virtual Status apply_snapshot_chunk(std::string_view chunk) = 0;

@@ -78,7 +78,7 @@ Status Server::load_node() {
     if (*outcome == LoadOutcome::kLoaded) {
       log_info("loaded data directory {} in {} ms", settings_.data_directory,
                (read_monotonic_clock() - start_time) / 1ms);
-      return node_->verify_stored_identity();
+      return {};
     }
   }
   return make_error("data directory {} corrupts newly written files", settings_.data_directory);

@@ -15,14 +15,6 @@ struct UnitLimits {
   uint64_t max_total_bytes = 0;  // Those, the undo records and the copies of the effects.
 };
 
-// Fails unless a shard of `version` can store field deadlines.
-inline Status check_field_deadline_support(FormatVersion version) {
-  if (version < kFormatVersion2) {
-    return Error{"ERR field TTLs need a shard of format version 2: finish the upgrade first"};
-  }
-  return {};
-}
-
 // The control record that says where served keys came from. delete_all_keys deletes it with them.
 inline constexpr std::string_view kKeyOriginsRecordName = "transfer/origins";
 
@@ -101,7 +93,6 @@ class KeyWriter : public KeyReader {
   // amortized time proportional to bytes.size().
   void write_string_range(const SlotKey& key, size_t offset, std::string_view bytes);
   // Replaces `count` bytes of a live string with `bytes`, which must not be empty or point into it.
-  // The shard and all open copiers must have format version 2.
   void splice_string(const SlotKey& key, size_t offset, size_t count, std::string_view bytes);
 
   // Returns whether the key was live.
@@ -117,7 +108,7 @@ class KeyWriter : public KeyReader {
   void rename_key(const SlotKey& source, const SlotKey& destination);
 
   // The key must be a live hash, or not live, which creates a hash. Returns whether the field is
-  // new. A field deadline must satisfy check_field_liveness, and needs format version 2.
+  // new. A field deadline must satisfy check_field_liveness.
   bool set_hash_field(const SlotKey& key, std::string_view name, std::string_view value,
                       UnixTime deadline = kNoDeadline);
   // Equals set_hash_field for each pair, but creates a small hash with a single effect. Returns the

@@ -137,7 +137,7 @@ class Keyspace {
 
   // Notifications. They are effects of the open batch, so a rollback discards them.
 
-  // Selects the events that are recorded. Any class requires format version 2.
+  // Selects the events that are recorded.
   void set_event_classes(KeyEventFlags classes) { event_classes_ = classes; }
   bool records_events(KeyEventFlags classes) const { return (event_classes_ & classes) != 0; }
   void record_event(KeyEvent event, std::string_view key) {
@@ -175,8 +175,6 @@ class Keyspace {
   void roll_back_batches();
 
   bool has_open_copiers() const { return !copiers_.is_empty(); }
-  // The latest format whose effects the receiver of every open copier can apply.
-  FormatVersion get_min_copier_version() const { return copiers_.get_min_format_version(); }
   // Reports a sealed batch of requests to the pacers of the open copiers.
   void pace_copiers(const BatchSample& batch) { copiers_.record_batch(batch); }
   void set_replica_backlogged(bool is_backlogged) {

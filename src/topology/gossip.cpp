@@ -15,8 +15,8 @@ std::string encode_message(const ClusterMap& map, GossipMessage::Body body,
   return encode_value(GossipMessage{map.get_cluster_id(), std::move(body)}, max_version);
 }
 
-// A node of version 1 gets records without their newer fields. Such a copy loses against the
-// complete record in a merge, so digests restore the fields wherever it is forwarded.
+// A node of an earlier version gets records without their newer fields. Such a copy loses against
+// the complete record in a merge, so digests restore the fields wherever it is forwarded.
 FormatVersion get_peer_version(const PeerSender& peers, const Endpoint& peer) {
   return peers.find_peer_version(peer).value_or(kLatestFormatVersion);
 }

@@ -47,7 +47,7 @@ struct GossipMessage {
     uint64_t term = 0;
     uint64_t nonce = 0;
   };
-  // Sent only by a node that knows of no such repair. A version 1 node drops both messages.
+  // Sent only by a node that knows of no such repair.
   struct MembershipReply {
     uint64_t nonce = 0;
     NodeId sender_id;
@@ -58,7 +58,7 @@ struct GossipMessage {
     SpareId spare_id;
     ShardRecord shard;
     static constexpr size_t kVersion2FieldCount = 2;
-    // Set by a shard of version 3, so that a spare that could not read its log drops the claim.
+    // Lets a spare that could not read its log drop the claim.
     std::optional<UnixTime> shard_time;
   };
   // The spare's durable record. It grants the claim of the shard that it names.
@@ -76,7 +76,6 @@ struct GossipMessage {
     Endpoint endpoint;
   };
   // From a shard whose forced recovery has lost a handoff, to its target (node/handoff_verifier.h).
-  // A node of version 1 or 2 drops both messages.
   struct OwnershipQuery {
     std::vector<AssignedRange> assignments;
   };
@@ -84,8 +83,7 @@ struct GossipMessage {
     std::vector<AssignedRange> activated_assignments;
     std::vector<AssignedRange> unknown_assignments;  // The sender is not prepared for them either.
   };
-  // From a recovered shard's primary to every other shard (node/handoff_survey.h). A node of
-  // version 1 or 2 drops both messages.
+  // From a recovered shard's primary to every other shard (node/handoff_survey.h).
   struct AssignmentQuery {
     ShardId shard_id;
     uint64_t term = 0;

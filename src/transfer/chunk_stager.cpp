@@ -56,8 +56,7 @@ Result<StepProgress> ChunkStager::stage_effects(const IncomingMigration& job,
     undo_bytes_by_index_[environment.next_log_index] +=
         subtract_saturating(measure_undo_bytes(keyspace), old_undo_bytes);
     offset += step_bytes;
-    if (offset < effects.size() && environment.format_version >= kFormatVersion3 &&
-        is_at_undo_limit()) {
+    if (offset < effects.size() && is_at_undo_limit()) {
       keyspace.set_record(record_name, encode_value(offset));
       return StepProgress::kPending;
     }

@@ -8,7 +8,7 @@ namespace slotkv {
 
 // Applies migration chunks, and bounds the memory that they hold until they commit. An effect of a
 // few bytes can keep a whole entry for undo, so that memory is measured, and a chunk can take
-// several commits. The offset within it is replicated. Before format version 3, no chunk is split.
+// several commits. The offset within it is replicated.
 class ChunkStager {
  public:
   struct StagingSavepoint {

@@ -10,7 +10,7 @@
 
 namespace slotkv {
 
-// Returns nothing before format version 3.
+// Returns nothing until a primary has written the record.
 std::optional<std::vector<ShardId>> read_discoverable_shards(const Keyspace& keyspace);
 void write_discoverable_shards(Keyspace& keyspace, const std::vector<ShardId>& ids);
 bool is_shard_discoverable(const Keyspace& keyspace, ShardId id);

@@ -4,6 +4,7 @@
 #include "transfer/import_origins.h"
 #include "transfer/import_records.h"
 #include "transfer/import_supervisor.h"
+#include "util/features.h"
 #include "util/slot_filter.h"
 
 namespace slotkv {
@@ -28,11 +29,7 @@ Status check_name(std::string_view kind, std::string_view name,
   return {};
 }
 
-Status check_origin(const ImportOrigin& origin, FormatVersion format_version) {
-  if (format_version < kFormatVersion3) {
-    return make_error("ERR ORIGIN needs format version 3, but the shard has version {}",
-                      format_version);
-  }
+Status check_origin(const ImportOrigin& origin) {
   if (origin.value.size() > kMaxOriginValueBytes) {
     return make_error("ERR the origin value must have at most {} bytes, but has {}",
                       kMaxOriginValueBytes, origin.value.size());
@@ -139,6 +136,7 @@ Status ImportJobs::apply_command(ClientId client_id, const ImportCommand& comman
   if (!job || job->is_committing) {
     return describe_closed_import(command.job_id);
   }
+  SLOTKV_RETURN_IF_ERROR(kTransfersFeature.check_enabled(context_.environment.format_version));
   SLOTKV_RETURN_IF_ERROR(check_name("source name", command.source_name));
   ImportSession& session = sessions_.register_source(client_id, *job);
   ImportSession::BatchProgress& batch = session.batch;
@@ -239,7 +237,7 @@ Result<StepProgress> ImportJobs::commit_import(std::string_view id, uint64_t com
                                                const std::optional<ImportOrigin>& origin,
                                                std::optional<uint64_t> expected_origins_digest) {
   if (origin) {
-    SLOTKV_RETURN_IF_ERROR(check_origin(*origin, context_.environment.format_version));
+    SLOTKV_RETURN_IF_ERROR(check_origin(*origin));
   }
   const ImportJob* job = context_.jobs.imports.find_by_id(id);
   if (!job) {
@@ -259,6 +257,7 @@ Result<StepProgress> ImportJobs::commit_import(std::string_view id, uint64_t com
   SLOTKV_RETURN_IF_ERROR(
       check_command_count(id, sessions_.count_applied_commands(*job), command_count));
   if (!job->is_committing) {
+    SLOTKV_RETURN_IF_ERROR(kTransfersFeature.check_enabled(context_.environment.format_version));
     const uint64_t staged_bytes = get_staged_bytes(context_.keyspace, job->number);
     SLOTKV_RETURN_IF_ERROR(add_full_code(context_.budget.check_serving_headroom(staged_bytes)));
     context_.jobs.imports.modify_record(*job, [&](ImportJob& record) {

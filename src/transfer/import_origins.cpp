@@ -144,13 +144,6 @@ std::vector<SlotOrigin> read_import_origins(const Keyspace& keyspace) {
       .value_or(std::vector<SlotOrigin>{{.slots = {{kAllSlots}}, .is_uncertain = true}});
 }
 
-bool has_import_origin(const Keyspace& keyspace, const JobTable& jobs, const SlotSet& slots) {
-  std::vector<SlotOrigin> entries = read_import_origins(keyspace);
-  derive_import_origins(jobs, slots, entries);
-  return std::ranges::any_of(entries,
-                             [&](const SlotOrigin& entry) { return entry.slots.overlaps(slots); });
-}
-
 uint64_t compute_origins_digest(const Keyspace& keyspace, const JobTable& jobs,
                                 const SlotSet& slots) {
   std::string bytes = encode_value(slots);

@@ -25,8 +25,6 @@ inline constexpr std::string_view kCliOriginAnnotation = "+origin";
 
 // Oldest first.
 std::vector<SlotOrigin> read_import_origins(const Keyspace& keyspace);
-// Includes the origins that a handoff would derive from `jobs`.
-bool has_import_origin(const Keyspace& keyspace, const JobTable& jobs, const SlotSet& slots);
 // Changes whenever `slotkv import`, or another commit with an origin, publishes one of `slots`. It
 // covers `slots` itself, and fits in a RESP integer.
 uint64_t compute_origins_digest(const Keyspace& keyspace, const JobTable& jobs,

@@ -76,11 +76,8 @@ void publish_import(TransferContext& context, const ImportJob& job) {
   }
   log_info("import '{}' publishes {} keys: conflict_count={}", job.id, counters.key_count,
            conflicts.key_count);
-  EndedImport result{.is_committed = true, .published = counters};
-  if (context.environment.format_version >= kFormatVersion2) {
-    result.conflicts = std::move(conflicts);
-  }
-  end_import(context, job, std::move(result));
+  end_import(context, job,
+             {.is_committed = true, .published = counters, .conflicts = std::move(conflicts)});
 }
 
 void roll_back_import(TransferContext& context, const ImportJob& job, std::string reason) {

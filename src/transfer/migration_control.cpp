@@ -114,9 +114,6 @@ std::vector<MigrationSummary> MigrationControl::list_migrations() const {
 }
 
 Status MigrationControl::add_slot_group(const SlotGroup& group) {
-  if (context_.environment.format_version < kFormatVersion2) {
-    return Error{"slot groups need format version 2 on every member: finish the upgrade first"};
-  }
   const std::vector<SlotGroup> groups = read_slot_groups(context_.keyspace);
   SLOTKV_RETURN_IF_ERROR(check_new_group(groups, group));
   if (std::ranges::count(groups, group) > 0) {

@@ -63,6 +63,7 @@ std::string describe_timeout(const TransferContext& context, const OutgoingMigra
 }  // namespace
 
 Status MigrationSource::check_can_migrate(const SlotSet& slots, size_t new_job_count) const {
+  SLOTKV_RETURN_IF_ERROR(context_.check_transfers_enabled());
   SLOTKV_RETURN_IF_ERROR(check_whole_groups(slots));
   if (const OutgoingMigration* job = context_.jobs.find_outgoing(slots)) {
     const std::vector<Slot> candidates = slots.list_slots();
@@ -174,9 +175,6 @@ void MigrationSource::approve_handoff(const OutgoingMigration& job) {
   if (const Status status = check_fingerprints_fit_handoff(context_.keyspace); !status) {
     return decide_job(job, MigrationOutcome::kFailed, status.get_error().message);
   }
-  if (context_.environment.format_version < kFormatVersion3) {
-    return decide_job(job, MigrationOutcome::kSuccess, {});
-  }
   context_.jobs.outgoing.modify_record(job, [&](OutgoingMigration& record) {
     record.state = SourceState::kApproved;
     record.update_time = context_.environment.shard_time;
@@ -194,19 +192,15 @@ void MigrationSource::decide_job(const OutgoingMigration& job, MigrationOutcome 
     for (const Slot slot : job.slots.list_slots()) {
       context_.keyspace.set_slot_status(slot, {SlotState::kAbsent, job.epoch, job.peer_shard_id});
     }
-    if (context_.environment.format_version >= kFormatVersion2) {
-      slot_records = {extract_slot_groups(context_.keyspace, job.slots),
-                      extract_import_fingerprints(context_.keyspace, job.slots),
-                      extract_import_origins(context_.keyspace, job.slots)};
-    }
-    if (context_.environment.format_version >= kFormatVersion3) {
-      const TransferEnvironment& environment = context_.environment;
-      slot_records.message_dependencies =
-          select_dependencies(read_dependencies(context_.keyspace.get_records()), UINT64_MAX);
-      slot_records.message_dependencies.push_back(
-          {environment.shard_id, environment.primary_term, environment.next_log_index});
-      derive_import_origins(context_.jobs, job.slots, slot_records.import_origins);
-    }
+    const TransferEnvironment& environment = context_.environment;
+    slot_records = {
+        extract_slot_groups(context_.keyspace, job.slots),
+        extract_import_fingerprints(context_.keyspace, job.slots),
+        extract_import_origins(context_.keyspace, job.slots),
+        select_dependencies(read_dependencies(context_.keyspace.get_records()), UINT64_MAX)};
+    slot_records.message_dependencies.push_back(
+        {environment.shard_id, environment.primary_term, environment.next_log_index});
+    derive_import_origins(context_.jobs, job.slots, slot_records.import_origins);
   } else {
     change_slot_states(job.slots, SlotState::kMigrating, SlotState::kStable);
   }
@@ -327,6 +321,9 @@ void MigrationSource::run_undecided_timers(const OutgoingMigration& job) {
   if (context_.cluster_map.is_shard_removed(job.peer_shard_id)) {
     return decide_job(job, MigrationOutcome::kFailed, "the target shard was removed");
   }
+  if (const Status status = context_.check_transfers_enabled(); !status) {
+    return decide_job(job, MigrationOutcome::kFailed, status.get_error().message);
+  }
   const bool awaits_operator =
       job.state == SourceState::kAnnounced || job.state == SourceState::kPrepared;
   if (!awaits_operator && context_.poll_deadline(session.last_contact_time + timeout)) {
@@ -428,7 +425,7 @@ void MigrationSource::handle_message(const TransferSender& sender,
     return decide_job(*job, MigrationOutcome::kCancelled,
                       "cancelled by CLUSTER SETSLOT STABLE on the target");
   }
-  if (const Status status = check_target(*job, sender); !status) {
+  if (const Status status = check_target(sender); !status) {
     return decide_job(*job, MigrationOutcome::kFailed, status.get_error().message);
   }
   // kAnnounced has no timeout, and the slot is unavailable while the target is prepared.
@@ -442,30 +439,14 @@ void MigrationSource::handle_message(const TransferSender& sender,
     return;
   }
   session.target_epoch = target_epoch;
-  session.target_format_version = sender.format_version;
   handle_acknowledgement(*job, progress);
   if (progress.requested_step == RequestedStep::kCommit && job->can_roll_back()) {
     allow_handoff(*job);
   }
 }
 
-Status MigrationSource::check_target(const OutgoingMigration& job,
-                                     const TransferSender& target) const {
-  if (target.format_version < kFormatVersion2) {
-    if (const auto groups = read_slot_groups(context_.keyspace, job.slots); !groups.empty()) {
-      return make_error(
-          "slot group '{}' cannot move to a shard of format version {}: finish the upgrade first",
-          groups.front().name, target.format_version);
-    }
-  }
-  if (target.format_version < kFormatVersion3 &&
-      context_.environment.format_version >= kFormatVersion3 &&
-      has_import_origin(context_.keyspace, context_.jobs, job.slots)) {
-    return make_error(
-        "imported slots cannot move to a shard of format version {}, which would lose their "
-        "origins: finish the upgrade first",
-        target.format_version);
-  }
+Status MigrationSource::check_target(const TransferSender& target) const {
+  SLOTKV_RETURN_IF_ERROR(context_.check_transfers_enabled(target.format_version));
   return context_.check_clock_skew(target);
 }
 
@@ -497,7 +478,7 @@ void MigrationSource::handle_acknowledgement(const OutgoingMigration& job,
   if (job.state == SourceState::kFrozen && progress.state == TargetState::kPrepared &&
       window.is_empty()) {
     if (const RecoveryEpoch epoch = get_recovery_epoch(context_.environment.primary_term);
-        epoch != RecoveryEpoch{} && context_.environment.format_version >= kFormatVersion3) {
+        epoch != RecoveryEpoch{}) {
       context_.keyspace.set_record(make_epoch_record_name(job), encode_value(epoch.value));
     }
     if (job.is_manual) {

@@ -62,7 +62,6 @@ class MigrationSource {
     bool is_accepted = false;  // The target has reserved its budget.
     bool is_target_busy = false;
     uint64_t target_bytes_per_second = kUnlimitedRate;
-    FormatVersion target_format_version = kFormatVersion1;
     RecoveryEpoch target_epoch;           // The latest in the target's progress messages.
     RecoveryEpoch prepared_target_epoch;  // In which the target has acknowledged the latest seal.
     std::unique_ptr<SlotCopier> copier;
@@ -84,7 +83,7 @@ class MigrationSource {
   // The reasons for refusing `request` that no other job's end can remove.
   Status check_pull_request(const PullRequest& request) const;
   // Fails if the shard of `target` cannot take over the slots of `job`.
-  Status check_target(const OutgoingMigration& job, const TransferSender& target) const;
+  Status check_target(const TransferSender& target) const;
   // Fails if a forced recovery of the target may have lost the copy that it has prepared.
   Status check_target_prepared(const OutgoingMigration& job);
   void set_state(const OutgoingMigration& job, SourceState state);

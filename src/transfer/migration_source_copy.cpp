@@ -125,11 +125,8 @@ void MigrationSource::send_chunks() {
         backlog_bytes + std::min(pacer.get_iteration_bytes(session->is_target_busy),
                                  RateLimiter::compute_burst_bytes(
                                      bytes_per_second, context_.environment.host.tick_duration));
-    // A target of an earlier format version holds the undo records of a whole chunk at once.
-    const size_t max_extra_bytes =
-        session->target_format_version >= kFormatVersion3 ? context_.config.max_window_bytes : 0;
     const size_t max_chunk_bytes =
-        max_sent_bytes - sent_bytes + std::min(excess_bytes, max_extra_bytes);
+        max_sent_bytes - sent_bytes + std::min(excess_bytes, context_.config.max_window_bytes);
     if (send_next_chunk(*job, *session, std::min(paced_bytes, max_chunk_bytes),
                         handoffs.admits_handoff(job->peer_shard_id))) {
       handoffs.add_frozen_job();
@@ -151,8 +148,7 @@ void MigrationSource::send_chunks() {
 bool MigrationSource::send_next_chunk(const OutgoingMigration& job, Session& session,
                                       size_t target_bytes, bool may_seal) {
   if (!session.copier) {
-    session.copier = std::make_unique<SlotCopier>(context_.keyspace, job.slots, kMaxBacklogBytes,
-                                                  session.target_format_version);
+    session.copier = std::make_unique<SlotCopier>(context_.keyspace, job.slots, kMaxBacklogBytes);
     session.copier->get_pacer().set_min_stall_timeout(kTargetStallTimeout);
   }
   ByteBuffer effects;
@@ -183,7 +179,7 @@ void MigrationSource::send_new_chunk(const OutgoingMigration& job, Session& sess
     session.retry_timer.restart_timer(context_.environment.now, kMinTransferRetryInterval);
   }
   session.window.append_chunk(std::move(effects), sealed_key_count);
-  if (!sealed_key_count || context_.environment.format_version < kFormatVersion3) {
+  if (!sealed_key_count) {
     return send_data(job, session, session.window.get_sent_count() - 1);
   }
   // The target prepares while the freeze commits. Its copy is served only after the approval, which

@@ -131,6 +131,11 @@ void MigrationTarget::abort_job(const IncomingMigration& job, const std::string&
 }
 
 void MigrationTarget::handle_message(const TransferSender& sender, const MigrationOffer& offer) {
+  // A source repeats its offer, so this also ends a job that was open when an upgrade began.
+  if (const Status status = context_.check_transfers_enabled(sender.format_version); !status) {
+    return context_.messenger.send_to_primary(
+        sender.shard_id, MigrationRefusal{offer.id, status.get_error().message});
+  }
   const IncomingMigration* job = context_.jobs.incoming.find_by_id(offer.id);
   if (!job) {
     job = accept_offer(sender.shard_id, offer);
@@ -499,10 +504,8 @@ void MigrationTarget::activate_slots(const IncomingMigration& job) {
   }
   store_slot_records(context_.keyspace, get_session(job).slot_records);
   context_.needs_fingerprint_compaction = true;
-  if (environment.format_version >= kFormatVersion3) {
-    store_dependencies(context_, get_session(job).slot_records.message_dependencies);
-    merge_import_origins(context_.keyspace, get_session(job).slot_records.import_origins);
-  }
+  store_dependencies(context_, get_session(job).slot_records.message_dependencies);
+  merge_import_origins(context_.keyspace, get_session(job).slot_records.import_origins);
   context_.messenger.send_to_primary(job.peer_shard_id, DecisionConfirmation{job.id});
   end_job(job, {.outcome = MigrationOutcome::kSuccess, .time = environment.shard_time});
 }

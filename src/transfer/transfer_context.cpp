@@ -1,5 +1,7 @@
 #include "transfer/transfer_context.h"
 
+#include "util/features.h"
+
 namespace slotkv {
 
 TransferContext::TransferContext(const TransferConfig& config, Keyspace& keyspace,
@@ -51,7 +53,14 @@ ShardId TransferContext::find_common_owner(const SlotSet& slots) const {
   return std::ranges::all_of(slots.list_slots(), has_same_owner) ? owner : ShardId{};
 }
 
+Status TransferContext::check_transfers_enabled(FormatVersion peer_shard_version) const {
+  const FormatVersion version = std::min(environment.format_version, peer_shard_version);
+  return kTransfersFeature.is_enabled(version) ? Status{}
+                                               : kTransfersFeature.describe_requirement(version);
+}
+
 Status TransferContext::check_accepts_slots() const {
+  SLOTKV_RETURN_IF_ERROR(check_transfers_enabled());
   if (keyspace.get_records().contains(kRetiredRecordName) ||
       cluster_map.is_member_removed(environment.shard_id, environment.node_id,
                                     environment.primary_term)) {

@@ -38,6 +38,9 @@ struct TransferContext {
   ShardId find_owner(Slot slot) const;
   // Zero unless all `slots` have the same owner.
   ShardId find_common_owner(const SlotSet& slots) const;
+  // Fails unless this shard and a shard of `peer_shard_version` have finished their upgrade. Until
+  // then no job starts, and a migration only rolls back or completes an approved handoff.
+  Status check_transfers_enabled(FormatVersion peer_shard_version = kLatestFormatVersion) const;
   Status check_accepts_slots() const;
   // Fails if the sender's shard time is over a second ahead. Each side checks only this direction,
   // in which a message's delay cannot be mistaken for a difference between the clocks.

@@ -145,7 +145,6 @@ void TransferMessenger::relay_message(const Endpoint& sender, std::string_view b
   }
   message->should_relay = false;
   message->origin = sender;
-  // Never in version 1, which lacks `origin`: the recipient would take this node for the sender.
   peers_.send_message(shard->get_primary().address.get_peer_endpoint(), PeerChannel::kTransfer,
                       encode_value(*message));
 }

@@ -17,13 +17,17 @@ struct Feature {
   constexpr bool is_enabled(FormatVersion shard_version) const {
     return shard_version >= min_version;
   }
+  // Returns the reason, without an error prefix, why the feature is disabled.
+  Error describe_requirement(FormatVersion shard_version) const {
+    return make_error("{} need shard_format_version={}, not {}; finish the upgrade first",
+                      description, int{min_version}, int{shard_version});
+  }
   // Returns the error that a client gets while the feature is disabled.
   Status check_enabled(FormatVersion shard_version) const {
     if (is_enabled(shard_version)) [[likely]] {
       return {};
     }
-    return make_error("ERR {} need shard_format_version={}, not {}; finish the upgrade first",
-                      description, int{min_version}, int{shard_version});
+    return Error{"ERR " + describe_requirement(shard_version).message};
   }
 };
 
@@ -32,5 +36,9 @@ inline constexpr Feature kTopologyChangesFeature{"new and removed shards", kForm
 inline constexpr Feature kRecoveryPlansFeature{"recovery plans", kFormatVersion4};
 inline constexpr Feature kCommittedFeedFeature{"resumable feeds", kFormatVersion4};
 inline constexpr Feature kStreamsFeature{"streams", kFormatVersion4};
+
+// Every serving shard has these. Only a log that an earlier release has stored can lack them.
+inline constexpr Feature kHandoffApprovalsFeature{"approvals of handoffs", kFormatVersion3};
+inline constexpr Feature kPromptMapRecordsFeature{"prompt map records", kFormatVersion3};
 
 }  // namespace slotkv

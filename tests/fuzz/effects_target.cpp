@@ -64,8 +64,7 @@ std::vector<std::string> make_corpus() {
     keyspace.seal_batch();
 
     ByteBuffer chunk;
-    SlotCopier(keyspace, get_slots(), SIZE_MAX, kLatestFormatVersion)
-        .read_chunk(/*target_bytes=*/100'000, chunk);
+    SlotCopier(keyspace, get_slots(), SIZE_MAX).read_chunk(/*target_bytes=*/100'000, chunk);
     corpus.emplace_back(chunk.get_view());
   }
   return corpus;

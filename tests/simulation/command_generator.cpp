@@ -7,9 +7,6 @@ namespace {
 
 constexpr size_t kKeysPerKind = 3;
 
-constexpr auto kVersion2Commands = std::to_array<std::string_view>(
-    {"hexpire", "hexpireat", "hgetex", "hpexpire", "hpexpireat", "hsetex"});
-
 // The placeholder of a kind of key, and a command that fills such a key.
 struct KeyKind {
   std::string_view name;
@@ -49,12 +46,10 @@ std::string make_table_key(const KeyGroup& group, std::string_view kind, size_t 
 }  // namespace
 
 CommandGenerator::CommandGenerator(World& world, const KeyGroup& group,
-                                   FormatVersion format_version)
+                                   FormatVersion /*format_version*/)
     : world_(world), group_(group) {
   for (const CommandSpec& command : get_command_table()) {
-    if (is_data_command(command) && !find_templates(command.name).empty() &&
-        (format_version >= kFormatVersion2 ||
-         std::ranges::count(kVersion2Commands, command.name) == 0)) {
+    if (is_data_command(command) && !find_templates(command.name).empty()) {
       (command.is_write() ? write_names_ : read_names_).push_back(command.name);
     }
   }

@@ -50,7 +50,7 @@ DataClient::DataClient(Cluster& cluster, Duration end_time, History& history,
   if (history.groups.front().is_table_driven) {
     generator_.emplace(
         world_, history.groups.front(),
-        features.contains(Feature::kUpgrade) ? kFormatVersion1 : kLatestFormatVersion);
+        features.contains(Feature::kUpgrade) ? kMinPeerFormatVersion : kLatestFormatVersion);
   }
 }
 

@@ -378,7 +378,7 @@ void Machine::update_attachment() {
   if (attachment && !attachment->is_connected) {
     process_->agent->detach();
     attachment.reset();
-  } else if (!attachment && host_ != nullptr && format_version_ > kFormatVersion1) {
+  } else if (!attachment && host_ != nullptr) {
     attachment = host_->attach_node(*this);
     if (attachment) {
       process_->agent->attach(*attachment->host, attachment->memory, host_->get_endpoint());

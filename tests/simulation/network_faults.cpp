@@ -39,8 +39,7 @@ void FaultInjector::cut_shard_link(Machine& machine) {
     return shard.id == cluster_.get_shard_of(machine).id ||
            (!moving.empty() && shard.id != moving.front().move.peer_shard_id);
   });
-  // Version 1 has no relay, so the liveness bound holds only after an upgrade.
-  if (shards.empty() || (is_single_fault_ && !cluster_.is_upgraded())) {
+  if (shards.empty()) {
     return;
   }
   const Shard& shard = world_.draw_element(shards);

@@ -74,8 +74,7 @@ ClusterOptions draw_cluster_options(Random& random, const FeatureSet& features) 
                        .host_bytes_per_second = draw_size(256 * kKiB, 6)};
   }
   if (features.contains(Feature::kUpgrade)) {
-    settings.replication.initial_format_version =
-        random.draw_boolean(0.5) ? kFormatVersion1 : kFormatVersion2;
+    settings.replication.initial_format_version = kMinPeerFormatVersion;
   }
   if (features.contains(Feature::kAgent)) {
     // The loss of a host with two members of a shard is not a single fault.

@@ -76,10 +76,8 @@ ScanPosition scan_owned_slots(ReadContext& context, ScanPosition position, size_
     if (keyspace.get_slot_status(slot).state == SlotState::kAbsent) {
       break;
     }
-    position.table_cursor = finish_slot_during_upgrade(
-        context, slot,
-        context.reader.scan_slot(slot, position.table_cursor, budget, options.filter, entries),
-        options.filter, entries);
+    position.table_cursor =
+        context.reader.scan_slot(slot, position.table_cursor, budget, options.filter, entries);
     if (position.table_cursor != 0) {
       break;
     }

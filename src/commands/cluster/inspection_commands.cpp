@@ -112,17 +112,11 @@ void execute_nodestate(ServerContext& context, ReplyWriter& reply) {
 }
 
 // CLUSTER GETMAP [max-version]
-// While a peer has format version 1, a caller that names no version may be the CLI of that release.
 void execute_getmap(ServerContext& context, ReplyWriter& reply) {
   const NodeServices& node = context.node;
-  const auto has_version_1 = [&](const NodeRecord& member) {
-    return node.peers.find_peer_version(member.address.get_peer_endpoint()) == kFormatVersion1;
-  };
   int64_t max_version = kLatestFormatVersion;
   if (context.arguments.size() > 2) {
     max_version = std::min(max_version, parse_int64(context.arguments[2]).value_or(0));
-  } else if (std::ranges::any_of(node.cluster_map.list_members(), has_version_1)) {
-    max_version = kFormatVersion1;
   }
   if (context.arguments.size() > 3 || max_version < kFormatVersion1) {
     return reply.write_error("ERR the only argument, max-version, must be a positive integer");

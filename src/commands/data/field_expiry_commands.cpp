@@ -16,7 +16,6 @@ constexpr int64_t kDeletedField = 2;
 
 Result<UnixTime> parse_field_deadline(const CommandContext& context, std::string_view text,
                                       TimeFormat format) {
-  SLOTKV_RETURN_IF_ERROR(check_field_deadline_support(context.format_version));
   return parse_deadline(context, text, format, /*min_value=*/0);
 }
 

@@ -6,8 +6,6 @@ namespace slotkv {
 namespace {
 
 constexpr uint64_t kEndClientCursor = uint64_t{1} << 53;
-constexpr size_t kMaxUpgradeKeyCount = 250'000;
-constexpr size_t kMaxUpgradeCollectionBytes = 32 * kMiB;
 constexpr uint64_t kKeyPositionStep = uint64_t{1} << 16;
 
 // Is below kKeyPositionStep. Each migration of the slot raises its epoch.
@@ -27,7 +25,6 @@ uint64_t ScanCursorCodec::encode_cursor(const KeyReader& reader, uint64_t positi
   if (position % kEndTablePosition == 0) {
     return position;
   }
-  // The cursors of format version 1 have the fingerprint zero.
   const uint64_t fingerprint =
       1 + compute_seed_fingerprint(reader) % (kEndClientCursor / end_position - 1);
   return fingerprint * end_position + position;
@@ -40,28 +37,22 @@ uint64_t ScanCursorCodec::decode_cursor(const KeyReader& reader, uint64_t cursor
 }
 
 uint64_t encode_key_cursor(const ReadContext& context, uint64_t position) {
-  const bool has_tag =
-      context.format_version >= kFormatVersion3 && position % kEndTablePosition != 0;
+  const bool has_tag = position % kEndTablePosition != 0;
   return kKeyCursorCodec.encode_cursor(
       context.reader, position + (has_tag ? compute_owner_tag(context.reader, position) : 0));
 }
 
-// A replica may get a cursor with a tag before it has learned of format version 3.
 uint64_t decode_key_cursor(const ReadContext& context, uint64_t cursor) {
   const uint64_t position = kKeyCursorCodec.decode_cursor(context.reader, cursor);
   const uint64_t tag = position % kKeyPositionStep;
   if (tag == compute_owner_tag(context.reader, position)) {
     return position - tag;
   }
-  return context.format_version >= kFormatVersion3 ? position - position % kEndTablePosition
-                                                   : position;
+  return position - position % kEndTablePosition;
 }
 
 uint64_t scan_to_encodable_position(ReadContext& context, Slot slot, uint64_t table_cursor,
                                     const KeyFilter& filter, std::vector<const Entry*>& entries) {
-  if (context.format_version < kFormatVersion3) {
-    return finish_slot_during_upgrade(context, slot, table_cursor, filter, entries);
-  }
   const uint64_t end_position =
       (table_cursor + kKeyPositionStep - 1) / kKeyPositionStep * kKeyPositionStep;
   const auto old_size = std::ssize(entries);
@@ -75,18 +66,6 @@ uint64_t scan_to_encodable_position(ReadContext& context, Slot slot, uint64_t ta
   entries.erase(std::remove_if(entries.begin() + old_size, entries.end(), is_beyond_end),
                 entries.end());
   return end_position % kEndTablePosition;
-}
-
-uint64_t finish_slot_during_upgrade(ReadContext& context, Slot slot, uint64_t table_cursor,
-                                    const KeyFilter& filter, std::vector<const Entry*>& entries) {
-  return table_cursor == 0 || context.format_version >= kFormatVersion2
-             ? table_cursor
-             : context.reader.scan_slot(slot, table_cursor, kMaxUpgradeKeyCount, filter, entries);
-}
-
-bool must_finish_collection(const ReadContext& context, const Entry& collection) {
-  return context.format_version < kFormatVersion2 &&
-         collection.get_memory_bytes() <= kMaxUpgradeCollectionBytes;
 }
 
 }  // namespace slotkv

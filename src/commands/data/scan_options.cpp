@@ -90,9 +90,6 @@ Result<CollectionScan> prepare_collection_scan(ReadContext& context, ValueType t
   if (scan.entry != nullptr) {
     SLOTKV_ASSIGN_OR_RETURN(scan.options, parse_scan_options(context.arguments, 3, type));
     scan.cursor = kElementCursorCodec.decode_cursor(context.reader, scan.cursor);
-    if (must_finish_collection(context, *scan.entry)) {
-      scan.options.count = SIZE_MAX;
-    }
   }
   return scan;
 }

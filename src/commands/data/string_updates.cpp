@@ -73,11 +73,6 @@ size_t count_common_suffix(std::string_view left, std::string_view right) {
   return count;
 }
 
-bool can_splice(const WriteContext& context) {
-  return context.format_version >= kFormatVersion2 &&
-         context.writer.get_keyspace().get_min_copier_version() >= kFormatVersion2;
-}
-
 // A splice must insert something, so the common prefix and suffix leave one byte of `new_value`.
 void splice_difference(KeyWriter& writer, const SlotKey& key, std::string_view old_value,
                        std::string_view new_value) {
@@ -94,11 +89,11 @@ bool write_string_changes(WriteContext& context, const Entry* entry, std::string
   const std::string_view old_value = get_string_or_empty(entry);
   KeyWriter& writer = context.writer;
   const SlotKey& key = context.keys[0];
-  if (entry != nullptr && value.size() != old_value.size() && can_splice(context)) {
+  if (entry != nullptr && value.size() != old_value.size()) {
     splice_difference(writer, key, old_value, value);
     return true;
   }
-  if (entry == nullptr || value.size() < old_value.size()) {
+  if (entry == nullptr) {
     writer.set_string(key, value, get_kept_deadline(entry));
     return true;
   }

@@ -37,7 +37,6 @@ void execute_backup_begin(ServerContext& context, ReplyWriter& reply) {
   if (follows_writes) {
     options.max_chunk_bytes =
         std::min(kMaxBackupChunkBytes, node.settings.clients.max_output_bytes / 4);
-    options.format_version = kFormatVersion2;
   }
   node.backup = context.session.backup =
       std::make_shared<BackupCopier>(options, node.now.monotonic);

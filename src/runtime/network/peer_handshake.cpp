@@ -15,8 +15,8 @@ namespace {
 constexpr size_t kNonceBytes = 32;
 constexpr std::string_view kHelloMagic = "SLOTKVPR";
 constexpr uint32_t kHandshakeVersion = 1;
-// A node of format version 1 accepts no other hello than its own, so later ones start their nonce
-// with this and their version. The proofs cover it, which excludes a forced downgrade.
+// From format version 2, a nonce starts with this marker and the sender's version. The proofs cover
+// both, which excludes a forced downgrade.
 constexpr std::string_view kVersionMarker = "SLOTKVF";
 
 FormatVersion read_announced_version(std::string_view nonce) {
@@ -98,7 +98,7 @@ std::string PeerHandshake::take_renewal() {
   const std::string& first_secret = credentials_.cluster_secret;
   const std::string& second_secret =
       credentials_.accepted_secret.empty() ? first_secret : credentials_.accepted_secret;
-  if (!is_complete_ || common_version_ < kFormatVersion3 ||
+  if (!is_complete_ ||
       (local_renewal_.empty() && first_secret == secret_ && second_secret == secret_)) {
     return {};
   }
@@ -126,8 +126,15 @@ Status PeerHandshake::accept_hello(std::string_view message) {
   if (!hello || hello->dialed_channel.has_value() == is_dialer_) {
     return make_error("the peer sent an invalid hello message");
   }
+  const FormatVersion remote_version = read_announced_version(hello->nonce);
+  if (remote_version < kMinPeerFormatVersion) {
+    return make_error(
+        "the peer has format_version={}, but this node links only to version {} and later; upgrade "
+        "to 0.3.0 first, or stop every node and start the new program on all of them",
+        int{remote_version}, int{kMinPeerFormatVersion});
+  }
   remote_hello_ = message;
-  common_version_ = std::min(credentials_.format_version, read_announced_version(hello->nonce));
+  common_version_ = std::min(credentials_.format_version, remote_version);
   remote_endpoint_ = hello->endpoint;
   channel_ = hello->dialed_channel.value_or(channel_);
   return {};

@@ -50,7 +50,7 @@ class PeerHandshake {
   bool is_complete() const { return is_complete_; }
   // Whether the handshake is complete, but the credentials have no secret that the peer has proven.
   bool is_secret_withdrawn() const;
-  // Returns the renewal to send, which is empty if the peer has it or cannot read it.
+  // Returns the renewal to send, which is empty if the peer has it.
   std::string take_renewal();
   // The renewal is verified only when needed, because the peer may get a new secret first.
   void store_renewal(std::string_view renewal) { remote_renewal_ = renewal; }

@@ -4,14 +4,6 @@
 
 namespace slotkv {
 
-FormatVersion CopierRegistry::get_min_format_version() const {
-  FormatVersion version = kLatestFormatVersion;
-  for (const SlotCopier* copier : copiers_) {
-    version = std::min(version, copier->format_version_);
-  }
-  return version;
-}
-
 void CopierRegistry::begin_batch(size_t effect_bytes) {
   for (SlotCopier* copier : copiers_) {
     copier->begin_batch(effect_bytes);

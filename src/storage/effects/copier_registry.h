@@ -6,7 +6,6 @@
 
 #include "storage/effects/effect.h"
 #include "storage/slot_key.h"
-#include "util/format_version.h"
 
 namespace slotkv {
 
@@ -19,7 +18,6 @@ class CopierRegistry {
   bool is_empty() const { return copiers_.empty(); }
   void add_copier(SlotCopier& copier) { copiers_.push_back(&copier); }
   void remove_copier(SlotCopier& copier) { std::erase(copiers_, &copier); }
-  FormatVersion get_min_format_version() const;
 
   // Precedes the effects of a batch or log entry of `effect_bytes`.
   void begin_batch(size_t effect_bytes);

@@ -40,15 +40,14 @@ class DiscardedStringCounter {
 
 }  // namespace
 
-SlotCopier::SlotCopier(Keyspace& keyspace, size_t max_backlog_bytes, FormatVersion format_version)
-    : keyspace_(keyspace), max_backlog_bytes_(max_backlog_bytes), format_version_(format_version) {
+SlotCopier::SlotCopier(Keyspace& keyspace, size_t max_backlog_bytes)
+    : keyspace_(keyspace), max_backlog_bytes_(max_backlog_bytes) {
   SLOTKV_CHECK(keyspace.get_open_effects().empty());
   keyspace.copiers_.add_copier(*this);
 }
 
-SlotCopier::SlotCopier(Keyspace& keyspace, SlotSet slots, size_t max_backlog_bytes,
-                       FormatVersion format_version)
-    : SlotCopier(keyspace, max_backlog_bytes, format_version) {
+SlotCopier::SlotCopier(Keyspace& keyspace, SlotSet slots, size_t max_backlog_bytes)
+    : SlotCopier(keyspace, max_backlog_bytes) {
   slots_ = std::move(slots);
   seek_slot(0);
 }
@@ -156,7 +155,7 @@ void SlotCopier::copy_next_keys(size_t target_bytes, ByteBuffer& chunk) {
   for (TablePiece& piece : pieces) {
     piece.end_position =
         scan_table_piece(*tables.find_table(piece.table_id), keyspace_.get_hasher(), position_,
-                         target_bytes / pieces.size(), /*overhead_bytes=*/0, piece.entries);
+                         target_bytes / pieces.size(), piece.entries);
     end_position = std::min(end_position, piece.end_position);
   }
   for (TablePiece& piece : pieces) {
@@ -183,7 +182,7 @@ void SlotCopier::copy_entry(TableId table_id, const Entry& entry, ByteBuffer& ch
   } else if (entry.is_large()) {
     partial_values_.emplace(std::tuple(table_id, std::string(entry.get_key())),
                             make_progress(entry.get_type()));
-  } else if (!entry.is_expiring_hash() || admit_field_deadlines()) {
+  } else {
     encode_effect(make_inline_entry_effect(entry, entry.get_key(), table_id.staging_id), chunk);
   }
 }
@@ -193,7 +192,7 @@ void SlotCopier::copy_partial_value(size_t target_bytes, ByteBuffer& chunk) {
   LargeValueEncoder& encoder = partial_values_.begin()->second.encoder;
   const Entry* entry =
       keyspace_.state_.tables.find_entry(id.staging_id, keyspace_.get_hasher().make_key(key));
-  if (entry != nullptr && (!HashView(*entry).has_field_deadlines() || admit_field_deadlines())) {
+  if (entry != nullptr) {
     encoder.encode_piece(*entry, key, id.staging_id, target_bytes, chunk);
   }
   if (entry == nullptr || encoder.is_finished()) {

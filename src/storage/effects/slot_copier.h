@@ -25,12 +25,10 @@ namespace slotkv {
 // Construct and read it only while the open batch is empty. Must not outlive the Keyspace.
 class SlotCopier {
  public:
-  // Copiers the whole replicated state, for Keyspace::apply_effects on an empty keyspace.
-  SlotCopier(Keyspace& keyspace, size_t max_backlog_bytes,
-             FormatVersion format_version = kFormatVersion1);
-  // Copiers the served keys of `slots`, for Keyspace::stage_effects.
-  SlotCopier(Keyspace& keyspace, SlotSet slots, size_t max_backlog_bytes,
-             FormatVersion format_version = kFormatVersion1);
+  // Copies the whole replicated state, for Keyspace::apply_effects on an empty keyspace.
+  SlotCopier(Keyspace& keyspace, size_t max_backlog_bytes);
+  // Copies the served keys of `slots`, for Keyspace::stage_effects.
+  SlotCopier(Keyspace& keyspace, SlotSet slots, size_t max_backlog_bytes);
   SlotCopier(const SlotCopier&) = delete;
   SlotCopier& operator=(const SlotCopier&) = delete;
   ~SlotCopier();
@@ -87,7 +85,7 @@ class SlotCopier {
   bool is_streamed(Slot slot) const { return !slots_ || slots_->contains(slot); }
   bool has_passed_key(const SlotKey& key) const;
   ValueProgress make_progress(ValueType type) const {
-    return {LargeValueEncoder(keyspace_.get_hasher(), type, format_version_)};
+    return {LargeValueEncoder(keyspace_.get_hasher(), type)};
   }
 
   // Reading, in slot_copier.cpp.
@@ -114,14 +112,11 @@ class SlotCopier {
   void forward_to_state_receiver(const Effect& effect);
   // Forgets the progress of the values in the tables that satisfy `is_dropped`.
   void drop_progress(const std::function<bool(TableId)>& is_dropped);
-  // Breaks the copier and returns false if its format version has no field deadlines.
-  bool admit_field_deadlines();
   void mark_broken(std::string reason);
 
   Keyspace& keyspace_;
   std::optional<SlotSet> slots_;  // Absent for a copier of the whole state.
   size_t max_backlog_bytes_;
-  FormatVersion format_version_;
   ByteBuffer backlog_;
   size_t burst_bytes_ = 0;  // Of large batches since the backlog was empty. Raises its limit.
   CopyPacer pacer_;

@@ -66,10 +66,6 @@ void SlotCopier::forward_key_effect(const Effect& effect, const SlotKey& key) {
   const bool is_passed = has_passed_key(key);
   ProgressMap& values = is_passed ? partial_values_ : moved_values_;
   const auto value = values.find(make_progress_key(effect.staging_id, key));
-  if (effect.has_field_deadlines() && (is_passed || value != values.end()) &&
-      !admit_field_deadlines()) {
-    return;
-  }
   if (value == values.end()) {
     if (is_passed) {
       encode_effect(effect, backlog_);
@@ -224,13 +220,6 @@ void SlotCopier::drop_progress(const std::function<bool(TableId)>& is_dropped) {
       return is_erased;
     });
   }
-}
-
-bool SlotCopier::admit_field_deadlines() {
-  if (format_version_ < kFormatVersion2) {
-    mark_broken("field TTLs need a receiver of format version 2: finish the upgrade first");
-  }
-  return !is_broken();
 }
 
 void SlotCopier::mark_broken(std::string reason) {

@@ -11,21 +11,19 @@ namespace {
 constexpr size_t kMinPieceBytesPerKeyByte = 4;
 constexpr size_t kMaxElementBatchBytes = kMinPieceBytesPerKeyByte * kMaxKeyBytes;
 
-// Adds elements to one collection, with as few effects as the format version permits.
+// Adds elements to one collection, with as few effects as possible.
 class ElementBatchEncoder {
  public:
   // `effect` has the key, staging ID and type, and the index of a list's first new item. Fields
   // keep their deadlines if its kind is kAddExpiringFields.
-  ElementBatchEncoder(const Effect& effect, FormatVersion format_version, ByteBuffer& output)
-      : effect_(effect), can_batch_(format_version >= kFormatVersion2), output_(output) {
+  ElementBatchEncoder(const Effect& effect, ByteBuffer& output) : effect_(effect), output_(output) {
     effect_.count = 0;
   }
 
   size_t count_encoded_bytes() const { return output_.size() - start_size_ + batch_.size(); }
-  size_t get_element_overhead_bytes() const { return can_batch_ ? 0 : effect_.key.size(); }
 
   void add_element(const HashField& element) {
-    if (!can_batch_ || element.name.size() + element.value.size() >= kMaxElementBatchBytes) {
+    if (element.name.size() + element.value.size() >= kMaxElementBatchBytes) {
       flush_batch();
       return encode_single_element(element);
     }
@@ -67,7 +65,6 @@ class ElementBatchEncoder {
   }
 
   Effect effect_;
-  bool can_batch_;
   ByteBuffer& output_;
   size_t start_size_ = output_.size();
   ByteBuffer batch_;
@@ -80,16 +77,15 @@ uint64_t compute_entry_position(const KeyHasher& hasher, const Entry& entry) {
 }  // namespace
 
 uint64_t scan_table_piece(const EntryTable& table, const KeyHasher& hasher, uint64_t position,
-                          size_t target_bytes, size_t overhead_bytes,
-                          std::vector<const Entry*>& entries) {
+                          size_t target_bytes, std::vector<const Entry*>& entries) {
   entries.clear();
-  const size_t count = target_bytes / (table.get_mean_entry_bytes() + overhead_bytes) + 1;
+  const size_t count = target_bytes / table.get_mean_entry_bytes() + 1;
   const uint64_t end_position =
       table.scan_entries(position, count, MarkedEntries::kInclude, entries);
   const auto find_excess_entry = [&] {
     size_t byte_count = 0;
     return std::ranges::find_if(entries, [&](const Entry* entry) {
-      byte_count += entry->get_memory_bytes() + overhead_bytes;
+      byte_count += entry->get_memory_bytes();
       return byte_count > target_bytes;
     });
   };
@@ -153,7 +149,7 @@ bool LargeValueEncoder::encode_string_piece(const Entry& entry, Effect effect, s
     effect.index = 0;
     effect.value = {};
     encode_effect(effect, output);  // Releases the capacity that the pieces have left.
-  } else if (!is_complete && entry.is_large() && format_version_ >= kFormatVersion3) {
+  } else if (!is_complete && entry.is_large()) {
     // A copy that grew with each piece would need up to 25% more memory than its original.
     encode_effect({.kind = EffectKind::kReserveString,
                    .staging_id = effect.staging_id,
@@ -168,7 +164,7 @@ bool LargeValueEncoder::encode_list_piece(const Entry& entry, Effect effect, siz
                                           ByteBuffer& output) {
   const ListView list = entry.get_list();
   effect.index = cursor_;
-  ElementBatchEncoder encoder(effect, format_version_, output);
+  ElementBatchEncoder encoder(effect, output);
   list.visit_items(cursor_, list.count_items() - cursor_, VisitOrder::kAscending,
                    [&](std::string_view item) {
                      ++cursor_;
@@ -182,13 +178,12 @@ bool LargeValueEncoder::encode_list_piece(const Entry& entry, Effect effect, siz
 bool LargeValueEncoder::encode_table_piece(const Entry& entry, const Effect& effect,
                                            size_t target_bytes, ByteBuffer& output) {
   const LargeCollection& collection = entry.get_large_collection();
-  ElementBatchEncoder encoder(effect, format_version_, output);
+  ElementBatchEncoder encoder(effect, output);
   std::vector<const Entry*> elements;
   // One scan ends with its segment, which may be smaller than the key.
   while (cursor_ < kEndTablePosition && encoder.count_encoded_bytes() < target_bytes) {
     cursor_ = scan_table_piece(collection.get_table(), hasher_, cursor_,
-                               target_bytes - encoder.count_encoded_bytes(),
-                               encoder.get_element_overhead_bytes(), elements);
+                               target_bytes - encoder.count_encoded_bytes(), elements);
     for (const Entry* element : elements) {
       if (!element->get_key().empty()) {
         encoder.add_element(element->get_field());
@@ -240,7 +235,7 @@ bool LargeValueEncoder::has_passed_element(std::string_view name) const {
 }
 
 void LargeValueEncoder::forward_added_elements(const Effect& effect, ByteBuffer& output) const {
-  ElementBatchEncoder encoder(effect, format_version_, output);
+  ElementBatchEncoder encoder(effect, output);
   for (ByteReader reader(effect.value); !reader.is_at_end();) {
     if (const HashField element = read_batched_field(effect.kind, reader);
         has_passed_element(element.name)) {

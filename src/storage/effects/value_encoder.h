@@ -3,7 +3,6 @@
 #include <vector>
 
 #include "storage/effects/effect.h"
-#include "util/format_version.h"
 
 namespace slotkv {
 
@@ -16,9 +15,7 @@ class EntryTable;
 // the elements below a table position. The element with an empty name and the deadline come last.
 class LargeValueEncoder {
  public:
-  // The effects of the pieces are those of `format_version`.
-  LargeValueEncoder(const KeyHasher& hasher, ValueType type, FormatVersion format_version)
-      : hasher_(hasher), type_(type), format_version_(format_version) {}
+  LargeValueEncoder(const KeyHasher& hasher, ValueType type) : hasher_(hasher), type_(type) {}
 
   // Returns whether the receiver may have a part of the value.
   bool has_started() const { return is_finished_ || cursor_ > 0; }
@@ -52,16 +49,14 @@ class LargeValueEncoder {
 
   KeyHasher hasher_;
   ValueType type_;
-  FormatVersion format_version_;
   bool is_finished_ = false;
   uint64_t cursor_ = 0;
 };
 
 // Sets `entries` to those of `table` with positions in [position, result). They take about
-// `target_bytes`, counting `overhead_bytes` for each. Only the last position can exceed that.
+// `target_bytes`. Only the last position can exceed that.
 uint64_t scan_table_piece(const EntryTable& table, const KeyHasher& hasher, uint64_t position,
-                          size_t target_bytes, size_t overhead_bytes,
-                          std::vector<const Entry*>& entries);
+                          size_t target_bytes, std::vector<const Entry*>& entries);
 
 // Erases the `entries` whose positions are at or after `end_position`.
 void truncate_table_piece(const KeyHasher& hasher, uint64_t end_position,

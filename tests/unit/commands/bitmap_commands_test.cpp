@@ -74,11 +74,8 @@ TEST_F(BitmapCommandTest, ChangeOfARegisterLogsAndRetainsOnlyItsBytes) {
   EXPECT_EQ(run_command("STRLEN a"), "12304");
 }
 
-// Returns a sparse HyperLogLog and the number of splices that have built it.
-std::pair<std::string, size_t> build_sketch(FormatVersion shard_version,
-                                            FormatVersion copier_version) {
+TEST(SparseHyperLogLogTest, GrowsBySplices) {
   Keyspace keyspace(/*hash_seed=*/1);
-  const SlotCopier copier(keyspace, kMiB, copier_version);
   keyspace.set_slot_status(compute_slot("a"), {SlotState::kStable});
   KeyWriter writer(keyspace, {});
   Random random(1);
@@ -89,23 +86,14 @@ std::pair<std::string, size_t> build_sketch(FormatVersion shard_version,
     const auto arguments = std::to_array<std::string_view>({"PFADD", "a", element});
     std::vector<SlotKey> keys;
     const CommandSpec* command = resolve_command(arguments, keyspace.get_hasher(), keys);
-    WriteContext context{{arguments, keys, {}, random, shard_version}, writer};
+    WriteContext context{{arguments, keys, {}, random}, writer};
     std::get<WriteHandler>(command->handler)(context, reply);
   }
   size_t splice_count = 0;
   visit_effects(keyspace.get_open_effects(), [&](const Effect& effect) {
     splice_count += effect.kind == EffectKind::kSpliceString ? 1 : 0;
   });
-  return {std::string(writer.find_key(keyspace.get_hasher().make_key("a"))->get_string()),
-          splice_count};
-}
-
-TEST(SparseHyperLogLogTest, IsNotSplicedForAShardOrCopierOfFormatVersion1) {
-  const auto [sketch, splice_count] = build_sketch(kFormatVersion2, kFormatVersion2);
   EXPECT_GT(splice_count, 1000);
-  const std::pair<std::string, size_t> expected(sketch, 0);
-  EXPECT_EQ(build_sketch(kFormatVersion1, kFormatVersion2), expected);
-  EXPECT_EQ(build_sketch(kFormatVersion2, kFormatVersion1), expected);
 }
 
 TEST_F(BitmapCommandTest, OnlyReadsMayPassTheSizeLimit) {

@@ -11,9 +11,7 @@ namespace {
 
 class RecoveredShardTest : public testing::Test {
  protected:
-  explicit RecoveredShardTest(FormatVersion version = kLatestFormatVersion)
-      : cluster(
-            {.shard_count = 3, .settings = {.replication = {.initial_format_version = version}}}) {}
+  RecoveredShardTest() : cluster({.shard_count = 3}) {}
 
   static std::string format_node_id(const Machine& machine) {
     return format_identifier(machine.get_services().log.get_node_id());
@@ -363,92 +361,9 @@ TEST_F(RecoveredShardTest, DroppedRecoveryRequestLeavesTheQuorumIntact) {
   EXPECT_NE(Cluster::find_primary(shard), nullptr);
 }
 
-class EarlierTargetTest : public RecoveredShardTest {
- protected:
-  EarlierTargetTest() : RecoveredShardTest(kFormatVersion2) {}
+using AbandonedHandoffTest = RecoveredShardTest;
 
-  // Upgrades the source, and then stops `third`.
-  void SetUp() override {
-    for (Machine* machine : {&first, &second, &third}) {
-      machine->kill_process();
-      machine->set_format_version(kFormatVersion3);
-      machine->start_process();
-      world.run_for(3s);
-    }
-    ASSERT_EQ(run_command(*Cluster::find_primary(shard), {"SET", key, "on-hold"}), "OK");
-    world.run_for(1s);
-    third.kill_process();
-    world.run_for(2s);
-  }
-};
-
-TEST_F(EarlierTargetTest, MapOfADeposedPrimaryEndsNoSurvey) {
-  const Shard& target = cluster.get_shards()[1];
-  // The third shard answers the survey, but must not report the handoff.
-  for (Machine* machine : cluster.get_shards()[2].machines) {
-    network.isolate_machine(*machine);
-  }
-  network.isolate_machine(neighbor);
-  network.set_message_filter([](const Endpoint&, PeerChannel channel, std::string&) {
-    return channel != PeerChannel::kGossip;
-  });
-  world.run_for(3s);
-  Machine& successor = *Cluster::find_primary(target);
-  migrate_slot("1", *Cluster::find_primary(shard), successor);
-  ASSERT_EQ(run_command(successor, {"SET", key, "sold"}), "OK");
-  for (Machine* machine : {&first, &second, target.machines[1], target.machines[2]}) {
-    machine->kill_process();
-  }
-  network.set_message_filter({});
-  network.restore_all_links();
-  third.start_process();
-
-  recover_shard(third);
-
-  EXPECT_THAT(run_command(third, {"GET", key}), StartsWith("-CLUSTERDOWN"));
-  target.machines[1]->start_process();
-  target.machines[2]->start_process();
-  world.run_for(5s);
-  EXPECT_THAT(run_command(third, {"GET", key}), StartsWith("-"));
-  EXPECT_THAT(run_command(third, {"GET", get_hash_tag(Slot{2})}), testing::Not(StartsWith("-")));
-}
-
-TEST_F(EarlierTargetTest, SurveyEndsWithoutOneReplica) {
-  cluster.get_shards()[1].machines[2]->kill_process();
-
-  recover_from_third();
-
-  EXPECT_EQ(run_command(*Cluster::find_primary(shard), {"GET", key}), "on-hold");
-}
-
-TEST_F(EarlierTargetTest, SurveyFindsALostHandoffWithoutGossip) {
-  migrate_slot("1", *Cluster::find_primary(shard), neighbor);
-  ASSERT_EQ(run_command(neighbor, {"SET", key, "sold"}), "OK");
-  network.set_message_filter([](const Endpoint&, PeerChannel channel, std::string& bytes) {
-    const auto message =
-        channel == PeerChannel::kGossip ? decode_value<GossipMessage>(bytes) : std::nullopt;
-    return !message || !(std::holds_alternative<GossipMessage::AssignmentQuery>(message->body) ||
-                         std::holds_alternative<GossipMessage::RootDigest>(message->body) ||
-                         std::holds_alternative<MapDelta>(message->body));
-  });
-
-  recover_from_third();
-
-  Machine& primary = *Cluster::find_primary(shard);
-  EXPECT_THAT(run_command(primary, {"GET", key}), StartsWith("-MOVED"));
-  EXPECT_EQ(run_command(primary, {"SET", get_hash_tag(Slot{2}), "sold"}), "OK");
-}
-
-class AbandonedHandoffTest : public RecoveredShardTest,
-                             public testing::WithParamInterface<FormatVersion> {
- protected:
-  AbandonedHandoffTest() : RecoveredShardTest(GetParam()) {}
-};
-
-INSTANTIATE_TEST_SUITE_P(FormatVersions, AbandonedHandoffTest,
-                         testing::Values(kFormatVersion2, kFormatVersion3));
-
-TEST_P(AbandonedHandoffTest, SoleSurvivorCommitsNoAbandonedHandoff) {
+TEST_F(AbandonedHandoffTest, SoleSurvivorCommitsNoAbandonedHandoff) {
   abandon_handoff();
 
   recover_shard(first);
@@ -456,8 +371,7 @@ TEST_P(AbandonedHandoffTest, SoleSurvivorCommitsNoAbandonedHandoff) {
   EXPECT_EQ(run_command(first, {"GET", key}), "sold");
 }
 
-// Expected to fail in format version 2: see docs/known-issues.md.
-TEST_P(AbandonedHandoffTest, RecoveryOnAnEmptiedMemberCommitsNoAbandonedHandoff) {
+TEST_F(AbandonedHandoffTest, RecoveryOnAnEmptiedMemberCommitsNoAbandonedHandoff) {
   abandon_handoff();
   restart_with_empty_disk(second);
   restart_with_empty_disk(third);
@@ -465,14 +379,10 @@ TEST_P(AbandonedHandoffTest, RecoveryOnAnEmptiedMemberCommitsNoAbandonedHandoff)
   recover_shard(second);
 
   const std::string reply = run_command(*Cluster::find_primary(shard), {"GET", key});
-  if (GetParam() == kFormatVersion2) {
-    EXPECT_NONFATAL_FAILURE(EXPECT_EQ(reply, "sold"), "MOVED");
-  } else {
-    EXPECT_EQ(reply, "sold");
-  }
+  EXPECT_EQ(reply, "sold");
 }
 
-TEST_P(AbandonedHandoffTest, SurvivorThatMissedARollbackHandsOffNoDroppedCopy) {
+TEST_F(AbandonedHandoffTest, SurvivorThatMissedARollbackHandsOffNoDroppedCopy) {
   const std::string target_id = format_node_id(neighbor);
   ASSERT_EQ(run_command(first, {"SET", key, "sold"}), "OK");
   ASSERT_EQ(run_command(first, {"CLUSTER", "SETSLOT", "1", "MIGRATING", target_id}), "OK");
@@ -488,7 +398,7 @@ TEST_P(AbandonedHandoffTest, SurvivorThatMissedARollbackHandsOffNoDroppedCopy) {
   EXPECT_EQ(run_command(primary, {"GET", key}), "sold");
 }
 
-TEST_P(AbandonedHandoffTest, EmptiedMembersCopyNoAbandonedHandoff) {
+TEST_F(AbandonedHandoffTest, EmptiedMembersCopyNoAbandonedHandoff) {
   abandon_handoff();
   restart_with_empty_disk(second);
   restart_with_empty_disk(third);

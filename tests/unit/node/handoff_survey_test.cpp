@@ -10,9 +10,6 @@ namespace {
 // The other shard has prepared the slot of `other_key`.
 class PreparedSlotSurveyTest : public ShardTest {
  protected:
-  explicit PreparedSlotSurveyTest(FormatVersion version = kLatestFormatVersion)
-      : ShardTest({.replication = {.initial_format_version = version}}) {}
-
   void SetUp() override {
     ASSERT_EQ(client.run_command({"MSET", key, "sold", other_key, "sold"}), "OK");
     ASSERT_EQ(client.run_command(
@@ -74,16 +71,9 @@ TEST_F(PreparedSlotSurveyTest, OperatorCanRollTheMigrationBack) {
   EXPECT_EQ(reader.run_command({"GET", other_key}), "sold");
 }
 
-class SecondLogRecoveryTest : public PreparedSlotSurveyTest,
-                              public testing::WithParamInterface<FormatVersion> {
- protected:
-  SecondLogRecoveryTest() : PreparedSlotSurveyTest(GetParam()) {}
-};
+using SecondLogRecoveryTest = PreparedSlotSurveyTest;
 
-INSTANTIATE_TEST_SUITE_P(FormatVersions, SecondLogRecoveryTest,
-                         testing::Values(kFormatVersion2, kFormatVersion3));
-
-TEST_P(SecondLogRecoveryTest, LearnerContributesNoAbandonedHandoff) {
+TEST_F(SecondLogRecoveryTest, LearnerContributesNoAbandonedHandoff) {
   Machine& learner = *shard.machines.back();
   learner.start_process();
   ASSERT_EQ(client.run_command(append_identity({"CLUSTER", "ADDLEARNER"}, learner)), "OK");
@@ -102,7 +92,7 @@ TEST_P(SecondLogRecoveryTest, LearnerContributesNoAbandonedHandoff) {
   EXPECT_EQ(admin.run_command({"GET", other_key}), "sold");
 }
 
-TEST_P(SecondLogRecoveryTest, RecoveryBesideAnOldDiskCommitsNoAbandonedHandoff) {
+TEST_F(SecondLogRecoveryTest, RecoveryBesideAnOldDiskCommitsNoAbandonedHandoff) {
   const MemoryFileSystem old_disk = replica.get_disk();
   network.isolate_machine(primary);
   abandon_handoff();
@@ -112,36 +102,6 @@ TEST_P(SecondLogRecoveryTest, RecoveryBesideAnOldDiskCommitsNoAbandonedHandoff) 
   const std::string reply = recover_shard().run_command({"GET", other_key});
 
   EXPECT_EQ(reply, "sold");
-}
-
-using EarlierReleaseSurveyTest = ShardTest;
-
-// Expected to fail: see docs/known-issues.md.
-TEST_F(EarlierReleaseSurveyTest, LostHandoffStopsNoOtherSlot) {
-  // A node of 0.2.0 drops an OwnershipQuery.
-  network.set_message_filter([](const Endpoint&, PeerChannel channel, std::string& bytes) {
-    const std::optional<GossipMessage> message =
-        channel == PeerChannel::kGossip ? decode_value<GossipMessage>(bytes) : std::nullopt;
-    return !message || !std::holds_alternative<GossipMessage::OwnershipQuery>(message->body);
-  });
-  ASSERT_EQ(client.run_command({"SET", key, "sold"}), "OK");
-  world.run_for(1s);
-  replica.kill_process();
-  for (const char* step : {"MIGRATING", "NODE"}) {
-    ASSERT_EQ(
-        client.run_command({"CLUSTER", "SETSLOT", "2", step, format_node_id(foreign_primary)}),
-        "OK");
-  }
-  primary.kill_process();
-  other_replica.kill_process();
-  replica.start_process();
-  world.run_for(2s);
-  ASSERT_EQ(cluster.connect_to(replica).run_command({"CLUSTER", "RECOVER"}), "OK");
-  world.run_for(5s);
-
-  const std::string reply = cluster.connect_to(replica).run_command({"GET", key});
-
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(reply, "sold"), "waits until every");
 }
 
 }  // namespace

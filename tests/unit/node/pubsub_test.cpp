@@ -220,20 +220,6 @@ TEST_F(PubSubTest, RestartedNodesPublishAndReceiveAtOnce) {
   EXPECT_THAT(subscriber.take_texts(), ElementsAre("[message, news, c]"));
 }
 
-TEST_F(PubSubTest, ForwardsToANodeWhoseUpgradeThePublisherHasMissed) {
-  RecordingSubscriber subscriber(world, foreign_replica, "SUBSCRIBE news");
-  network.set_message_filter(
-      [](const Endpoint& /*recipient*/, PeerChannel channel, std::string& /*message*/) {
-        return channel != PeerChannel::kGossip;
-      });
-  world.run_for(10ms);
-  foreign_replica.set_format_version(kFormatVersion1);
-  primary.set_link_state(foreign_replica, /*is_established=*/true);
-  foreign_replica.set_format_version(kLatestFormatVersion);
-  client.run_command({"PUBLISH", "news", "a"});
-  EXPECT_THAT(subscriber.take_texts(), ElementsAre("[message, news, a]"));
-}
-
 TEST_F(PubSubTest, SlowSubscriberIsClosedAndOthersMissNothing) {
   ASSERT_EQ(client.run_command({"CONFIG", "SET", "max-subscriber-output", "100kb"}), "OK");
   auto subscribers = subscribe_on({&primary, &primary}, "SUBSCRIBE news");
@@ -448,19 +434,6 @@ TEST_F(PubSubTest, RepeatedBatchIsDiscardedAfterAClockStep) {
                              PeerChannel::kPubSub, *batch);
   });
   EXPECT_THAT(subscriber.take_texts(), IsEmpty());
-}
-
-class Version1PubSubTest : public PubSubTest {
- protected:
-  Version1PubSubTest() : PubSubTest({.replication = {.initial_format_version = kFormatVersion1}}) {}
-};
-
-TEST_F(Version1PubSubTest, ShardLogsNoNotificationBeforeItsUpgrade) {
-  RecordingSubscriber subscriber = subscribe_to_expiries(primary);
-  client.run_command({"SET", key, "cart", "PX", "10"});
-  EXPECT_THAT(client.run_command({"PUBLISH", "news", "a"}),
-              testing::EndsWith("finish the upgrade first"));
-  EXPECT_THAT(subscriber.take_texts(300ms), IsEmpty());
 }
 
 class ShortBacklogPubSubTest : public PubSubTest {

@@ -149,7 +149,7 @@ TEST_F(RepairTest, SpareWithAWrongClockGrantsNoClaim) {
 
 TEST_F(RepairTest, SpareOfAnEarlierVersionGrantsNoClaim) {
   spare.kill_process();
-  spare.set_format_version(kFormatVersion2);
+  spare.set_format_version(kMinPeerFormatVersion);
   spare.start_process();
   replica.lose_power();
   world.run_for(10s);

@@ -413,14 +413,7 @@ TEST_F(PrimaryExpiryTest, ClockJumpEndsNoImportLease) {
   EXPECT_EQ(client.run_command({"IMPORT", "APPLY", "job", "source", "1", "SET", key, "v"}), "OK");
 }
 
-class Version1ExpiryTest : public ReplicaExpiryTest {
- protected:
-  Version1ExpiryTest()
-      : ReplicaExpiryTest(
-            NodeSettings{.replication = {.initial_format_version = kFormatVersion1}}) {}
-};
-
-TEST_F(Version1ExpiryTest, OnlyReplicaDoesNotWitnessTheTimeOfASlowPrimary) {
+TEST_F(ReplicaExpiryTest, OnlyReplicaDoesNotWitnessTheTimeOfASlowPrimary) {
   ASSERT_EQ(client.run_command({"SET", key, "held", "PX", "3000"}), "OK");
   other_replica.kill_process();
   primary.set_clock_rates({0.7, 0.7});

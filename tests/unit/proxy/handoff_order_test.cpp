@@ -338,41 +338,5 @@ TEST_F(ShardRemovalTest, LostUnloggedMessageClosesTheSubscriber) {
   EXPECT_FALSE(subscriber.get_socket().is_open());
 }
 
-class EarlierFormatHandoffOrderTest : public ShardTest {
- protected:
-  EarlierFormatHandoffOrderTest() : ShardTest(make_settings()) {}
-
-  static NodeSettings make_settings() {
-    NodeSettings settings;
-    settings.replication.initial_format_version = kFormatVersion2;
-    return settings;
-  }
-
-  ProxyMachine proxy{cluster};
-};
-
-TEST_F(EarlierFormatHandoffOrderTest, ProxyAwaitsTheSourcesFeeds) {
-  RecordingSubscriber subscriber(world, proxy, "SUBSCRIBE orders");
-  world.run_for(100ms);
-  for (const Machine* machine : shard.machines) {
-    proxy.hold_link(*machine);
-  }
-  client.run_transaction({{"SET", key, "held"}, {"PUBLISH", "orders", "held"}});
-  ASSERT_EQ(client.run_command({"CLUSTER", "MIGRATESLOTS", "SLOTSRANGE", "1", "1", "NODE",
-                                format_node_id(foreign_primary)}),
-            "OK");
-  world.run_for(300ms);
-  cluster.connect_to(foreign_primary)
-      .run_transaction({{"SET", key, "sold"}, {"PUBLISH", "orders", "sold"}});
-  world.run_for(100ms);
-  proxy.release_links();
-
-  const std::vector<std::string> texts = subscriber.take_texts();
-  ASSERT_THAT(texts,
-              testing::UnorderedElementsAre("[message, orders, held]", "[message, orders, sold]"));
-  // Expected to fail: see docs/known-issues.md.
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(texts.front(), "[message, orders, held]"), "sold");
-}
-
 }  // namespace
 }  // namespace slotkv::simulation

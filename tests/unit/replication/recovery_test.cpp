@@ -173,48 +173,6 @@ TEST_F(LearnerRecoveryTest, VoterThatMissedTheRecoveryOfACopyDoesNotPromoteTheOr
   EXPECT_NE(send_request(primary, &ReplicatedLog::promote_learner, spare.get_id()), "OK");
 }
 
-// Votes of version 2 carry no address epochs.
-class Version2LearnerRecoveryTest : public LearnerRecoveryTest {
- protected:
-  Version2LearnerRecoveryTest()
-      : LearnerRecoveryTest({.initial_format_version = kFormatVersion2}) {}
-};
-
-TEST_F(Version2LearnerRecoveryTest, LearnerAndItsCopyNeverBothVote) {
-  TestNode& copy = other_spare;
-  primary.kill_process();
-  shard.isolate_node(spare);
-  copy.lose_power();
-  copy.restore_disk(spare.get_disk());
-  copy.start_process();
-  shard.run_for(3s);
-
-  // `primary` returns, does not hear of the copy, and makes the original a voter.
-  shard.isolate_node(copy);
-  primary.start_process();
-  ASSERT_TRUE(shard.run_until([&] { return primary.is_serving(); }));
-  ASSERT_EQ(send_request(primary, &ReplicatedLog::transfer_leadership, primary.get_id()), "OK");
-  ASSERT_TRUE(shard.run_until([&] { return shard.find_primary() == &primary; }));
-  shard.heal_links();
-  shard.isolate_node(copy);
-  shard.cut_link(spare, replica);
-  shard.cut_link(spare, other_replica);
-  ASSERT_EQ(send_request(primary, &ReplicatedLog::replace_member, other_replica.get_id(),
-                         spare.get_id(), spare.get_address()),
-            "OK");
-  shard.run_for(2s);
-  ASSERT_TRUE(primary.get_log().get_committed_membership().has_voter(spare.get_id()));
-
-  shard.heal_links();
-  shard.set_message_filter([&](const auto& sender, const auto& recipient, const auto&, auto) {
-    return (&sender == &primary || &sender == &spare) ==
-           (&recipient == &primary || &recipient == &spare);
-  });
-  shard.commit_writes(3);
-  EXPECT_FALSE(shard.run_until([&] { return replica.has_role(ServingRole::kPrimary); }));
-  EXPECT_THAT(copy.get_log().describe_unavailability(), HasSubstr("an answer from node:0"));
-}
-
 TEST_F(LearnerRecoveryTest, RebootedLearnerNeedsOnlyAMajority) {
   other_replica.kill_process();
   shard.cut_link(replica, spare);
@@ -223,21 +181,6 @@ TEST_F(LearnerRecoveryTest, RebootedLearnerNeedsOnlyAMajority) {
 
   shard.heal_links();
   EXPECT_TRUE(shard.run_until([&] { return spare.is_serving(); }));
-}
-
-class Version1RecoveryTest : public ShardFixture {
- protected:
-  Version1RecoveryTest() : ShardFixture({.initial_format_version = kFormatVersion1}) {}
-};
-
-TEST_F(Version1RecoveryTest, DiskOfAnotherNodeIsRefused) {
-  spare.lose_power();
-  spare.restore_disk(replica.get_disk());
-  spare.start_process();
-  const Status status = spare.get_log().verify_stored_identity();
-  ASSERT_FALSE(status);
-  EXPECT_THAT(status.get_error().message, HasSubstr("belongs to the node at node:1"));
-  EXPECT_TRUE(replica.get_log().verify_stored_identity());
 }
 
 TEST_F(RecoveryTest, AddressNoticeOfARestartedLeaderCausesNoRequest) {

@@ -112,7 +112,7 @@ void RegisterStateMachine::roll_back_proposals() {
   break_sources();
 }
 
-std::unique_ptr<SnapshotSource> RegisterStateMachine::open_snapshot(FormatVersion) {
+std::unique_ptr<SnapshotSource> RegisterStateMachine::open_snapshot() {
   return std::make_unique<Source>(*this);
 }
 

@@ -37,7 +37,7 @@ class RegisterStateMachine final : public StateMachine {
   Status apply_entry(const LogEntry& entry) override;
   void roll_back_proposals() override;
   uint64_t get_state_bytes() const override { return sizeof(Registers); }
-  std::unique_ptr<SnapshotSource> open_snapshot(FormatVersion format_version) override;
+  std::unique_ptr<SnapshotSource> open_snapshot() override;
   void clear_state() override;
   Status apply_snapshot_chunk(std::string_view chunk) override;
 

@@ -281,23 +281,6 @@ TEST_F(ShardClockInputTest, EchoDuringAStandstillIncludesTheTrueTime) {
   EXPECT_EQ(echo.receive_time - echo.round_trip, now.wall);
 }
 
-TEST_F(ShardClockInputTest, OnlyPersistentlyEarlierVersion1ReportsLowerTheEstimate) {
-  const auto receive_report = [&](Milliseconds lag) {
-    advance_clocks(100ms);
-    clock.follow_leader(now.wall - lag, clock.derive_echo(now.wall - lag));
-  };
-  receive_report(0s);
-  advance_clocks(2s);
-  for (int count = 0; count < 2; ++count) {
-    receive_report(1s);
-    EXPECT_FALSE(clock.is_synchronized());
-    EXPECT_EQ(clock.make_report().estimate, now.wall);
-  }
-  receive_report(1s);
-  EXPECT_TRUE(clock.is_synchronized());
-  EXPECT_EQ(clock.get_time(), now.wall - 1s);
-}
-
 TEST(ShardClockBootstrapTest, IgnoresTheFoundersWrongWallClock) {
   TestShard shard;
   shard.get_node(0).set_wall_clock_offset(1h);

@@ -60,7 +60,8 @@ TEST_F(PeerSessionTest, AcceptorSendsNoProofToDialerWithWrongSecret) {
 }
 
 TEST_F(PeerSessionTest, AgreesOnTheOlderFormatVersion) {
-  for (const FormatVersion version : {kFormatVersion1, kLatestFormatVersion, FormatVersion{99}}) {
+  for (const FormatVersion version :
+       {kMinPeerFormatVersion, kLatestFormatVersion, FormatVersion{99}}) {
     const PeerCredentials credentials = {{"dialer", 1}, "s3cr3t", version};
     PeerSession other_dialer = make_dialer(credentials);
     PeerSession other_acceptor = make_acceptor();
@@ -71,9 +72,20 @@ TEST_F(PeerSessionTest, AgreesOnTheOlderFormatVersion) {
   }
 }
 
+TEST_F(PeerSessionTest, RefusesAPeerBeforeTheMinimumVersion) {
+  for (const char version : {1, 2}) {
+    PeerSession old_dialer = make_dialer();
+    std::string hello = take_output(old_dialer);
+    hello[hello.find("SLOTKVF") + 7] = version;
+    PeerSession other_acceptor = make_acceptor();
+    const std::string message = deliver_bytes(hello, other_acceptor).get_error().message;
+    EXPECT_TRUE(message.starts_with(format_text("the peer has format_version={}", int{version})));
+  }
+}
+
 TEST_F(PeerSessionTest, RefusesAlteredFormatVersion) {
   std::string hello = take_output(acceptor);
-  hello[hello.find("SLOTKVF") + 7] = kFormatVersion1;
+  hello[hello.find("SLOTKVF") + 7] = kMinPeerFormatVersion;
   ASSERT_TRUE(deliver_bytes(hello, dialer));
   EXPECT_FALSE(deliver_bytes(take_output(dialer), acceptor));
 }
@@ -101,13 +113,13 @@ TEST_F(PeerSessionTest, RefusesLargeFrameBeforeAuthentication) {
   EXPECT_FALSE(acceptor.advance_handshake());
 }
 
-TEST_F(PeerSessionTest, SendsARenewalOnceAndOnlyFromFormatVersion3) {
-  for (const FormatVersion version : {kFormatVersion2, kFormatVersion3}) {
+TEST_F(PeerSessionTest, SendsARenewalOnce) {
+  for (const FormatVersion version : {kMinPeerFormatVersion, kLatestFormatVersion}) {
     const PeerCredentials credentials = {{"dialer", 1}, "s3cr3t", version, "new secret"};
     PeerSession other_dialer = make_dialer(credentials);
     PeerSession other_acceptor = make_acceptor();
     ASSERT_TRUE(run_handshake(other_dialer, other_acceptor));
-    EXPECT_EQ(other_dialer.enqueue_renewal(), version == kFormatVersion3);
+    EXPECT_TRUE(other_dialer.enqueue_renewal());
     EXPECT_FALSE(other_dialer.enqueue_renewal());
     enqueue_frame(other_dialer.get_output(), std::to_array<std::string_view>({"message"}));
     for (const char byte : take_output(other_dialer)) {

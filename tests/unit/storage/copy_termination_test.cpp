@@ -46,9 +46,8 @@ class CopyTerminationTest : public KeyspaceFixture, public testing::WithParamInt
 
   // Returns the size of the copier, or more than `max_bytes` if it has not ended by then.
   size_t copy_keyspace(const std::function<void()>& run_write, size_t max_bytes) {
-    const auto copier =
-        GetParam() ? std::make_unique<SlotCopier>(keyspace, slots, 8 * kMiB, kFormatVersion2)
-                   : std::make_unique<SlotCopier>(keyspace, 8 * kMiB, kFormatVersion2);
+    const auto copier = GetParam() ? std::make_unique<SlotCopier>(keyspace, slots, 8 * kMiB)
+                                   : std::make_unique<SlotCopier>(keyspace, 8 * kMiB);
     Keyspace receiver(/*hash_seed=*/2);
     own_all_slots(receiver);
     size_t total_bytes = 0;

@@ -87,21 +87,5 @@ TEST_F(FieldReclaimTest, DeadlineOfALargeValueChangesWithoutCopyingIt) {
   EXPECT_LT(keyspace.get_open_effects().size() + keyspace.get_undo_bytes(), 1000);
 }
 
-TEST_F(FieldReclaimTest, CopierOfVersion1BreaksInsteadOfDroppingDeadlines) {
-  for (const size_t field_count : {1, 1000}) {
-    writer.delete_key(make_key("cart"));
-    commit_batch(keyspace);
-    ByteBuffer chunk;
-    SlotCopier forwarding_copier(keyspace, SIZE_MAX, kFormatVersion1);
-    forwarding_copier.read_chunk(kMiB, chunk);
-    ASSERT_TRUE(forwarding_copier.is_caught_up());
-    write_hash("cart", field_count);
-    SlotCopier copying_copier(keyspace, SIZE_MAX, kFormatVersion1);
-    copying_copier.read_chunk(kMiB, chunk);
-    EXPECT_TRUE(forwarding_copier.is_broken());
-    EXPECT_TRUE(copying_copier.is_broken());
-  }
-}
-
 }  // namespace
 }  // namespace slotkv

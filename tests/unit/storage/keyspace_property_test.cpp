@@ -14,10 +14,6 @@ size_t draw_chunk_bytes(const SlotCopier& copier, const WorkloadShape& shape, Ra
          random.draw_below(8 * (shape.keys_per_slot + shape.elements_per_key) + 100);
 }
 
-FormatVersion draw_format_version(const WorkloadShape& shape, Random& random) {
-  return !shape.has_field_deadlines && random.draw_boolean(0.5) ? kFormatVersion1 : kFormatVersion2;
-}
-
 // Copies the whole state of `source` again and again, and compares each finished copy.
 class SnapshotChecker {
  public:
@@ -25,7 +21,7 @@ class SnapshotChecker {
 
   void copy_chunk(const WorkloadShape& shape, Random& random) {
     if (!copier_ || copier_->is_broken()) {
-      copier_.emplace(source_, SIZE_MAX, draw_format_version(shape, random));
+      copier_.emplace(source_, SIZE_MAX);
       receiver_.clear();
     }
     ByteBuffer chunk;
@@ -57,7 +53,7 @@ class MigrationChecker {
 
   void copy_chunk(const WorkloadShape& shape, const KeyspaceModel& model, Random& random) {
     if (!copier_ || copier_->is_broken()) {
-      copier_.emplace(source_, slots_, SIZE_MAX, draw_format_version(shape, random));
+      copier_.emplace(source_, slots_, SIZE_MAX);
       target_.drop_staging(kTestStagingId);
     }
     ByteBuffer chunk;

@@ -45,17 +45,13 @@ TEST_F(SlotCopierTest, CopyOfALargeStringTakesNoMoreMemory) {
   commit_batch(keyspace);
 
   const uint64_t expected_bytes = keyspace.get_served_counters().memory_bytes;
-  for (const FormatVersion version : {kFormatVersion1, kLatestFormatVersion}) {
-    Keyspace receiver(/*hash_seed=*/1);
-    for (SlotCopier copier(keyspace, kMiB, version); !copier.is_caught_up();) {
-      ASSERT_TRUE(is_ok(receiver.apply_effects(read_chunk(copier, 4096))));
-      if (version >= kFormatVersion3) {
-        ASSERT_LE(receiver.get_served_counters().memory_bytes, expected_bytes);
-      }
-    }
-    EXPECT_EQ(receiver.compute_digest(), keyspace.compute_digest());
-    EXPECT_EQ(receiver.get_served_counters().memory_bytes, expected_bytes);
+  Keyspace receiver(/*hash_seed=*/1);
+  for (SlotCopier copier(keyspace, kMiB); !copier.is_caught_up();) {
+    ASSERT_TRUE(is_ok(receiver.apply_effects(read_chunk(copier, 4096))));
+    ASSERT_LE(receiver.get_served_counters().memory_bytes, expected_bytes);
   }
+  EXPECT_EQ(receiver.compute_digest(), keyspace.compute_digest());
+  EXPECT_EQ(receiver.get_served_counters().memory_bytes, expected_bytes);
 }
 
 TEST_F(SlotCopierTest, CopiesKeyThatIsEmptiedAndChangesTypeWhileItIsCopied) {
@@ -102,7 +98,7 @@ TEST_F(SlotCopierTest, TemporaryBitmapDelaysWritersForABoundedNumberOfBytes) {
   slots.insert_slot(compute_slot("x"));
   writer.set_string(make_key("x"), std::string(8 * kMiB, 'v'), kNoDeadline);
   commit_batch(keyspace);
-  SlotCopier copier(keyspace, slots, kMiB, kLatestFormatVersion);
+  SlotCopier copier(keyspace, slots, kMiB);
   read_chunk(copier, 4096);
   writer.set_string(make_key("{a}bitmap"), "", kNoDeadline);
   writer.write_string_range(make_key("{a}bitmap"), 30 * kMiB, "x");
@@ -123,7 +119,7 @@ TEST_F(SlotCopierTest, CopiesKeysBesideTemporaryBitmapsOfLightWriters) {
   slots.insert_slot(compute_slot("x"));
   writer.set_string(make_key("x"), std::string(kMiB, 'v'), kNoDeadline);
   commit_batch(keyspace);
-  SlotCopier copier(keyspace, slots, 128 * kMiB, kLatestFormatVersion);
+  SlotCopier copier(keyspace, slots, 128 * kMiB);
   read_chunk(copier, 4096);
   for (int chunk_index = 0; chunk_index < 20; ++chunk_index) {
     for (int writer_index = 0; writer_index < 100; ++writer_index) {

@@ -201,26 +201,5 @@ TEST_F(ImportOriginsTest, BoundedRecordLosesAnAliasOnlyToTheEmptyName) {
               HasSubstr("another run"));
 }
 
-TEST_F(ImportOriginsTest, OnlySlotsWithoutAnOriginMoveToFormatVersion2) {
-  other.format_version = kFormatVersion2;
-  ASSERT_EQ(run_import(shard, make_slots(0, 0), {"tour", 1}), "OK");
-
-  for (const size_t slot : {0, 1}) {
-    ASSERT_EQ(TestCluster::start_migration(shard, make_slots(slot, slot), other), "OK");
-    ASSERT_TRUE(cluster.run_until_idle());
-  }
-
-  EXPECT_THAT(describe_origins(shard.get_keyspace()), ElementsAre("tour 1 0 0"));
-  EXPECT_EQ(shard.get_slot_state(0), SlotState::kStable);
-  EXPECT_EQ(other.get_slot_state(1), SlotState::kStable);
-}
-
-TEST_F(ImportOriginsTest, OriginNeedsFormatVersion3) {
-  shard.format_version = kFormatVersion2;
-  cluster.run_step();
-
-  EXPECT_THAT(run_import(shard, make_slots(0, 0), {"tour", 1}), HasSubstr("format version 3"));
-}
-
 }  // namespace
 }  // namespace slotkv::transfer_test

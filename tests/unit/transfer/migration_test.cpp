@@ -173,22 +173,6 @@ TEST_F(UndoCopyTest, NewAttemptDiscardsAPartialChunk) {
   expect_success();
 }
 
-class EarlierFormatUndoCopyTest : public UndoCopyTest,
-                                  public testing::WithParamInterface<FormatVersion> {
- protected:
-  EarlierFormatUndoCopyTest() { source.format_version = target.format_version = GetParam(); }
-};
-
-INSTANTIATE_TEST_SUITE_P(FormatVersions, EarlierFormatUndoCopyTest,
-                         testing::Values(kFormatVersion1, kFormatVersion2));
-
-// Expected to fail: see docs/known-issues.md.
-TEST_P(EarlierFormatUndoCopyTest, BacklogFitsTheBudget) {
-  ASSERT_TRUE(cluster.run_until_idle());
-  const MigrationSummary migration = get_latest_migration(source);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(migration.state, "success") << migration.message, "budget");
-}
-
 TEST_F(MigrationTest, StagingStopsInsideAChunkThatExceedsTheLimit) {
   ByteBuffer effects;
   const std::string key = make_key(0, "bitmap");
@@ -228,13 +212,6 @@ class LargeStringMigrationTest : public MigrationTest {
 
 TEST_F(LargeStringMigrationTest, FitsTheBudget) { EXPECT_EQ(migrate_string().state, "success"); }
 
-// Expected to fail: see docs/known-issues.md.
-TEST_F(LargeStringMigrationTest, FitsTheBudgetOfAnEarlierFormat) {
-  target.format_version = kFormatVersion2;
-  const MigrationSummary migration = migrate_string();
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(migration.state, "success") << migration.message, "grew");
-}
-
 TEST_F(MigrationTest, MovesKeysAndRaisesEpoch) {
   fill_slot(0, 5000);
   fill_slot(2, 7);
@@ -267,13 +244,7 @@ TEST_F(MigrationTest, StartsNoJobIfOneRequestIsInvalid) {
   EXPECT_EQ(start_migration(0, 1), "I am already migrating slot 1.");
 }
 
-class FreezeTest : public MigrationTest, public testing::WithParamInterface<FormatVersion> {};
-
-INSTANTIATE_TEST_SUITE_P(FormatVersions, FreezeTest,
-                         testing::Values(kFormatVersion2, kFormatVersion3));
-
-TEST_P(FreezeTest, StopsWritesForOneRoundTripUnderContinuousWrites) {
-  source.format_version = GetParam();
+TEST_F(MigrationTest, StopsWritesForOneRoundTripUnderContinuousWrites) {
   fill_slot(0, 50'000);
   ASSERT_EQ(start_migration(0, 0), "OK");
   size_t write_count = 0;
@@ -290,10 +261,9 @@ TEST_P(FreezeTest, StopsWritesForOneRoundTripUnderContinuousWrites) {
 
   EXPECT_EQ(target.find_string(make_key(0, "counter")), std::to_string(write_count));
   EXPECT_GT(write_count, 20);
-  std::map<std::string, size_t> expected_counts{{"failover-paused", 2}};
-  if (GetParam() >= kFormatVersion3) {
-    expected_counts["failover-granted"] = 2;  // The commit of the approval.
-  }
+  // The state failover-granted lasts for the commit of the approval.
+  const std::map<std::string, size_t> expected_counts{{"failover-paused", 2},
+                                                      {"failover-granted", 2}};
   EXPECT_EQ(frozen_step_counts, expected_counts);
 }
 

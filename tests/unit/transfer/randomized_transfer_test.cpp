@@ -42,7 +42,7 @@ struct Coverage {
 
 class RandomizedRun {
  public:
-  RandomizedRun(uint64_t seed, size_t version_2_shard_count, Coverage& coverage)
+  RandomizedRun(uint64_t seed, Coverage& coverage)
       : random_(seed), cluster_(kShardCount, ~seed), coverage_(coverage) {
     cluster_.config = {.import_grace = 200ms,
                        .import_idle_timeout = 600ms,
@@ -54,9 +54,6 @@ class RandomizedRun {
       cluster_.get_shard(index).clock_offset = Milliseconds(random_.draw_below(80));
       cluster_.get_shard(index).memory_limits.import_budget_bytes = (24 * kKiB)
                                                                     << random_.draw_below(4);
-    }
-    for (size_t index = 0; index < version_2_shard_count; ++index) {
-      cluster_.get_shard(index).format_version = kFormatVersion2;
     }
     cluster_.run_step();
   }
@@ -270,27 +267,18 @@ class RandomizedRun {
 };
 
 // --gtest_random_seed=N selects the Nth block of seeds.
-void run_seeds(size_t version_2_shard_count) {
+TEST(RandomizedTransferTest, KeepsOneOwnerAndEveryKeyUnderFaults) {
   constexpr uint64_t kSeedCount = 100;
   const uint64_t first_seed = kSeedCount * GTEST_FLAG_GET(random_seed);
   Coverage coverage;
   for (uint64_t seed = first_seed; seed < first_seed + kSeedCount; ++seed) {
     SCOPED_TRACE(format_text("seed={}", seed));
-    RandomizedRun(seed, version_2_shard_count, coverage).run_scenario();
+    RandomizedRun(seed, coverage).run_scenario();
     ASSERT_FALSE(testing::Test::HasFailure());
   }
   EXPECT_GT(coverage.handoff_count, (kUsedSlotCount + 5) * kSeedCount);
   EXPECT_GT(coverage.committed_import_count, 3 * kSeedCount);
   EXPECT_GT(coverage.aborted_import_count, 3 * kSeedCount);
-}
-
-TEST(RandomizedTransferTest, KeepsOneOwnerAndEveryKeyUnderFaults) {
-  run_seeds(/*version_2_shard_count=*/0);
-}
-
-// A source of format version 2 hands off without an approval.
-TEST(RandomizedTransferTest, KeepsOneOwnerAndEveryKeyDuringAnUpgrade) {
-  run_seeds(/*version_2_shard_count=*/2);
 }
 
 }  // namespace

@@ -98,18 +98,6 @@ TEST_F(SlotGroupTest, RemovalReleasesItsSlots) {
   EXPECT_EQ(TestCluster::start_migration(source, make_slots(1, 1), target), "OK");
 }
 
-TEST_F(SlotGroupTest, NeverReachesShardOfFormatVersion1) {
-  target.format_version = kFormatVersion1;
-  ASSERT_EQ(TestCluster::start_migration(source, group.slots, target), "OK");
-  ASSERT_TRUE(cluster.run_until_idle());
-
-  EXPECT_THAT(source.get_migrations().list_migrations().at(0).message,
-              HasSubstr("'tour' cannot move to a shard of format version 1"));
-  EXPECT_THAT(read_committed_groups(source), ElementsAre(group));
-  EXPECT_THAT(describe_result(target.get_migrations().add_slot_group({"other", make_slots(4, 5)})),
-              HasSubstr("finish the upgrade first"));
-}
-
 TEST_F(SlotGroupTest, LeavesShardWhoseForcedRecoveryLostTheHandoff) {
   cluster.get_cluster_map().merge_assignment(group.slots.ranges.front(), {{2}, target.get_id()});
   source.get_transfers().restore_lost_handoffs(group.slots);
