@@ -78,7 +78,7 @@ class LinkServer final : public ClientIo {
     LinkChannel channel;
     MonotonicTime last_input_time;
     uint64_t token = 0;
-    LinkIdentity identity;                  // Invalid with link version 1.
+    LinkIdentity identity;
     std::shared_ptr<const ProxyView> view;  // The latest.
     bool needs_departures = false;
     SlotSet announced_slots;       // Of the departures that it has received.

@@ -31,12 +31,12 @@ struct Session {
   ClientId id;
   RespVersion resp_version = RespVersion::kResp2;
   PermissionSet permissions = {};
-  bool allows_replica_reads = false;            // READONLY.
-  bool is_closing = false;                      // Close once the replies so far are sent.
-  bool is_link = false;                         // Its input is a proxy's frames.
-  bool is_proxied = false;                      // It is a circuit of a link.
-  ReadPosition min_read_position;               // A replica that is behind it first catches up.
-  std::shared_ptr<const ProxyView> proxy_view;  // Only with link version 2.
+  bool allows_replica_reads = false;  // READONLY.
+  bool is_closing = false;            // Close once the replies so far are sent.
+  bool is_link = false;               // Its input is a proxy's frames.
+  bool is_proxied = false;            // It is a circuit of a link.
+  ReadPosition min_read_position;     // A replica that is behind it first catches up.
+  std::shared_ptr<const ProxyView> proxy_view;
   const CommandSpec* last_command = nullptr;
   std::unique_ptr<Subscriber> subscriber;  // Null without subscriptions.
   // Unless it is zero, nothing is sent or read until the publishers have this ChannelFilter.

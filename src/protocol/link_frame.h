@@ -47,10 +47,9 @@ enum class FrameKind : uint8_t {
   kSchedule,     // From a node: a LinkSchedule.
   kSegmentCopy,  // The payload of the segment whose sequence is `value`.
   kResendRequest,  // A segment is missing.
-  // From link version 2.
-  kIdentity,    // From a proxy, as its first frame: a LinkIdentity.
-  kView,        // From a proxy: the ProxyView of the following kData frames.
-  kDepartures,  // From a node: a vector of all SlotDepartures of its shard.
+  kIdentity,       // From a proxy, as its first frame: a LinkIdentity.
+  kView,           // From a proxy: the ProxyView of the following kData frames.
+  kDepartures,     // From a node: a vector of all SlotDepartures of its shard.
   // From a node, after a kUser and after a change: `value` is one if `user_index` may read.
   kUserAccess,
   kEndpoint,  // From a node, after a kIdentity: its announced client Endpoint.

@@ -1,6 +1,7 @@
 #pragma once
 
-// The payloads that link version 2 adds. docs/formats.md describes the protocol.
+// The payloads of the frames that identify a link and describe its routes. docs/formats.md
+// describes the protocol.
 
 #include <algorithm>
 #include <cstdint>

@@ -75,9 +75,7 @@ class FlushOperation final : public ClusterOperation {
       SlotSet& slots = named_slots_.emplace_back(routes_.list_owned_slots(owner));
       slots.erase_set(flushed_slots_);
       round.own_commands.push_back(
-          owner->primary == nullptr || owner->primary->supports_views()
-              ? encode_command({"CLUSTER", "EMPTYSLOTS", format_slot_set(slots)})
-              : encode_command({"FLUSHALL"}));
+          encode_command({"CLUSTER", "EMPTYSLOTS", format_slot_set(slots)}));
     }
     return round;
   }

@@ -202,12 +202,7 @@ void NodeLink::connect_if_due() {
   missing_reply_count_ = credentials.size();
   token_ = environment_.io.generate_token() | 1;
   series_id_ = series_id_ != 0 ? series_id_ : environment_.io.generate_token() | 1;
-  request_version(kLinkVersion);
-}
-
-void NodeLink::request_version(int64_t version) {
-  requested_version_ = version;
-  handshake_output_.append(encode_command({"CLIENT", "LINK", std::to_string(version)}));
+  handshake_output_.append(encode_command({"CLIENT", "LINK", std::to_string(kLinkVersion)}));
   ++missing_reply_count_;
   schedule_flush(environment_.now);
 }
@@ -296,23 +291,16 @@ Status NodeLink::receive_handshake_replies(std::string_view& bytes) {
     if (--missing_reply_count_ > 0) {
       continue;
     }
-    if (line == "-ERR this node supports only link version 1" && requested_version_ > 1) {
-      request_version(1);
-      continue;
-    }
     if (line != "+OK") {
       const std::string_view advice =
           line.starts_with("-NOAUTH")
               ? " (it accepts no password of this proxy's password-file or users-file)"
-          : line.starts_with("-ERR unknown") ? " (upgrade the node first)"
-                                             : "";
+          : line.starts_with("-ERR") ? " (a proxy links only to nodes of 0.3.0 and later)"
+                                     : "";
       return make_error("it answered {}{}", sanitize_text(line), advice);
     }
     state_ = State::kAwaitingMap;
-    supports_views_ = requested_version_ > 1;
-    if (supports_views_) {
-      send_frame({.kind = FrameKind::kIdentity}, encode_value(LinkIdentity{series_id_, id_.value}));
-    }
+    send_frame({.kind = FrameKind::kIdentity}, encode_value(LinkIdentity{series_id_, id_.value}));
     send_frame({.kind = FrameKind::kToken, .value = token_});
     for (size_t index = 0; index < environment_.settings.retired_user_count; ++index) {
       send_frame({.kind = FrameKind::kUser}, encode_value(LinkUser{}));

@@ -125,12 +125,8 @@ class NodeLink {
 
   // The running migrations from the node's shard.
   const std::vector<SlotDeparture>& get_departures() const { return departures_; }
-  // Whether the node may not know yet that `shard_id` is removed. One of link version 1 never says.
-  bool may_lack_removal(ShardId shard_id) const {
-    return supports_views_ && !removed_shard_ids_.contains(shard_id);
-  }
-  // False if the last connection had link version 1.
-  bool supports_views() const { return supports_views_; }
+  // Whether the node may not know yet that `shard_id` is removed.
+  bool may_lack_removal(ShardId shard_id) const { return !removed_shard_ids_.contains(shard_id); }
   const ViewVersion& get_view_version() const { return view_version_; }
   // `view` applies to the data that is sent from now on.
   void send_view(const ViewVersion& version, const ProxyView& view);
@@ -176,7 +172,6 @@ class NodeLink {
  private:
   enum class State : uint8_t { kDisconnected, kAuthenticating, kAwaitingMap, kReady };
 
-  void request_version(int64_t version);
   Status receive_handshake_replies(std::string_view& bytes);
   void record_input();
   bool accept_frame(const Frame& frame);
@@ -202,7 +197,6 @@ class NodeLink {
   State state_ = State::kDisconnected;
   bool is_unresponsive_ = false;
   bool is_socket_full_ = false;
-  bool supports_views_ = true;
   bool is_alias_ = false;
   ShardId shard_id_;
   LinkId id_;
@@ -239,8 +233,7 @@ class NodeLink {
   std::string input_error_;
   std::set<ShardId> removed_shard_ids_;  // That the node has named on this connection.
   std::set<NodeId> member_ids_;          // That the map has last listed at `endpoint_`.
-  int64_t requested_version_ = kLinkVersion;
-  size_t missing_reply_count_ = 0;  // Of the handshake.
+  size_t missing_reply_count_ = 0;       // Of the handshake.
   RetryBackoff backoff_{10ms, 500ms};
   std::string logged_reason_;
   boost::unordered_flat_set<size_t> denied_user_indexes_;

@@ -211,7 +211,7 @@ void RequestPipeline::send_request(PendingRequest& request, ShardCircuit& circui
   request.skipped_reply_count = request.preceding_reply_count;
   if (!request.script_digests.empty()) {
     // The node cannot ask for a source without closing the circuit, and so ending the watch.
-    const bool sends_all = circuit.watch != nullptr || !circuit.link.supports_views();
+    const bool sends_all = circuit.watch != nullptr;
     for (const std::string& load :
          proxy_.scripts.encode_missing_scripts(request.script_digests, circuit.link, sends_all)) {
       circuit.send_bytes(header, load);

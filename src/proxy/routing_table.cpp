@@ -174,7 +174,7 @@ SlotSet RoutingTable::list_assigned_slots() const {
 
 void RoutingTable::send_view(const ShardLinks& shard, NodeLink& link) const {
   const ViewVersion version{shard.id, shard.record.term, shard.slot_version, shard.is_down};
-  if (version == link.get_view_version() || !link.supports_views()) [[likely]] {
+  if (version == link.get_view_version()) [[likely]] {
     return;
   }
   ProxyView view{.term = version.term, .is_shard_down = version.is_shard_down};

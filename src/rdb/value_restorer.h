@@ -1,6 +1,7 @@
 #pragma once
 
 #include "storage/key_writer.h"
+#include "util/format_version.h"
 
 namespace slotkv {
 

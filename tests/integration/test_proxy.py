@@ -215,8 +215,9 @@ def test_protocol_error_follows_earlier_replies_and_closes(start_cluster, start_
 def test_node_closes_a_link_with_an_invalid_frame(shard):
     node = shard.wait_for_primary()
     with node.connect() as client:
-        assert "only link version" in str(client.try_execute("CLIENT", "LINK", 99))
-        client.execute("CLIENT", "LINK", 1)
+        for version in (1, 99):
+            assert "only link version" in str(client.try_execute("CLIENT", "LINK", version))
+        client.execute("CLIENT", "LINK", 2)
         client.socket.sendall(b"\xff" + bytes(63))
         wait_until(lambda: "invalid frame" in node.read_log(), "the node closes the link")
     assert node.execute("PING") == "PONG"

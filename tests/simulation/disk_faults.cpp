@@ -114,8 +114,7 @@ void FaultInjector::stall_disk(Machine& machine) { machine.stall_disk(draw_outag
 
 void FaultInjector::force_recovery(Machine& survivor) {
   const Shard& shard = cluster_.get_shard_of(survivor);
-  if (ForcedRecovery::can_recover_from(shard, survivor) &&
-      !forced_recoveries_.contains(shard.id)) {
+  if (ForcedRecovery::can_recover_from(shard, survivor) && !forced_recoveries_.contains(shard.id)) {
     // A sole voter has only its own clocks, so they must be right.
     Machine* peer = cluster_.list_running_peers(survivor).front();
     if (faulty_clocks_.emplace(shard.id, peer).first->second != &survivor) {

@@ -274,10 +274,9 @@ void execute_no_touch(ConnectionContext& context, ReplyWriter& reply) {
 
 // CLIENT LINK version. The proxy sends its first frame after the reply.
 void execute_link(ConnectionContext& context, ReplyWriter& reply) {
-  if (const int64_t version = parse_int64(context.arguments[2]).value_or(0);
-      version < 1 || version > kLinkVersion) {
-    return reply.write_error(
-        make_error("ERR this node supports only link versions 1 to {}", kLinkVersion));
+  if (parse_int64(context.arguments[2]) != kLinkVersion) {
+    return reply.write_error(make_error(
+        "ERR this node supports only link version {}, which a proxy has from 0.3.0", kLinkVersion));
   }
   context.session.is_link = true;
   reply.write_ok();

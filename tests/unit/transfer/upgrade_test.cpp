@@ -35,7 +35,9 @@ class TransferUpgradeTest : public testing::TestWithParam<size_t> {
     EXPECT_EQ(other.get_replica_keyspace().get_served_counters().key_count, 0);
   }
 
-  MigrationSummary get_latest_migration() { return source.get_migrations().list_migrations().at(0); }
+  MigrationSummary get_latest_migration() {
+    return source.get_migrations().list_migrations().at(0);
+  }
 
   static constexpr size_t kKeyCount = 20'000;
   TestCluster cluster{2};
@@ -73,7 +75,8 @@ TEST_P(TransferUpgradeTest, UnapprovedMigrationRollsBack) {
 
 TEST_P(TransferUpgradeTest, ApprovedHandoffCompletes) {
   ASSERT_EQ(TestCluster::start_migration(source, make_slots(0, 0), target), "OK");
-  ASSERT_TRUE(cluster.run_until([&] { return get_latest_migration().state == "failover-granted"; }));
+  ASSERT_TRUE(
+      cluster.run_until([&] { return get_latest_migration().state == "failover-granted"; }));
 
   set_format_version(kMinPeerFormatVersion);
 
@@ -98,7 +101,8 @@ TEST(ImportUpgradeTest, OpenImportContinuesAfterTheUpgrade) {
   shard.format_version = kMinPeerFormatVersion;
   cluster.run_step();
   EXPECT_THAT(begin_import("new", 1), EndsWith(kRefusal));
-  EXPECT_THAT(describe_result(shard.apply_append(kClient, "open", 2, key, "b")), EndsWith(kRefusal));
+  EXPECT_THAT(describe_result(shard.apply_append(kClient, "open", 2, key, "b")),
+              EndsWith(kRefusal));
   EXPECT_THAT(commit_import(1), EndsWith(kRefusal));
 
   shard.format_version = kLatestFormatVersion;

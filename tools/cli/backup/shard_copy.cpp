@@ -50,12 +50,6 @@ Status ShardCopy::copy_stream(const std::stop_token& stop_token) {
   control_connection_ = std::make_unique<client::Connection>(std::move(control_connection));
   const NodeState node = parse_node_state(state);
   SLOTKV_RETURN_IF_ERROR(check_member_of_shard(node, shard_id_));
-  if (node.format_version < kFormatVersion2) {
-    return make_error(
-        "{} has format_version={}: finish the upgrade first, or use its own slotkv with it as "
-        "--seed",
-        format_endpoint(primary_), static_cast<int>(node.format_version));
-  }
   {
     const std::scoped_lock lock(mutex_);
     progress_.expected_bytes = node.memory_bytes;

@@ -70,13 +70,12 @@ bool has_lost_founder(const ClusterMap& map, ShardId shard_id, std::span<const N
          (shard == nullptr || (shard->term == 0 && std::ranges::all_of(shard->nodes, is_named)));
 }
 
-// Nodes join a shard at the founder's vote request, before they get its first entry. Those of an
-// earlier format version cannot leave it.
+// Nodes join a shard at the founder's vote request, before they get its first entry.
 Result<std::vector<NodeRecord>> find_members_without_founder(ClusterClient& cluster,
                                                              std::span<const Endpoint> endpoints) {
   SLOTKV_ASSIGN_OR_RETURN(const std::vector<NodeState> nodes, cluster.wait_for_nodes(endpoints));
   const auto lacks_founder = [&](const NodeState& node) {
-    return node.role == NodeRole::kUnavailable && node.format_version >= kFormatVersion3 &&
+    return node.role == NodeRole::kUnavailable &&
            has_lost_founder(cluster.get_map(), node.shard_id, nodes);
   };
   if (std::ranges::any_of(nodes, lacks_founder)) {

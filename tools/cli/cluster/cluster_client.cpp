@@ -14,7 +14,14 @@ client::Command make_state_command() { return {"CLUSTER", "NODESTATE"}; }
 
 Result<NodeState> to_node_state(const Result<client::Reply>& reply) {
   SLOTKV_RETURN_IF_ERROR(reply);
-  return parse_node_state(*reply);
+  NodeState state = parse_node_state(*reply);
+  if (state.format_version < kMinPeerFormatVersion) {
+    return make_error(
+        "{} has format_version={}, but this program manages only nodes of 0.3.0 and later; use the "
+        "slotkv of the node's release",
+        format_address(state.address), int{state.format_version});
+  }
+  return state;
 }
 
 // A node closes the connections that it has accepted while loading. So does one that differs in
@@ -28,12 +35,7 @@ bool is_startup_error(const Error& error, const Result<NodeState>& previous_stat
 }  // namespace
 
 Status ClusterClient::fetch_map(const Endpoint& source) {
-  Result<client::Reply> reply =
-      connections_.run_command(source, {"CLUSTER", "GETMAP", std::to_string(kLatestFormatVersion)});
-  if (!reply &&
-      reply.get_error().code == ErrorCode::kOther) {  // Before version 3, it has no argument.
-    reply = connections_.run_command(source, {"CLUSTER", "GETMAP"});
-  }
+  const Result<client::Reply> reply = connections_.run_command(source, {"CLUSTER", "GETMAP"});
   SLOTKV_RETURN_IF_ERROR(reply);
   if (const Status status = map_.merge_encoded(reply->text); !status) {
     return make_error("{}: {}", format_endpoint(source), status.get_error().message);
@@ -195,6 +197,25 @@ std::vector<Endpoint> list_endpoints(const ClusterMap& map) {
     }
   }
   return endpoints;
+}
+
+Status check_feature_enabled(ClusterClient& cluster, const Feature& feature,
+                             std::span<const Endpoint> new_nodes) {
+  std::vector<Endpoint> endpoints = list_endpoints(cluster.get_map());
+  endpoints.insert(endpoints.end(), new_nodes.begin(), new_nodes.end());
+  for (const Result<NodeState>& node : cluster.fetch_node_states(endpoints)) {
+    if (!node) {
+      continue;
+    }
+    // Only a primary is sure to know the version of its shard.
+    const FormatVersion version =
+        node->role == NodeRole::kPrimary ? node->shard_format_version : node->format_version;
+    if (!feature.is_enabled(version)) {
+      return make_error("{}: {}", format_address(node->address),
+                        feature.describe_requirement(version).message);
+    }
+  }
+  return {};
 }
 
 }  // namespace slotkv::cli

@@ -6,6 +6,7 @@
 #include "cli/cluster/connection_pool.h"
 #include "cli/cluster/node_state.h"
 #include "topology/cluster_map.h"
+#include "util/features.h"
 
 namespace slotkv::cli {
 
@@ -61,5 +62,9 @@ Result<ShardRecord> copy_shard_record(const ClusterMap& map, ShardId shard_id);
 
 // The client endpoints of all nodes, in the order of the shards and of their nodes.
 std::vector<Endpoint> list_endpoints(const ClusterMap& map);
+
+// Fails if a member that answers, its shard, or one of `new_nodes` is too old for `feature`.
+Status check_feature_enabled(ClusterClient& cluster, const Feature& feature,
+                             std::span<const Endpoint> new_nodes = {});
 
 }  // namespace slotkv::cli

@@ -127,10 +127,6 @@ Result<std::vector<ProcessState>> fetch_process_states(ClusterClient& cluster,
   std::vector<ProcessState> states;
   for (const auto& reply : broadcast_with_retry(cluster, endpoints, make_process_state_command())) {
     const Endpoint& endpoint = endpoints[states.size()];
-    if (!reply && reply.get_error().message.find("unknown subcommand") != std::string::npos) {
-      return make_error("{} has format version 1; finish the upgrade first",
-                        format_endpoint(endpoint));
-    }
     SLOTKV_RETURN_IF_ERROR(reply);
     states.push_back(parse_process_state(endpoint, *reply));
   }

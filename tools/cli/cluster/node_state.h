@@ -46,14 +46,14 @@ struct NodeState {
   SlotSet reserved_slots;
   uint64_t migrating_slot_count = 0;
   uint64_t importing_slot_count = 0;
-  bool has_running_job = false;  // A transfer or a backup. False before format version 3.
+  bool has_running_job = false;  // A transfer or a backup.
   uint64_t key_count = 0;
   uint64_t memory_bytes = 0;
   uint64_t import_budget_bytes = 0;
-  std::string secret_checksum;  // Empty for a node of format version 1, and unless an admin asks.
+  std::string secret_checksum;  // Empty unless an admin asks.
   bool is_agent_missing = false;
   bool has_shared_log_failed = false;
-  uint64_t max_memory_bytes = 0;  // Zero for a node of format version 1.
+  uint64_t max_memory_bytes = 0;
   uint64_t max_served_bytes = 0;  // The limit of served_bytes.
   uint64_t served_bytes = 0;
   std::vector<std::string> problems;

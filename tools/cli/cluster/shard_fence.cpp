@@ -12,10 +12,9 @@ std::set<ShardId> lift_shard_fence(ClusterClient& cluster, const ClusterSnapshot
   for (const auto& [id, state] : snapshot.states) {
     if (state && state->role == NodeRole::kPrimary && state->is_serving() &&
         state->shard_id != shard_id &&
-        (state->shard_format_version < kFormatVersion2 ||
-         cluster.get_connections().run_command(
-             state->address.get_client_endpoint(),
-             {"CLUSTER", "UNFENCESHARD", format_identifier(shard_id)}))) {
+        cluster.get_connections().run_command(
+            state->address.get_client_endpoint(),
+            {"CLUSTER", "UNFENCESHARD", format_identifier(shard_id)})) {
       uninformed_ids.erase(state->shard_id);
     }
   }

@@ -10,11 +10,7 @@ namespace {
 // Appends the shard's groups among `unseen_slots`, and removes its slots from that set.
 Status fetch_groups_of_shard(ClusterClient& cluster, ShardId shard_id, SlotSet& unseen_slots,
                              std::vector<OwnedSlotGroup>& groups) {
-  SLOTKV_ASSIGN_OR_RETURN(const NodeState primary, cluster.fetch_primary_state(shard_id));
-  if (primary.shard_format_version < kFormatVersion2) {
-    unseen_slots.erase_set(primary.owned_slots);
-    return {};
-  }
+  SLOTKV_RETURN_IF_ERROR(cluster.fetch_primary_state(shard_id));
   SLOTKV_ASSIGN_OR_RETURN(const client::Reply reply,
                           cluster.run_on_primary(shard_id, {"CLUSTER", "GETGROUPS"}));
   for (const client::Reply& group : reply.get_field("groups").elements) {

@@ -74,32 +74,6 @@ Result<std::vector<ShardId>> find_added_shards(const ClusterMap& map,
   return shard_ids;
 }
 
-// Before format version 3, slots can migrate to a shard that a member of the source has not heard
-// of. After a forced recovery, that member would serve them.
-Status check_older_shards_complete(const ClusterSnapshot& snapshot) {
-  const auto is_serving = [&](const NodeRecord& member) {
-    const NodeState* state = snapshot.find_state(member.id);
-    return state != nullptr && state->is_serving();
-  };
-  // A node without a log reports version 1 in a shard of any version.
-  const auto reports_older_format = [&](const NodeRecord& member) {
-    const NodeState* state = snapshot.find_state(member.id);
-    return state != nullptr && state->commit_index > 0 &&
-           state->shard_format_version < kFormatVersion3;
-  };
-  for (const auto& [id, shard] : snapshot.map.get_shards()) {
-    const auto missing_member = std::ranges::find_if_not(shard.nodes, is_serving);
-    if (missing_member != shard.nodes.end() &&
-        std::ranges::any_of(shard.nodes, reports_older_format)) {
-      return make_error(
-          "{} would miss the new shard: it is not serving, and its shard {} has a format version "
-          "below 3. First start or replace the members of that shard that are down",
-          format_address(missing_member->address), abbreviate_id(id));
-    }
-  }
-  return {};
-}
-
 }  // namespace
 
 Status run_add_shard(ClusterClient& cluster, const std::vector<Endpoint>& endpoints,
@@ -111,7 +85,7 @@ Status run_add_shard(ClusterClient& cluster, const std::vector<Endpoint>& endpoi
   SLOTKV_RETURN_IF_ERROR(find_added_shards(cluster.get_map(), nodes));
   SLOTKV_ASSIGN_OR_RETURN(const ClusterMap map, extend_map(cluster.get_map(), nodes, policy));
   if (map.get_shards().size() > cluster.get_map().get_shards().size()) {
-    SLOTKV_RETURN_IF_ERROR(check_older_shards_complete(fetch_snapshot(cluster)));
+    SLOTKV_RETURN_IF_ERROR(check_feature_enabled(cluster, kTopologyChangesFeature, endpoints));
   }
   SLOTKV_RETURN_IF_ERROR(bootstrap_shards(cluster, map, nodes, /*reserved_slots=*/{}));
   SLOTKV_RETURN_IF_ERROR(resume_foundings(cluster, nodes));

@@ -10,19 +10,6 @@
 namespace slotkv::cli {
 namespace {
 
-// A group could not move to a shard of an older version.
-Status check_shards_store_groups(ClusterClient& cluster) {
-  for (const auto& [id, shard] : cluster.get_map().get_shards()) {
-    if (const Result<NodeState> primary = cluster.fetch_primary_state(id);
-        primary && primary->shard_format_version < kFormatVersion2) {
-      return make_error(
-          "shard {} has format version {}, which lacks slot groups: finish the upgrade first",
-          abbreviate_id(id), primary->shard_format_version);
-    }
-  }
-  return {};
-}
-
 Status check_no_conflict(const std::vector<OwnedSlotGroup>& groups, const SlotGroup& group) {
   return check_new_group(std::vector<SlotGroup>(groups.begin(), groups.end()), group);
 }
@@ -32,7 +19,6 @@ Result<ShardId> gather_slots(ClusterClient& cluster, const SlotGroup& group,
                              ShardId preferred_owner) {
   SLOTKV_ASSIGN_OR_RETURN(const std::vector<OwnedSlotGroup> groups, fetch_slot_groups(cluster));
   SLOTKV_RETURN_IF_ERROR(check_no_conflict(groups, group));
-  SLOTKV_RETURN_IF_ERROR(check_shards_store_groups(cluster));
   SLOTKV_ASSIGN_OR_RETURN(
       const RebalanceInput input,
       measure_slot_usage(cluster, BalanceMetric::kSlots, /*sample_duration=*/{}, group.slots));

@@ -55,10 +55,6 @@ Status check_formed_shards_own_all_slots(ClusterClient& cluster) {
     if (!primary.is_serving() || primary.reason == kHandoffSurveyReason) {
       return make_error("{} is not serving: {}", format_address(primary.address), primary.reason);
     }
-    if (primary.format_version < kFormatVersion3) {
-      return make_error("{} has format_version={}; finish the upgrade first",
-                        format_address(primary.address), primary.format_version);
-    }
     if (primary.migrating_slot_count > 0) {
       return make_error("slots of shard {} are migrating", abbreviate_id(id));
     }
@@ -221,6 +217,7 @@ Status drain_and_retire_shard(ClusterClient& cluster, ShardId id, RebalanceOptio
 Status run_remove_shard(ClusterClient& cluster, std::string_view selector,
                         const RebalanceOptions& options, bool is_fenced) {
   SLOTKV_ASSIGN_OR_RETURN(const ShardId id, select_shard(cluster, selector));
+  SLOTKV_RETURN_IF_ERROR(check_feature_enabled(cluster, kTopologyChangesFeature));
   if (is_only_planned(cluster.get_map(), id)) {
     cluster.fetch_all_maps();
   }

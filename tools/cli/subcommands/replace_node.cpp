@@ -4,7 +4,6 @@
 
 #include "cli/cluster/health.h"
 #include "cli/cluster/leadership.h"
-#include "cli/cluster/node_lock.h"
 #include "cli/cluster/selector.h"
 #include "cli/console.h"
 #include "cli/retry.h"
@@ -126,38 +125,12 @@ bool is_required_voter(const NodeState& primary, NodeId id, size_t min_voter_cou
   return voter_count <= min_voter_count && member != primary.members.end() && member->is_voter;
 }
 
-// Returns the primary, and each member that answers and could succeed it.
-std::vector<Endpoint> list_lockable_members(ClusterClient& cluster, const NodeState& primary) {
-  std::vector<Endpoint> endpoints{primary.address.get_client_endpoint()};
-  for (const MemberState& member : primary.members) {
-    if (member.id != primary.id && member.is_serving && cluster.fetch_node_state(member.endpoint)) {
-      endpoints.push_back(member.endpoint);
-    }
-  }
-  return endpoints;
-}
-
-// The map may be outdated, so the primary decides whether the shard can spare the member. One of
-// an older format version cannot, so a lock spans the check of its state and the removal.
+// The map may be outdated, so the primary decides whether the shard can spare the member.
 Status request_removal(ClusterClient& cluster, const NodeState& primary, NodeId id,
                        size_t min_voter_count) {
-  client::Command command{"CLUSTER", "REMOVEMEMBER", format_identifier(id)};
-  if (primary.format_version >= kFormatVersion3) {
-    command.push_back(std::to_string(min_voter_count));
-    return request_change(cluster, primary.shard_id, command);
-  }
-  SLOTKV_ASSIGN_OR_RETURN(
-      const NodeLock lock,
-      NodeLock::acquire_nodes(cluster.get_connections(), list_lockable_members(cluster, primary),
-                              /*timeout=*/{}));
-  // The state lacks an uncommitted removal. A read is answered once all earlier entries commit.
-  SLOTKV_RETURN_IF_ERROR(cluster.run_on_primary(primary.shard_id, {"DBSIZE"}));
-  SLOTKV_ASSIGN_OR_RETURN(const NodeState state, cluster.fetch_primary_state(primary.shard_id));
-  if (is_required_voter(state, id, min_voter_count)) {
-    return make_error("the map is outdated: without node {}, fewer than {} voters would remain",
-                      abbreviate_id(id), min_voter_count);
-  }
-  return request_change(cluster, primary.shard_id, command);
+  return request_change(
+      cluster, primary.shard_id,
+      {"CLUSTER", "REMOVEMEMBER", format_identifier(id), std::to_string(min_voter_count)});
 }
 
 client::Command append_address(client::Command command, const NodeAddress& address) {
@@ -254,7 +227,7 @@ Status advance_replacement(ClusterClient& cluster, const Replacement& plan,
                make_error("another change has removed a voter of shard {}, so {} stays a member",
                           abbreviate_id(plan.shard_id), format_address(plan.old_member->address));
   }
-  if (has_old_member && !are_both_voters && primary.shard_format_version >= kFormatVersion2) {
+  if (has_old_member && !are_both_voters) {
     return request_replacement(cluster, plan, primary,
                                new_member != nullptr ? new_member->id : plan.new_node.id,
                                progress.asked_primary);

@@ -10,18 +10,6 @@
 namespace slotkv::cli {
 namespace {
 
-// A node of version 1 would drop the spares from the map that it forwards.
-Status check_upgraded(ClusterClient& cluster) {
-  for (const Result<NodeState>& node :
-       cluster.fetch_node_states(list_endpoints(cluster.get_map()))) {
-    if (node && node->format_version < kFormatVersion2) {
-      return make_error("{} has format_version={}, which has no spares; finish the upgrade first",
-                        format_address(node->address), node->format_version);
-    }
-  }
-  return {};
-}
-
 Status check_new_spare(const ClusterMap& map, const NodeState& node) {
   if (node.role != NodeRole::kUnconfigured) {
     return make_error("{} already belongs to shard {}; a spare needs an empty data directory",
@@ -30,10 +18,6 @@ Status check_new_spare(const ClusterMap& map, const NodeState& node) {
   if (node.cluster_id && node.cluster_id != map.get_cluster_id()) {
     return make_error("{} is a spare of cluster {}; run `slotkv cluster remove-spare` there first",
                       format_address(node.address), abbreviate_id(node.cluster_id));
-  }
-  if (node.format_version < kFormatVersion2) {
-    return make_error("{} has format_version={}; upgrade it first", format_address(node.address),
-                      node.format_version);
   }
   return {};
 }
@@ -92,7 +76,6 @@ std::string describe_spare(const SpareRecord& spare, const Result<NodeState>& st
 Status run_add_spare(ClusterClient& cluster, std::span<const Endpoint> endpoints) {
   SLOTKV_ASSIGN_OR_RETURN(const std::vector<NodeState> nodes,
                           fetch_distinct_nodes(cluster, endpoints));
-  SLOTKV_RETURN_IF_ERROR(check_upgraded(cluster));
   for (const NodeState& node : nodes) {
     SLOTKV_RETURN_IF_ERROR(check_new_spare(cluster.get_map(), node));
   }
