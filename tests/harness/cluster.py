@@ -15,9 +15,9 @@ from checker.resp import Argument, Reply, ReplyError, convert_to_dict, get_error
 from harness.agent import Agent
 from harness.network import PeerNetwork
 from harness.node import Node
-from harness.ports import reserve_port_range
+from harness.ports import reserve_fixed_ports, reserve_port_range
 from harness.process import ServerProcess
-from harness.programs import BUILD_DIRECTORY, RELEASE_DIRECTORY, run_program
+from harness.programs import BUILD_DIRECTORY, run_program
 from harness.waiting import wait_until
 
 NODES_PER_SHARD = 3
@@ -115,8 +115,6 @@ class Cluster:
         self._resources.callback(_kill_processes, self.agents)
         self.password_path = self._root_directory / "password"
         timeouts = {} if default_timeouts else EXTENDED_TIMEOUTS
-        if program_directory == RELEASE_DIRECTORY:  # That build refuses the later settings.
-            timeouts = {name: value for name, value in timeouts.items() if "slow-host" not in name}
         self._settings = {"marker-dir": self.marker_directory, **timeouts, **(settings or {})}
         self._environment: dict[str, str] = {}
         self._network: PeerNetwork | None = None
@@ -130,9 +128,13 @@ class Cluster:
         assert self._network is not None, "network faults need fault_injection=True"
         return self._network
 
-    def start(self, shard_count: int) -> None:
+    def reserve_nodes(self, shard_count: int, first_port: int | None = None) -> None:
+        """Adds the stopped nodes of `directory`, by default at any free ports."""
+        self._create_nodes(self.directory, shard_count * NODES_PER_SHARD, first_port)
+
+    def start(self, shard_count: int, first_port: int | None = None) -> None:
         """Creates `shard_count` shards with `slotkv local start`."""
-        self._create_nodes(self.directory, shard_count * NODES_PER_SHARD)
+        self.reserve_nodes(shard_count, first_port)
         flags = [text for name, value in self._settings.items() for text in (f"--{name}", value)]
         base_port = self.nodes[0].port
         self.run_local_start(
@@ -261,10 +263,15 @@ class Cluster:
             "ASAN_OPTIONS": "verify_asan_link_order=0",
         }
 
-    def _create_nodes(self, parent: Path, count: int) -> list[Node]:
+    def _create_nodes(self, parent: Path, count: int, first_port: int | None = None) -> list[Node]:
+        reservation = (
+            reserve_port_range(count)
+            if first_port is None
+            else reserve_fixed_ports(range(first_port, first_port + count))
+        )
         nodes = [
             Node(parent / str(port), self.marker_directory, self._environment, self.password)
-            for port in self._resources.enter_context(reserve_port_range(count))
+            for port in self._resources.enter_context(reservation)
         ]
         for node in nodes:
             node.program = self._program_directory / "slotkv-server"

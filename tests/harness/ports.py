@@ -9,6 +9,8 @@ import socket
 from collections.abc import Iterator
 from contextlib import ExitStack, contextmanager
 
+from harness.waiting import wait_until
+
 HOST = "127.0.0.1"
 PEER_PORT_OFFSET = 10000
 CLIENT_PORTS = range(10000, 17000)
@@ -26,6 +28,19 @@ def reserve_port_range(count: int) -> Iterator[range]:
                 yield ports
                 return
     raise RuntimeError(f"found no {count} consecutive free ports in {CLIENT_PORTS}")
+
+
+@contextmanager
+def reserve_fixed_ports(ports: range) -> Iterator[range]:
+    """Waits until no other test uses `ports`, which lie outside CLIENT_PORTS, and reserves them."""
+
+    def try_reserve_ports() -> ExitStack | None:
+        with ExitStack() as locks:
+            is_reserved = all(_try_reserve_port(port, locks) for port in ports)
+            return locks.pop_all() if is_reserved else None
+
+    with wait_until(try_reserve_ports, f"the ports {ports} are free", timeout=300):
+        yield ports
 
 
 def _try_reserve_port(port: int, locks: ExitStack) -> bool:

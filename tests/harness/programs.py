@@ -10,7 +10,6 @@ import pytest
 
 REPOSITORY_ROOT = Path(__file__).resolve().parents[2]
 BUILD_DIRECTORY = REPOSITORY_ROOT / "build" / os.environ.get("SLOTKV_PRESET", "release")
-RELEASE_DIRECTORY = REPOSITORY_ROOT / "build/environments/format-1/bin"
 
 
 def get_program(name: str) -> Path:
@@ -31,14 +30,6 @@ def find_optional_program(environment: str, name: str) -> Path:
     if not path.exists():
         skip_outside_ci(f"{path} is missing: put micromamba on PATH and run `make test`")
     return path
-
-
-def find_release_directory(format_version: int) -> Path:
-    """Returns the programs of an earlier release. If they are missing, skips, or fails in CI."""
-    directory = REPOSITORY_ROOT / f"build/environments/format-{format_version}/bin"
-    if not directory.exists():
-        skip_outside_ci(f"{directory} is missing: scripts/build_release.sh needs the git history")
-    return directory
 
 
 def run_program(

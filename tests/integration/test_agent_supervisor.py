@@ -16,7 +16,7 @@ import pytest
 from harness import Node, get_program, run_program, wait_until
 from harness.certificates import create_certificate
 from harness.process import find_process_ids
-from harness.programs import find_release_directory
+from harness.upgrades import find_previous_release
 
 
 class Host:
@@ -298,7 +298,7 @@ def test_second_agent_in_a_directory_changes_nothing(host, reserve_ports, tmp_pa
 
 def test_agent_takes_over_the_nodes_of_single_node_units_one_by_one(host, tmp_path):
     command = [
-        find_release_directory(1) / "slotkv-server",
+        find_previous_release() / "slotkv-server",
         "--marker-dir",
         tmp_path / "unit-markers",
     ]
@@ -307,7 +307,8 @@ def test_agent_takes_over_the_nodes_of_single_node_units_one_by_one(host, tmp_pa
         host.spawn(*command, "--port", node.port, "--data-dir", node.directory)
         for node in host.nodes
     ]
-    run_program("slotkv", "cluster", "create", *(node.address for node in host.nodes))
+    old_program = find_previous_release() / "slotkv"
+    run_program(old_program, "cluster", "create", *(node.address for node in host.nodes))
     host.nodes[0].execute("SET", "seat", "sold")
 
     host.start_agent()

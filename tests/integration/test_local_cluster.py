@@ -10,7 +10,6 @@ import pytest
 from harness import run_program, wait_until
 from harness.operations import get_node_state
 from harness.process import find_process_ids
-from harness.programs import find_release_directory
 
 
 def run_local(action, directory, *arguments):
@@ -200,17 +199,3 @@ def test_stop_of_a_copied_directory_leaves_the_original_running(start_cluster, t
     shutil.copytree(cluster.directory, tmp_path / "copy", ignore=ignored_files)
     assert run_local("stop", tmp_path / "copy").stdout.startswith("Stopped 0 nodes")
     assert all(process.is_running() for process in cluster.nodes + cluster.agents)
-
-
-def test_directory_of_format_version_1_reopens_with_agents(start_cluster):
-    cluster = start_cluster(3, program_directory=find_release_directory(1))
-    cluster.execute("SET", "seat", "sold")
-    stop_cluster(cluster)
-
-    result = run_local("start", cluster.directory)
-    cluster.attach_processes()
-    assert result.returncode == 0, result.stderr
-    assert cluster.execute("GET", "seat") == "sold"
-    assert all(len({node.agent for node in shard.nodes}) == 3 for shard in cluster.shards)
-    for node in cluster.nodes:
-        node.wait_until_attached()

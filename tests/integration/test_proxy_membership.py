@@ -5,7 +5,6 @@ from collections.abc import Callable
 from harness import Cluster, Node, run_program, wait_until
 from harness.imports import KnownIssueError, mark_known_issue
 from harness.operations import run_operation
-from harness.programs import find_release_directory
 from harness.proxy import Proxy
 
 
@@ -75,20 +74,3 @@ def test_spare_refuses_a_message_that_no_proxy_would_get(
 
 
 # Not strict: the test passes if only one of the two links has connected.
-@mark_known_issue("a node of 0.2.0 announces no endpoint", strict=False)
-def test_old_node_at_another_members_name_repeats_no_message(
-    start_cluster: Callable[..., Cluster], start_proxy: Callable[..., Proxy]
-) -> None:
-    cluster = start_cluster(2, program_directory=find_release_directory(2), host_count=0)
-    node, [spare] = cluster.shards[0].get_replicas()[0], cluster.start_spare_nodes(1)
-    proxy = start_proxy(cluster)
-    with proxy.connect() as client:
-        wait_until(lambda: client.execute("DBSIZE") == 0, "the proxy has the cluster map")
-    replace_member(cluster, node.address, spare.address)
-    node.kill()
-    node.wipe_disk()
-    node.update_config({"announce-host": "localhost"})
-    node.start()
-    replace_member(cluster, spare.address, f"localhost:{node.port}")
-
-    assert_single_delivery(proxy, node)

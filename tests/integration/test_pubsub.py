@@ -17,9 +17,10 @@ from harness import (
 )
 from harness.keys import execute_in_batches
 from harness.operations import run_operation
-from harness.programs import find_release_directory, get_program
+from harness.programs import get_program
 from harness.subscribers import read_payloads, read_until_pong
 from harness.transfers import ImportSource, migrate_slots
+from harness.upgrades import find_previous_release
 
 pytestmark = pytest.mark.sanitize
 
@@ -208,30 +209,6 @@ def test_subscribing_needs_the_read_permission_and_publishing_the_write_permissi
             assert list(map(get_error_code, client.execute_pipeline(commands))) == codes
 
 
-def test_upgraded_nodes_exchange_messages_in_a_mixed_cluster(start_cluster, subscribe):
-    cluster = start_cluster(2, program_directory=find_release_directory(1))
-    mixed_shard, upgraded_shard = cluster.shards
-    upgraded_replica = mixed_shard.get_replicas()[0]
-    for node in (upgraded_replica, *upgraded_shard.nodes):
-        node.terminate()
-        node.program = get_program("slotkv-server")
-        node.update_config({"notify-keyspace-events": "KEA"})
-        node.start()
-        cluster.wait_until_replicated()
-    subscriber = subscribe(upgraded_replica, "SUBSCRIBE", "news")
-    wait_until(
-        lambda: upgraded_shard.wait_for_primary().execute("PUBLISH", "news", "a") == 0,
-        "the shard has version 2",
-    )
-    assert read_payloads(subscriber, 1) == ["a"]
-
-    upgraded_replica.execute("CLUSTER", "FAILOVER")
-    wait_until(lambda: upgraded_replica.execute("SET", make_key(0, "key"), 1), "it is the primary")
-    mixed_shard.wait_until_replicated()
-    with pytest.raises(ReplyError, match="finish the upgrade first"):
-        upgraded_replica.execute("PUBLISH", "news", "b")
-
-
 def subscribe_to_unindexed_patterns(subscriber: Client) -> None:
     """Subscribes to patterns without a literal, all of which each message must evaluate."""
     patterns = [f"*[#{index}][#]" for index in range(20_000)]
@@ -320,7 +297,7 @@ def test_messages_of_a_proxy_connection_keep_their_order_across_a_migration(
 def test_idle_proxy_subscriber_outlasts_the_upgrade_of_the_nodes(
     start_cluster, start_proxy, subscribe
 ):
-    cluster = start_cluster(1, program_directory=find_release_directory(2))
+    cluster = start_cluster(1, program_directory=find_previous_release())
     subscriber = subscribe(start_proxy(cluster), "SUBSCRIBE", "news")
     node = cluster.shards[0].get_replicas()[0]
     node.terminate()

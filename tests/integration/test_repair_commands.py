@@ -6,7 +6,6 @@ import pytest
 
 from harness import Cluster, Node, Shard, make_key, run_program, wait_until
 from harness.operations import assert_healthy, get_node_state, interrupt_command, run_operation
-from harness.programs import find_release_directory
 from harness.transfers import (
     get_migration_states,
     migrate_slots,
@@ -15,6 +14,7 @@ from harness.transfers import (
     wait_for_migrations,
     wait_until_transfers_released,
 )
+from harness.upgrades import find_previous_release
 
 SLOT = 16383
 KEY = make_key(SLOT)
@@ -609,8 +609,8 @@ def test_recover_is_not_misled_by_a_primary_that_was_paused(shard):
         assert "is serving from the newest log" in recovery.result().stdout
 
 
-def test_recover_lifts_the_fence_in_a_shard_of_format_version_2(start_cluster):
-    cluster = start_cluster(2, program_directory=find_release_directory(2), host_count=0)
+def test_recover_lifts_the_fence_in_a_shard_of_the_previous_release(start_cluster):
+    cluster = start_cluster(2, program_directory=find_previous_release(), host_count=0)
     witness, fenced = cluster.shards
     cluster.execute("SET", KEY, "sold")
     fenced_id = fenced.nodes[0].execute("CLUSTER", "MYSHARDID")
