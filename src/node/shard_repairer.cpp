@@ -143,11 +143,14 @@ void ShardRepairer::remove_used_spares(const ShardRecord& shard) {
   }
 }
 
+// The claim has the shard's format version, so a spare that could not read the log drops it.
 void ShardRepairer::send_claim(const ShardRecord& shard, const SpareRecord& spare) {
+  const GossipMessage::SpareClaim claim{spare.id, shard, log_.get_shard_time()};
+  ByteBuffer message;
+  append_versioned_value(message, GossipMessage{map_.get_cluster_id(), claim},
+                         log_.get_format_version());
   peers_.send_message(spare.node.address.get_peer_endpoint(), PeerChannel::kGossip,
-                      encode_value(GossipMessage{
-                          map_.get_cluster_id(),
-                          GossipMessage::SpareClaim{spare.id, shard, log_.get_shard_time()}}));
+                      message.get_view());
 }
 
 Status ShardRepairer::claim_spare(const ShardRecord& shard,

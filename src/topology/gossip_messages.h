@@ -58,7 +58,6 @@ struct GossipMessage {
     SpareId spare_id;
     ShardRecord shard;
     static constexpr size_t kVersion2FieldCount = 2;
-    // Lets a spare that could not read its log drop the claim.
     std::optional<UnixTime> shard_time;
   };
   // The spare's durable record. It grants the claim of the shard that it names.
