@@ -21,6 +21,7 @@ from benchmarks.clusters import NODES_PER_SHARD, BenchmarkError, find_free_ports
 from benchmarks.options import add_system_options, assign_cores, select_systems
 from benchmarks.survey import (
     bitmap_cases,
+    blocking_cases,
     field_ttl_cases,
     process_cases,
     pubsub_cases,
@@ -47,6 +48,7 @@ GROUPS = {
     "hyperloglogs": bitmap_cases.survey_hyperloglogs,
     "field-ttls": field_ttl_cases.survey_field_ttls,
     "pubsub": pubsub_cases.survey_pubsub,
+    "blocking": blocking_cases.survey_blocking,
     "expiry": size_cases.survey_expiry,
 }
 PORTS_PER_SHARD = 30
@@ -113,7 +115,9 @@ def survey_system(
         cluster = stack.enter_context(system.run_cluster(directory, ports))
         cluster.pin_nodes(resources.server_cores)
         is_peer = system.peer is not None
-        shard = Shard(cluster, directory, is_peer, key_count, generator, stack)
+        shard = Shard(
+            cluster, directory, is_peer, key_count, generator, stack, system.program_directory
+        )
         seconds = shard.run_sequentially(f"SET {KEY} __data__", key_count)
         yield Sample("SET of a new key", "µs", 1e6 * seconds / key_count)
         for name, survey_group in GROUPS.items():

@@ -7,7 +7,7 @@ import sys
 import time
 from collections.abc import Iterator
 from contextlib import ExitStack
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from pathlib import Path
 
 from benchmarks.clusters import HOST, BenchmarkError, LocalCluster, run_program, wait_until
@@ -63,6 +63,8 @@ class Shard:
     key_count: int
     generator: list[str]  # The command line that starts valkey-benchmark.
     cleanup: ExitStack  # Ends restarted nodes before the cluster stops.
+    program_directory: Path
+    proxy_process_ids: list[int] = field(default_factory=list)
 
     def find_primary(self) -> int:
         return self.cluster.wait_for_primaries()[0]
@@ -71,10 +73,10 @@ class Shard:
         return max(set(self.cluster.ports) - {self.find_primary()})
 
     def read_cpu_seconds(self) -> float:
-        """Returns the user and kernel time of all threads of all nodes and agents."""
+        """Returns the user and kernel time of all threads of all nodes, agents and proxies."""
         return 1e-9 * sum(
             int(path.read_text().split()[0])
-            for process_id in self.cluster.list_all_process_ids()
+            for process_id in self.cluster.list_all_process_ids() + self.proxy_process_ids
             for path in Path(f"/proc/{process_id}/task").glob("*/schedstat")
         )
 
@@ -139,8 +141,8 @@ class Shard:
         yield Sample(case, "µs", 1e6 / float(row["rps"]))
         yield Sample(case, "CPU µs", 1e6 * cpu_seconds / request_count)
 
-    def start_background_load(self, flags: str) -> subprocess.Popen[bytes]:
-        command = [*self.generator, "-p", str(self.find_primary()), *flags.split()]
+    def start_background_load(self, flags: str, port: int | None = None) -> subprocess.Popen[bytes]:
+        command = [*self.generator, "-p", str(port or self.find_primary()), *flags.split()]
         return subprocess.Popen(command, stdout=subprocess.DEVNULL)
 
 

@@ -168,7 +168,10 @@ void ClientTable::resume_sending(ClientId id) {
 void ClientTable::record_hangup(ClientId id) {
   ClientConnection& connection = get_connection(id);
   connection.has_hung_up = true;
-  connection.session.is_closing |= connection.session.blocked != nullptr;
+  // A blocking command must take no element for a client that has left during its wait.
+  Session& session = connection.session;
+  session.is_closing |= session.blocked || (connection.wait.reason == WaitReason::kRouting &&
+                                            session.last_command->flags.is_blocking);
   if (connection.wait.reason == WaitReason::kHandler) {
     wake_connection(connection);  // Its wait now has a limit.
   }

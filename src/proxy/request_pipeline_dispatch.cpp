@@ -27,6 +27,11 @@ void RequestPipeline::dispatch_waiting_requests() {
 }
 
 bool RequestPipeline::dispatch_request(PendingRequest& request) {
+  if (request.may_block && connection_.has_hung_up &&
+      (request.route_wait_time || request.is_retried || connection_.session.blocked)) [[unlikely]] {
+    connection_.session.is_closing = true;  // It must take no element for a client that has left.
+    return false;
+  }
   if (request.route_wait_time) [[unlikely]] {
     request.retry_duration += proxy_.now - *request.route_wait_time;
     request.route_wait_time.reset();

@@ -69,6 +69,7 @@ constexpr auto kFeatures = std::to_array<FeatureSpec>({
     {kEmptySharedLog, "empty-shared-log"},
     {kCorruptSharedLog, "corrupt-shared-log"},
     {kProxy, "proxy"},
+    {kQueue, "queue"},
 });
 static_assert(kFeatures.size() == static_cast<size_t>(kCount));
 
@@ -85,10 +86,12 @@ constexpr auto kConflicts = std::to_array<std::pair<Feature, Feature>>({
     {kFlush, kImport},
     {kFlush, kScan},
     {kFlush, kPubSub},
+    {kFlush, kQueue},
     {kFlush, kReadAtDeadline},
     // Their writes must not be refused.
     {kLowMemory, kSingleFault},
     {kLowMemory, kScan},
+    {kLowMemory, kQueue},
     // The group is stored at the start, which needs format version 2.
     {kSlotGroup, kUpgrade},
     // So do spares and new addresses.

@@ -26,6 +26,7 @@ enum class Feature : uint8_t {
   kManualMove,
   kProxy,  // All data clients but the first use a proxy, which fails too.
   kPubSub,
+  kQueue,
   kReadAtDeadline,
   kRepair,  // The empty machines are spares, which any shard claims after a short delay.
   kReplaceNode,

@@ -57,7 +57,8 @@ class SeedRunner {
         total_.scan_count, total_.delivered_message_count, total_.replacement_count,
         total_.forced_recovery_count, total_.upgraded_shard_count,
         total_.longest_single_fault_outage / 1ms);
-    fmt::print("automatic repairs: {}\n", total_.repair_count);
+    fmt::print("automatic repairs: {}; delivered jobs: {}\n", total_.repair_count,
+               total_.delivered_job_count);
     fmt::print(
         "agents: {} shared writes, {} held acknowledgements, {} ticks; partitions: {} recovered, "
         "{} "

@@ -136,7 +136,7 @@ void ProxyMachine::set_client_reading(ClientId id, bool is_enabled) {
 bool ProxyMachine::has_unanswered_requests() const {
   ClientTable& clients = get_services().clients;
   return std::ranges::any_of(clients.list_clients(), [&](const ClientSummary& client) {
-    return !clients.get_connection(client.session->id).input.empty();
+    return !client.session->blocked && !clients.get_connection(client.session->id).input.empty();
   });
 }
 

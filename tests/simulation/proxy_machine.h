@@ -15,7 +15,7 @@ class ProxyMachine final : public SocketServer, ClientIo, LinkIo, ProcessMonitor
   bool is_running() const { return process_ != nullptr; }
   // Requires a running process.
   const ProxyServices& get_services() const { return process_->proxy->get_services(); }
-  bool has_unanswered_requests() const;
+  bool has_unanswered_requests() const;  // Other than blocked ones.
   BlockingClient connect() { return {world_, *this}; }
 
   // Each does nothing if the machine is already in that state.

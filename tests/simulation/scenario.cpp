@@ -14,6 +14,7 @@
 #include "simulation/operator.h"
 #include "simulation/proxy_faults.h"
 #include "simulation/pubsub_client.h"
+#include "simulation/queue_workload.h"
 #include "simulation/scan_client.h"
 #include "simulation/table_operations.h"
 #include "util/log.h"
@@ -205,6 +206,9 @@ class Scenario {
     world_.run_for(kFaultPhase);
     if (const Status status = wait_for_convergence()) {
       Auditor(cluster_, history_).audit_keys();
+      if (queue_workload_) {
+        queue_workload_->check_jobs();
+      }
       if (pubsub_client_) {
         pubsub_client_->check_deliveries(scheduler_->count_faults() > 0 ||
                                          features_.contains(Feature::kReplaceNode) ||
@@ -277,6 +281,10 @@ class Scenario {
     }
     if (features_.contains(Feature::kPubSub)) {
       pubsub_client_.emplace(cluster_, end_time, get_scanned_slot());
+    }
+    if (features_.contains(Feature::kQueue)) {
+      queue_workload_.emplace(cluster_, end_time, get_scanned_slot(),
+                              proxy_faults_ ? &proxy_faults_->get_proxy() : nullptr);
     }
     // A replica that is cut off needs one clock that is not slow.
     if (features_.contains(Feature::kReadAtDeadline) &&
@@ -368,6 +376,7 @@ class Scenario {
     }
     coverage.fault_count = scheduler_->count_faults();
     coverage.delivered_message_count = pubsub_client_ ? pubsub_client_->count_deliveries() : 0;
+    coverage.delivered_job_count = queue_workload_ ? queue_workload_->count_deliveries() : 0;
     coverage.scan_count = scan_client_ ? scan_client_->count_iterations() : 0;
     coverage.replacement_count =
         std::ranges::count_if(replacements_, &NodeReplacement::has_replaced_node);
@@ -396,6 +405,7 @@ class Scenario {
   std::deque<ImportSource> import_sources_;
   std::optional<ScanClient> scan_client_;
   std::optional<PubSubClient> pubsub_client_;
+  std::optional<QueueWorkload> queue_workload_;
   std::optional<ExpiryProbe> expiry_probe_;
   std::optional<Operator> operator_;
   std::deque<NodeReplacement> replacements_;
@@ -417,6 +427,7 @@ Coverage& Coverage::operator+=(const Coverage& other) {
   rolled_back_import_count += other.rolled_back_import_count;
   fault_count += other.fault_count;
   scan_count += other.scan_count;
+  delivered_job_count += other.delivered_job_count;
   delivered_message_count += other.delivered_message_count;
   replacement_count += other.replacement_count;
   repair_count += other.repair_count;

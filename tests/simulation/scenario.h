@@ -21,6 +21,7 @@ struct Coverage {
   uint64_t rolled_back_import_count = 0;
   uint64_t fault_count = 0;
   uint64_t scan_count = 0;
+  uint64_t delivered_job_count = 0;
   uint64_t delivered_message_count = 0;
   uint64_t replacement_count = 0;
   uint64_t repair_count = 0;  // Completed by the processes that run at the end.

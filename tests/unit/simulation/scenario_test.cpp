@@ -37,6 +37,7 @@ TEST(ScenarioTest, SelectedFeaturesTakeEffect) {
   EXPECT_GT(activities.longest_single_fault_outage, Duration{});
   EXPECT_EQ(activities.fault_count, 0);
   EXPECT_GT(measure_coverage({kProxy}).proxied_operation_count, 0);
+  EXPECT_GT(measure_coverage({kProxy, kQueue}).delivered_job_count, 0);
   EXPECT_GT(measure_coverage({kUpgrade}).upgraded_shard_count, 0);
   EXPECT_GT(measure_coverage({kForcedRecovery}).forced_recovery_count, 0);
 }

@@ -1,0 +1,172 @@
+#include "unit/proxy/proxy_fixture.h"
+
+namespace slotkv::simulation {
+namespace {
+
+class BlockingTest : public ProxyTest {
+ protected:
+  void start_waiting(BlockingClient& waiter, const std::string& timeout = "0") {
+    waiter.send_command({"BLPOP", key, timeout});
+    world.run_for(20ms);
+  }
+  std::string format_pop(std::string_view job) const { return format_text("[{}, {}]", key, job); }
+};
+
+TEST_F(BlockingTest, DirectWaiterRunsBeforeTheNextRequestAndAnswersAfterTheCommit) {
+  BlockingClient waiter = cluster.connect_to(primary);
+  start_waiting(waiter);
+  network.cut_link(primary, replica);
+  network.cut_link(primary, other_replica);
+
+  client.send_command({"RPUSH", key, "a"});
+  client.send_command({"LPOP", key});
+  world.run_for(20ms);
+  EXPECT_FALSE(waiter.has_reply());
+  network.restore_link(primary, replica);
+
+  EXPECT_EQ(waiter.receive_text(), format_pop("a"));
+  EXPECT_EQ(client.receive_text(), "1");
+  EXPECT_EQ(client.receive_text(), "nil");
+}
+
+TEST_F(BlockingTest, DirectAndProxiedWaitersShareOneOrder) {
+  BlockingClient waiter = cluster.connect_to(primary);
+  start_waiting(application);
+  start_waiting(waiter);
+  start_waiting(other_application);
+
+  for (BlockingClient* next : {&application, &waiter, &other_application}) {
+    ASSERT_EQ(client.run_command({"RPUSH", key, "a"}), "1");
+    EXPECT_EQ(next->receive_text(), format_pop("a"));
+  }
+}
+
+TEST_F(BlockingTest, WaiterKeepsItsDeadlineOverAMigrationAndAFailover) {
+  const Duration start_time = world.get_elapsed();
+  start_waiting(application, "4");
+  migrate_slot(1);
+  foreign_primary.kill_process();
+
+  EXPECT_EQ(application.receive_text(), "nil");
+  EXPECT_NEAR((world.get_elapsed() - start_time) / 1ms, 4000, 10);
+}
+
+TEST_F(BlockingTest, WaiterOutlastsAnOutageAndDelaysNoOtherClient) {
+  start_waiting(application);
+  EXPECT_EQ(other_application.run_command({"SET", other_key, "1"}), "OK");
+  for (Machine* machine : {&primary, &replica, &other_replica}) {
+    machine->kill_process();
+  }
+  world.run_for(3 * proxy.get_services().settings.retry_timeout);
+  EXPECT_THAT(other_application.run_command({"GET", key}), StartsWith("-CLUSTERDOWN"));
+  for (Machine* machine : {&primary, &replica, &other_replica}) {
+    machine->start_process();
+  }
+  world.run_for(3s);
+
+  ASSERT_FALSE(application.has_reply());
+  ASSERT_EQ(other_application.run_command({"RPUSH", key, "a"}), "1");
+  EXPECT_EQ(application.receive_text(), format_pop("a"));
+}
+
+TEST_F(BlockingTest, WaiterLeavesAnIsolatedPrimaryWithAKnownOutcome) {
+  start_waiting(application);
+  for (const Machine& machine : cluster.get_machines()) {
+    if (&machine != &primary) {
+      network.cut_link(primary, machine);
+      network.cut_link(machine, primary);
+    }
+  }
+  Machine& successor = wait_for_new_primary();
+  world.run_for(3s);
+
+  ASSERT_EQ(cluster.connect_to(successor).run_command({"RPUSH", key, "a"}), "1");
+  EXPECT_EQ(application.receive_text(), format_pop("a"));
+}
+
+TEST_F(BlockingTest, StalledProxyKeepsAJobOnlyBriefly) {
+  std::deque<BlockingClient> stalled_waiters;
+  for (int index = 0; index < 20; ++index) {
+    start_waiting(stalled_waiters.emplace_back(world, proxy));
+  }
+  BlockingClient waiter = cluster.connect_to(primary);
+  start_waiting(waiter);
+  proxy.set_link_reading(primary, false);
+
+  ASSERT_EQ(client.run_command({"RPUSH", key, "a"}), "1");
+  world.run_for(150ms);
+
+  ASSERT_TRUE(waiter.has_reply());
+  EXPECT_EQ(waiter.receive_text(), format_pop("a"));
+}
+
+TEST_F(BlockingTest, NotifiedWaiterThatDisconnectsPassesItsJobOn) {
+  start_waiting(application);
+  start_waiting(other_application);
+  proxy.set_link_reading(primary, false);
+  ASSERT_EQ(client.run_command({"RPUSH", key, "a"}), "1");
+
+  application.get_socket().close_socket();
+  world.run_for(5ms);
+  proxy.set_link_reading(primary, true);
+  world.run_for(30ms);
+
+  ASSERT_TRUE(other_application.has_reply());
+  EXPECT_EQ(other_application.receive_text(), format_pop("a"));
+}
+
+TEST_F(BlockingTest, ClientThatDisconnectsDuringAFailoverTakesNothing) {
+  ASSERT_EQ(client.run_command({"RPUSH", key, "a"}), "1");
+  network.cut_link(replica, other_replica);  // It delays the election.
+  primary.kill_process();
+  world.run_for(5ms);
+  application.send_command({"BLPOP", key, "0"});
+  world.run_for(5ms);
+  application.get_socket().close_socket();
+  world.run_for(5ms);
+
+  network.restore_link(replica, other_replica);
+  wait_for_new_primary();
+  world.run_for(1s);
+
+  EXPECT_EQ(other_application.run_command({"LLEN", key}), "1");
+}
+
+TEST_F(BlockingTest, IdleWaitersCauseNoRequestsAndLeaveNothingBehind) {
+  std::deque<BlockingClient> waiters;
+  for (int index = 0; index < 200; ++index) {
+    (index % 2 == 0 ? waiters.emplace_back(world, proxy) : waiters.emplace_back(world, primary))
+        .send_command({"BLPOP", key, make_key(1, std::to_string(index)), key, "0"});
+  }
+  world.run_for(100ms);
+  const NodeServices& node = primary.get_services();
+  ASSERT_EQ(node.keyspace.get_wait_queues().count_keys(), 201);
+  const uint64_t request_count = node.statistics.request_count;
+
+  world.run_for(20s);
+  EXPECT_EQ(node.statistics.request_count, request_count);
+  EXPECT_TRUE(proxy.get_services().circuits.empty());
+
+  for (BlockingClient& waiter : waiters) {
+    waiter.get_socket().close_socket();
+  }
+  world.run_for(100ms);
+  EXPECT_EQ(node.keyspace.get_wait_queues().count_keys(), 0);
+  EXPECT_EQ(node.control.get_client_totals().buffer_bytes, 0);
+  EXPECT_TRUE(proxy.get_services().blocked_clients.empty());
+}
+
+TEST_F(BlockingTest, AwaitedKeysCountTowardTheTransactionMemory) {
+  primary.get_services().settings.clients.max_queued_transaction_bytes = 64 * kKiB;
+  Command command{"BLPOP"};
+  for (int index = 0; index < 1000; ++index) {
+    command.push_back(make_key(1, std::to_string(index)));
+  }
+  command.emplace_back("0");
+
+  EXPECT_THAT(client.run_command(command), StartsWith("-OOM"));
+  EXPECT_THAT(application.run_command(command), StartsWith("-OOM"));
+}
+
+}  // namespace
+}  // namespace slotkv::simulation
