@@ -15,13 +15,18 @@ namespace slotkv {
 inline constexpr uint16_t kWrittenRdbVersion = 9;
 inline constexpr uint16_t kMinRdbVersion = 1;
 inline constexpr uint16_t kMinChecksummedRdbVersion = 5;
-inline constexpr uint16_t kMaxRedisRdbVersion = 14;  // Redis 8.8.
+inline constexpr uint16_t kMaxRedisRdbVersion = 17;  // Redis 8.12.
 // Valkey 9.0 and 9.1. The forks share the versions through 11.
 inline constexpr uint16_t kValkeyRdbVersion = 80;
+inline constexpr uint16_t kMaxValkeyRdbVersion = 81;  // Valkey 9.2.
+
+constexpr bool is_valkey_rdb_version(uint16_t version) {
+  return version >= kValkeyRdbVersion && version <= kMaxValkeyRdbVersion;
+}
 
 constexpr bool is_known_rdb_version(uint16_t version) {
   return (version >= kMinRdbVersion && version <= kMaxRedisRdbVersion) ||
-         version == kValkeyRdbVersion;
+         is_valkey_rdb_version(version);
 }
 
 // The first byte of a record: the encoding of a key's value, or an opcode.
@@ -47,12 +52,22 @@ enum class RdbTag : uint8_t {
   kSetListpack = 20,
   kStream3 = 21,
   kValkeyExpiringHash = 22,  // Release candidates of Redis 7.4 used 22 for another layout.
+  kValkeyPathHash = 23,
   kRedisExpiringHash = 24,
   kRedisExpiringHashListpack = 25,
   kStream4 = 26,
   kStream5 = 27,
   kArray = 28,
+  kTemplateHashListpack = 29,
+  kTemplateReferenceListpack = 30,
+  kTemplateHash = 31,
+  kTemplateReference = 32,
+  kRoaringBitmap = 33,
+  kExpiringSetListpack = 34,
+  kExpiringSet = 35,
 
+  kNoEviction = 241,
+  kHashTemplateOrCommand = 242,    // The first in Redis, the second in Valkey.
   kKeyMetadataOrSlotImport = 243,  // The first in Redis, the second in Valkey.
   kSlotInfo = 244,
   kFunctionLibrary = 245,

@@ -10,6 +10,7 @@
 namespace slotkv {
 namespace {
 
+constexpr uint16_t kRedis8RdbVersion = 12;
 constexpr size_t kHeaderBytes = 9;
 constexpr size_t kDumpFooterBytes = sizeof(uint16_t) + sizeof(uint64_t);
 
@@ -21,6 +22,11 @@ Result<uint16_t> read_version(RdbInput& input) {
   std::string header;
   input.read_bytes(kHeaderBytes, header);
   SLOTKV_RETURN_IF_ERROR(input.get_status());
+  if (header.starts_with("VCS")) {
+    return Error{
+        "the snapshot is compressed as a whole, by rdbcompression lz4 or zstd. Save it with "
+        "rdbcompression yes, or import the running server"};
+  }
   const bool is_valkey = header.starts_with("VALKEY");
   const std::string_view digits = std::string_view(header).substr(is_valkey ? 6 : 5);
   uint16_t version = 0;
@@ -28,9 +34,10 @@ Result<uint16_t> read_version(RdbInput& input) {
       std::from_chars(digits.begin(), digits.end(), version).ptr != digits.end()) {
     return Error{"the data does not start with an RDB header"};
   }
-  if (!is_known_rdb_version(version) || is_valkey != (version == kValkeyRdbVersion)) {
-    return make_error("RDB version {} is not supported: expected {} to {}, or Valkey's {}", version,
-                      kMinRdbVersion, kMaxRedisRdbVersion, kValkeyRdbVersion);
+  if (!is_known_rdb_version(version) || is_valkey != is_valkey_rdb_version(version)) {
+    return make_error("RDB version {} is not supported: expected {} to {}, or Valkey's {} to {}",
+                      version, kMinRdbVersion, kMaxRedisRdbVersion, kValkeyRdbVersion,
+                      kMaxValkeyRdbVersion);
   }
   return version;
 }
@@ -60,7 +67,8 @@ class RecordReader {
   // Also consumes the module metadata that Redis writes before the tag of a value.
   RdbTag read_tag() {
     const RdbTag tag{input_.read_fixed<uint8_t>()};
-    has_module_metadata_ = tag == RdbTag::kKeyMetadataOrSlotImport && version_ != kValkeyRdbVersion;
+    has_module_metadata_ =
+        tag == RdbTag::kKeyMetadataOrSlotImport && !is_valkey_rdb_version(version_);
     if (!has_module_metadata_) {
       return tag;
     }
@@ -93,6 +101,9 @@ class RecordReader {
       return report_unsupported(
           &key, format_text("a string or element of over {} bytes", kMaxValueBytes));
     }
+    if (support == RdbValueSupport::kExpiringMember) {
+      return report_unsupported(&key, "a set whose members have TTLs");
+    }
     return has_module_metadata_ ? report_unsupported(&key, "a value with module metadata")
                                 : handler_.end_value();
   }
@@ -100,7 +111,7 @@ class RecordReader {
   void check_value_tag(RdbTag tag) {
     const bool belongs_to_other_fork =
         tag > RdbTag::kStream3 &&
-        (tag == RdbTag::kValkeyExpiringHash) != (version_ == kValkeyRdbVersion);
+        (tag <= RdbTag::kValkeyPathHash) != is_valkey_rdb_version(version_);
     if (belongs_to_other_fork ||
         (!find_rdb_value_type(tag) && describe_unsupported_rdb_tag(tag).empty())) {
       input_.mark_corrupt(format_text("unknown type or opcode {}", static_cast<int>(tag)));
@@ -127,6 +138,8 @@ class RecordReader {
         input_.skip_lengths(1);  // Module ID.
         skip_rdb_module_fields(input_);
         return report_unsupported(nullptr, "the global data of a module");
+      case RdbTag::kHashTemplateOrCommand:
+        return read_template_or_command();
       case RdbTag::kAuxiliaryField:
         return read_auxiliary_field();
       case RdbTag::kKeyMetadataOrSlotImport:
@@ -134,6 +147,16 @@ class RecordReader {
       default:
         return skip_annotation(tag) ? Status{} : read_key(tag);
     }
+  }
+
+  // A replica that has asked for inline commands can keep the snapshot that it has received.
+  Status read_template_or_command() {
+    if (is_valkey_rdb_version(version_)) {
+      return Error{
+          "the snapshot has the commands of a forkless synchronization. Run BGSAVE on its server"};
+    }
+    decoder_.read_hash_template();
+    return {};
   }
 
   std::string read_text(std::string_view description) {
@@ -182,6 +205,8 @@ class RecordReader {
   // Returns false unless `tag` starts a hint for eviction or for sizing tables.
   bool skip_annotation(RdbTag tag) {
     switch (tag) {
+      case RdbTag::kNoEviction:
+        return true;
       case RdbTag::kFrequency:
         input_.skip_bytes(1);
         return true;
@@ -242,8 +267,11 @@ bool has_valid_dump_footer(std::string_view payload) {
     return false;
   }
   const size_t checksum_offset = payload.size() - sizeof(uint64_t);
-  return extend_crc64(0, payload.substr(0, checksum_offset)) ==
-         load_fixed<uint64_t>(&payload[checksum_offset]);
+  const auto checksum = load_fixed<uint64_t>(&payload[checksum_offset]);
+  // Redis 8 omits the checksum from the payloads that it logs for HIMPORT and slot migrations.
+  const uint16_t version = get_dump_version(payload);
+  return (checksum == 0 && version >= kRedis8RdbVersion && version <= kMaxRedisRdbVersion) ||
+         checksum == extend_crc64(0, payload.substr(0, checksum_offset));
 }
 
 Status read_dump_payload(std::string_view payload, const RdbKey& key, RdbHandler& handler) {

@@ -19,7 +19,7 @@ class RdbHandler {
   virtual ~RdbHandler() = default;
 
   // A value is begin_value, add_element for each element, and end_value. `key` stays valid through
-  // end_value. handle_unsupported replaces end_value if an element turns out to be too large.
+  // end_value. handle_unsupported replaces end_value if an element turns out to be unsupported.
   virtual Status begin_value(const RdbKey& key, ValueType type) = 0;
   virtual Status add_element(const RdbElement& element) = 0;
   virtual Status end_value() = 0;

@@ -51,6 +51,16 @@ void skip_stream(RdbInput& input, RdbTag tag) {
   }
 }
 
+void skip_path_hash(RdbInput& input) {
+  input.read_sequence([&] {  // Paths and their fields.
+    input.skip_string();
+    input.read_sequence([&] {
+      input.skip_string();
+      input.skip_string();
+    });
+  });
+}
+
 void skip_array(RdbInput& input) {
   constexpr uint64_t kIntegerElement = 1;
   constexpr uint64_t kDoubleElement = 2;
@@ -79,6 +89,8 @@ std::string_view describe_unsupported_rdb_tag(RdbTag tag) {
       return "a stream";
     case kArray:
       return "an array";
+    case kValkeyPathHash:
+      return "a path hash";
     default:
       return {};
   }
@@ -89,6 +101,8 @@ void skip_unsupported_rdb_value(RdbInput& input, RdbTag tag) {
     case RdbTag::kModule:
       input.skip_lengths(1);  // Module ID.
       return skip_rdb_module_fields(input);
+    case RdbTag::kValkeyPathHash:
+      return skip_path_hash(input);
     case RdbTag::kArray:
       return skip_array(input);
     default:

@@ -3,6 +3,7 @@
 #include <charconv>
 #include <cmath>
 
+#include "rdb/roaring_bitmap.h"
 #include "util/text.h"
 
 namespace slotkv {
@@ -24,6 +25,7 @@ std::optional<ValueType> find_rdb_value_type(RdbTag tag) {
   using enum RdbTag;
   switch (tag) {
     case kString:
+    case kRoaringBitmap:
       return ValueType::kString;
     case kHash:
     case kHashZipmap:
@@ -32,10 +34,16 @@ std::optional<ValueType> find_rdb_value_type(RdbTag tag) {
     case kValkeyExpiringHash:
     case kRedisExpiringHash:
     case kRedisExpiringHashListpack:
+    case kTemplateHash:
+    case kTemplateHashListpack:
+    case kTemplateReference:
+    case kTemplateReferenceListpack:
       return ValueType::kHash;
     case kSet:
     case kSetIntset:
     case kSetListpack:
+    case kExpiringSet:
+    case kExpiringSetListpack:
       return ValueType::kSet;
     case kSortedSet:
     case kSortedSetWithTextScores:
@@ -57,6 +65,7 @@ RdbValueSupport RdbValueDecoder::decode_value(RdbTag tag, const RdbElementVisito
   visitor_ = &visitor;
   type_ = find_rdb_value_type(tag).value();
   is_within_limits_ = true;
+  has_expiring_member_ = false;
   switch (tag) {
     case kString:
       decode_plain_element(tag);
@@ -84,6 +93,24 @@ RdbValueSupport RdbValueDecoder::decode_value(RdbTag tag, const RdbElementVisito
     case kRedisExpiringHash:
       decode_redis_expiring_hash();
       break;
+    case kTemplateHash:
+      decode_template_values(templates_.read_inline_template());
+      break;
+    case kTemplateReference:
+      decode_template_values(templates_.get_template(input_.read_length()));
+      break;
+    case kTemplateHashListpack:
+    case kTemplateReferenceListpack:
+      decode_template_listpack(tag == kTemplateHashListpack ? &templates_.read_inline_template()
+                                                            : nullptr);
+      break;
+    case kRoaringBitmap:
+      decode_roaring_string();
+      break;
+    case kExpiringSet:
+    case kExpiringSetListpack:
+      decode_expiring_set(tag);
+      break;
     case kListOfZiplists:
       input_.read_sequence([&] { decode_container(decode_ziplist); });
       break;
@@ -92,6 +119,9 @@ RdbValueSupport RdbValueDecoder::decode_value(RdbTag tag, const RdbElementVisito
       break;
     default:
       input_.read_sequence([&] { decode_plain_element(tag); });
+  }
+  if (has_expiring_member_) {
+    return RdbValueSupport::kExpiringMember;
   }
   return is_within_limits_ ? RdbValueSupport::kSupported : RdbValueSupport::kOversizedElement;
 }
@@ -124,6 +154,72 @@ void RdbValueDecoder::decode_redis_expiring_hash() {
     }
     visit_element(element);
   });
+}
+
+void RdbValueDecoder::decode_template_values(const HashTemplate& names) {
+  for (const std::string& name : names) {
+    is_within_limits_ &= input_.read_string(kMaxValueBytes, field_value_);
+    visit_element({name, field_value_});
+  }
+}
+
+// The first item is the ID of the template, and the others are the values.
+void RdbValueDecoder::decode_template_listpack(const HashTemplate* names) {
+  if (!read_container()) {
+    return;
+  }
+  size_t item_count = 0;
+  const bool is_valid = decode_listpack(container_, [&](std::string_view item) {
+    if (item_count == 0 && names == nullptr) {
+      names = &templates_.get_template(parse_int64(item).value_or(-1));
+    } else if (item_count > 0 && item_count <= names->size()) {
+      visit_element({(*names)[item_count - 1], item});
+    }
+    ++item_count;
+  });
+  if (!is_valid || names == nullptr || item_count != names->size() + 1) {
+    input_.mark_corrupt("the values of a hash do not match its template");
+  }
+}
+
+void RdbValueDecoder::decode_roaring_string() {
+  const uint64_t byte_count = input_.read_length();
+  is_within_limits_ = byte_count <= kMaxValueBytes;
+  if (!read_container()) {
+    return;
+  }
+  text_.assign(byte_count, '\0');
+  if (!decode_roaring_bitmap(container_, text_)) {
+    input_.mark_corrupt("malformed Roaring bitmap");
+  }
+  visit_element({text_});
+}
+
+// Each member has a deadline, or zero. Redis keeps the listpack after the last TTL is gone.
+void RdbValueDecoder::decode_expiring_set(RdbTag tag) {
+  input_.skip_bytes(sizeof(int64_t));  // The earliest deadline.
+  if (tag == RdbTag::kExpiringSet) {
+    return input_.read_sequence([&] {
+      has_expiring_member_ |= input_.read_length() != 0;
+      decode_plain_element(RdbTag::kSet);
+    });
+  }
+  size_t item_count = 0;
+  const auto visit_item = [&](std::string_view item) {
+    if (++item_count % 2 == 1) {
+      visit_element({item});
+    } else {
+      has_expiring_member_ |= item != "0";
+    }
+  };
+  if (read_container() && (!decode_listpack(container_, visit_item) || item_count % 2 != 0)) {
+    input_.mark_corrupt("malformed listpack");
+  }
+}
+
+bool RdbValueDecoder::read_container() {
+  is_within_limits_ &= input_.read_string(kMaxContainerBytes, container_);
+  return is_within_limits_ && !input_.has_failed();
 }
 
 void RdbValueDecoder::decode_plain_element(RdbTag tag) {
@@ -172,8 +268,7 @@ void RdbValueDecoder::decode_list_node() {
 }
 
 void RdbValueDecoder::decode_container(CompactDecoder decode_items, bool has_deadline_items) {
-  is_within_limits_ &= input_.read_string(kMaxContainerBytes, container_);
-  if (!is_within_limits_ || input_.has_failed()) {
+  if (!read_container()) {
     return;
   }
   const bool has_pairs = type_ == ValueType::kHash || type_ == ValueType::kSortedSet;

@@ -5,13 +5,15 @@ from pathlib import Path
 from harness.programs import run_program
 
 
-def create_certificate(directory: Path, name: str) -> dict[str, Path]:
+def create_certificate(
+    directory: Path, name: str, subject_name: str = "IP:127.0.0.1"
+) -> dict[str, Path]:
     """Returns the settings for a self-signed certificate, which is its own authority."""
     certificate_path, key_path = directory / f"{name}.crt", directory / f"{name}.key"
     request = f"req -x509 -newkey ec -pkeyopt ec_paramgen_curve:P-256 -noenc -subj /CN={name}"
     output = [
         "-addext",
-        "subjectAltName=IP:127.0.0.1",
+        f"subjectAltName={subject_name}",
         "-out",
         certificate_path,
         "-keyout",

@@ -123,13 +123,18 @@ def start_onsale(
 def start_reference(
     cleanup: ExitStack, tmp_path_factory: pytest.TempPathFactory
 ) -> Callable[..., ReferenceServer]:
-    """Starts one of REFERENCE_NAMES, with further flags."""
+    """Starts one of REFERENCE_NAMES, with further flags. The first may be a configuration file."""
 
-    def start(name: str, *flags: object) -> ReferenceServer:
+    def start(name: str, *flags: object, has_config_file: bool = True) -> ReferenceServer:
         [port] = cleanup.enter_context(reserve_port_range(1))
-        server = ReferenceServer(name, port, tmp_path_factory.mktemp("reference"), flags)
+        directory = tmp_path_factory.mktemp("reference")
+        if has_config_file and not (flags and isinstance(flags[0], Path)):
+            flags = (directory / "server.conf", *flags)
+            (directory / "server.conf").touch()
+        server = ReferenceServer(name, port, directory, flags)
         cleanup.callback(server.kill)
-        wait_until(lambda: server.execute("DBSIZE") >= 0, f"{name} has loaded its data")
+        probe = "PING" if "--sentinel" in flags else "DBSIZE"
+        wait_until(lambda: server.execute(probe) is not None, f"{name} has loaded its data")
         return server
 
     return start

@@ -1,5 +1,6 @@
 """A cut-over verifies every node of the source, and ends no pause or fence of another run."""
 
+import itertools
 import os
 import signal
 from collections.abc import Callable
@@ -7,13 +8,11 @@ from collections.abc import Callable
 import pytest
 
 from harness import get_error_code, has_reply, make_key, wait_until
-from harness.cluster import Cluster, Shard
+from harness.cluster import Cluster
 from harness.datasets import read_cluster_contents
-from harness.imports import mark_known_issue, run_failing_import, run_import, unfence_source
-from harness.operations import run_operation
+from harness.imports import run_failing_import, run_import, unfence_source
 from harness.ports import HOST
-from harness.reference_servers import REFERENCE_NAMES, ReferenceServer, form_reference_cluster
-from harness.transfers import wait_until_transfers_released
+from harness.reference_servers import ReferenceServer, form_reference_cluster
 
 CLUSTER_FLAGS = ["--cluster-enabled", "yes"]
 KEY = make_key(0, "sold")
@@ -73,73 +72,6 @@ def test_failover_that_the_primary_has_missed_fails_the_cutover(
     assert read_cluster_contents(cluster) == {}
 
 
-@pytest.mark.parametrize("is_killed", [False, True], ids=["failed_run", "killed_run"])
-def test_repeated_run_verifies_the_replicas_of_an_earlier_one(
-    cluster, start_reference, start_following, cutover_path, is_killed
-):
-    primary, replica = start_replicated_source(start_reference, is_cluster=False)
-    run = start_following(cluster, primary)
-    wait_until(lambda: replica.execute("GET", KEY) == "10", "the replica has the key")
-    promote_replica(primary, replica)
-    if is_killed:
-        run.kill()
-    else:
-        cutover_path.touch()
-        run.wait_for_exit(1)
-
-    assert "the source has failed over" in run_failing_import(cluster, primary.url, "--follow")
-
-    assert read_cluster_contents(cluster) == {}
-    run_import(cluster, replica.url, "--follow")
-    assert cluster.execute("GET", KEY) == "11"
-
-
-def test_repeated_run_accepts_a_disconnected_replica_of_an_earlier_one(
-    cluster, start_reference, start_following
-):
-    primary, replica = start_replicated_source(start_reference, is_cluster=False)
-    start_following(cluster, primary).kill()
-    replica.execute("CONFIG", "SET", "masterauth", "wrong", "masteruser", "unknown")
-    primary.execute("CLIENT", "KILL", "TYPE", "replica")
-
-    run_import(cluster, primary.url, "--follow")
-
-    assert replica.execute("CONFIG", "GET", "min-replicas-to-write")[1] == "1000000000"
-
-
-def test_replica_of_an_earlier_run_is_verified_after_a_shard_is_removed(
-    start_cluster, start_reference, start_following
-):
-    cluster = start_cluster(2)
-    primary, replica = start_replicated_source(start_reference, is_cluster=False)
-    start_following(cluster, primary).kill()
-    wait_until(lambda: replica.execute("GET", KEY) == "10", "the replica has the key")
-    promote_replica(primary, replica)
-    wait_until_transfers_released(cluster)
-
-    run_operation(cluster, "remove-shard", cluster.shards[0].nodes[0].address)
-    del cluster.shards[0]
-
-    assert "the source has failed over" in run_failing_import(cluster, primary.url, "--follow")
-
-
-def test_replica_of_an_earlier_run_is_verified_after_all_shards_are_replaced(
-    start_cluster, start_reference, start_following
-):
-    cluster = start_cluster(1)
-    primary, replica = start_replicated_source(start_reference, is_cluster=False)
-    start_following(cluster, primary).kill()
-    promote_replica(primary, replica)
-    wait_until_transfers_released(cluster)
-    new_nodes = cluster.start_spare_nodes(3)
-    run_operation(cluster, "add-shard", *(node.address for node in new_nodes))
-
-    run_operation(cluster, "remove-shard", cluster.shards[0].nodes[0].address)
-    cluster.shards[:] = [Shard(new_nodes)]
-
-    assert "the source has failed over" in run_failing_import(cluster, primary.url, "--follow")
-
-
 def test_chained_replica_that_connects_during_the_run_is_verified(
     cluster, start_reference, start_following, cutover_path
 ):
@@ -147,58 +79,20 @@ def test_chained_replica_that_connects_during_the_run_is_verified(
     run = start_following(cluster, primary)
     replica = start_reference("valkey")
     replica.replicate_from(upstream)
+    own_connection_counts = itertools.count(1)
+    replica.execute("CONFIG", "RESETSTAT")
     wait_until(
         lambda: (
-            replica.address in str(cluster.shards[0].wait_for_primary().execute("IMPORT", "LIST"))
+            int(replica.execute("INFO", "stats").split("total_connections_received:")[1].split()[0])
+            > next(own_connection_counts)
         ),
-        "the run has recorded the replica",
+        "the run has connected to the replica",
     )
     promote_replica(upstream, replica)
 
     cutover_path.touch()
 
     assert "the source has failed over" in run.wait_for_exit(1)
-
-
-NO_COUNTER = mark_known_issue("a restart resets sync_full")
-
-
-@pytest.mark.parametrize("restarts_primary", [False, pytest.param(True, marks=NO_COUNTER)])
-def test_failover_before_the_first_run_fails_it(cluster, start_reference, restarts_primary):
-    primary, replica = start_replicated_source(start_reference, is_cluster=False)
-    wait_until(lambda: replica.execute("GET", KEY) == "10", "the replica has the key")
-    promote_replica(primary, replica)
-    if restarts_primary:
-        primary.restart()
-        assert "sync_full:0" in primary.execute("INFO")
-
-    error = run_failing_import(
-        cluster,
-        primary.url,
-        "--follow",
-        has_known_effect=lambda: cluster.execute("GET", KEY) == primary.execute("GET", KEY),
-    )
-
-    assert "--confirm-primary" in error
-
-
-@pytest.mark.parametrize("name", [*REFERENCE_NAMES, "redis6"])
-def test_only_a_former_replica_requires_confirming_the_primary(cluster, start_reference, name):
-    primary, replica = (start_reference(name) for _ in range(2))
-    replica.replicate_from(primary)
-    primary.execute("ACL", "SETUSER", "default", "-psync")
-    assert "SCAN" in run_import(cluster, primary.url, "--dry-run").stderr
-    primary.execute("ACL", "SETUSER", "default", "+psync")
-    with primary.connect() as backup_client:
-        backup_client.send_commands([["SYNC"]])
-        assert has_reply(backup_client, timeout=60)
-    for flags in ([], ["--follow"], ["--follow"]):
-        run_import(cluster, primary.url, "--dry-run", *flags)
-
-    promote_replica(primary, replica)
-
-    assert "--confirm-primary" in run_failing_import(cluster, primary.url, "--follow")
-    run_import(cluster, primary.url, "--follow", "--confirm-primary")
 
 
 @pytest.mark.parametrize("is_cluster", [False, True], ids=["standalone", "cluster"])
@@ -213,7 +107,7 @@ def test_unreachable_replica_fails_the_cutover_unless_that_is_allowed(
 
     assert f"cannot verify the source's node {replica.address}" in run.wait_for_exit(1)
     assert read_cluster_contents(cluster) == {}
-    run_import(cluster, primary.url, "--follow", "--allow-incomplete")
+    run_import(cluster, primary.url, "--follow", *(["--allow-incomplete"] if is_cluster else []))
     assert cluster.execute("GET", KEY) == "10"
 
 
@@ -264,13 +158,13 @@ def test_failing_run_leaves_the_fence_of_another(
 ):
     source = start_reference("valkey", *([] if has_config else ["--rename-command", "CONFIG", ""]))
     small_cluster = start_cluster(1, {"maxmemory": "32mb", "import-budget": "24mb"})
-    failing_run = start_following(small_cluster, source)
+    failing_run = start_following(small_cluster, source, "--allow-volatile-fence")
     # This key is fetched during the pause, and its job then waits for serving memory.
     source.execute_script("RPUSH a 1; RENAME a b")
     source.execute_all([["RPUSH", "b", "x" * 100_000]] * 100)
     cutover_path.touch()
     failing_run.wait_for_output("of serving memory")
-    run_import(cluster, source.url, "--follow")
+    run_import(cluster, source.url, "--follow", "--allow-volatile-fence")
 
     failing_run.process.send_signal(signal.SIGINT)
     failing_run.wait_for_exit(1)
@@ -316,53 +210,6 @@ def test_unreachable_replica_fails_a_snapshot_unless_that_is_allowed(
     assert cluster.execute("GET", KEY) == "10"
 
 
-def test_former_dual_channel_replica_requires_confirming_the_primary(cluster, start_reference):
-    flags = ["--dual-channel-replication-enabled", "yes"]
-    primary, replica = (start_reference("valkey", *flags) for _ in range(2))
-    replica.replicate_from(primary)
-    wait_until(lambda: "connected_slaves:1" in primary.execute("INFO"), "the RDB channel is closed")
-    run_import(cluster, primary.url, "--dry-run", "--follow")
-
-    promote_replica(primary, replica)
-
-    assert "--confirm-primary" in run_failing_import(cluster, primary.url, "--follow")
-
-
-def test_promotion_of_a_chained_replica_before_the_first_run_fails_it(cluster, start_reference):
-    primary, upstream = start_replicated_source(start_reference, is_cluster=False)
-    replica = start_reference("valkey")
-    replica.replicate_from(upstream)
-    run_import(cluster, primary.url, "--follow", "--dry-run")
-    promote_replica(upstream, replica)
-
-    error = run_failing_import(cluster, primary.url, "--follow")
-
-    assert f"{upstream.address} has served" in error and "--confirm-primary" in error
-    run_import(cluster, primary.url, "--follow", "--confirm-primary")
-
-
-@pytest.mark.parametrize("name", [*REFERENCE_NAMES, "redis6"])
-def test_promotion_of_a_partially_synchronized_replica_fails_the_first_run(
-    cluster: Cluster, start_reference: Callable[..., ReferenceServer], name: str
-) -> None:
-    primary, replica = (
-        start_reference(name, "--repl-ping-replica-period", 3600, "--repl-timeout", 7200)
-        for _ in range(2)
-    )
-    primary.replicate_from(replica)
-    replica.execute("SET", KEY, 10)
-    wait_until(lambda: primary.execute("GET", KEY) == "10", "the replication offsets are equal")
-    primary.execute("REPLICAOF", "NO", "ONE")
-    replica.replicate_from(primary)
-    assert "sync_full:0" in str(primary.execute("INFO"))
-    replica.execute("CONFIG", "RESETSTAT")  # It has counted the present primary as its replica.
-    run_import(cluster, primary.url, "--follow", "--dry-run")
-
-    promote_replica(primary, replica)
-
-    assert "--confirm-primary" in run_failing_import(cluster, primary.url, "--follow")
-
-
 def test_promoted_replica_that_is_listed_without_its_primary_is_verified(cluster, start_reference):
     primary, replica = start_replicated_source(start_reference, is_cluster=True)
     role = f"slave {primary.execute('CLUSTER', 'MYID')}"
@@ -379,53 +226,3 @@ def test_promoted_replica_that_is_listed_without_its_primary_is_verified(cluster
     replica.execute("CLUSTER", "FAILOVER", "TAKEOVER")
 
     assert "has failed over" in run_failing_import(cluster, primary.url)
-
-
-@pytest.mark.parametrize("name", [*REFERENCE_NAMES, "redis6"])
-def test_partial_synchronization_of_another_replica_hides_no_promotion(
-    cluster: Cluster, start_reference: Callable[..., ReferenceServer], name: str
-) -> None:
-    primary, replica, chained_replica = (start_reference(name) for _ in range(3))
-    replica.replicate_from(primary)
-    chained_replica.replicate_from(replica)
-    chained_replica.replicate_from(primary)
-    assert "sync_partial_ok:1" in str(primary.execute("INFO"))
-
-    promote_replica(primary, replica)
-
-    assert "--confirm-primary" in run_failing_import(cluster, primary.url, "--follow")
-
-
-@pytest.mark.parametrize("name", [*REFERENCE_NAMES, "redis6"])
-def test_rejected_sync_of_another_client_hides_no_promotion(
-    cluster: Cluster, start_reference: Callable[..., ReferenceServer], name: str
-) -> None:
-    primary, replica = (start_reference(name) for _ in range(2))
-    replica.replicate_from(primary)
-    primary.execute("ACL", "SETUSER", "default", "-sync")
-    with primary.connect() as backup_client:
-        assert get_error_code(backup_client.try_execute("SYNC")) == "NOPERM"
-
-    promote_replica(primary, replica)
-
-    assert "--confirm-primary" in run_failing_import(cluster, primary.url, "--follow")
-
-
-@mark_known_issue("a marker without a synchronization lowers the replica count")
-def test_marker_without_a_snapshot_hides_no_promotion(
-    cluster: Cluster, start_reference: Callable[..., ReferenceServer]
-) -> None:
-    primary, replica = (start_reference("valkey") for _ in range(2))
-    replica.replicate_from(primary)
-    with primary.connect() as interrupted_run:
-        assert get_error_code(interrupted_run.try_execute("PFSELFTEST", "slotkv-import")) == "ERR"
-    promote_replica(primary, replica)
-
-    error = run_failing_import(
-        cluster,
-        primary.url,
-        "--follow",
-        has_known_effect=lambda: cluster.execute("GET", KEY) is None,
-    )
-
-    assert "--confirm-primary" in error

@@ -18,12 +18,13 @@ AMBIGUOUS_SCRIPTS = [
     "HDEL @ g; HSETEX @ KEEPTTL FIELDS 2 f 2 h 2",
     "RENAME @ #; HDEL # f g; HSET # f 2",
 ]
+# Unlike HSET, hset cannot be the log record of an HINCRBYFLOAT.
 EXACT_SCRIPTS = [
     "COPY @ #; HSET # h 2",
     "COPY @ #; HGET # f; HDEL # g; COPY @ #",
-    "HEXPIRE @ 9999 FIELDS 2 f g; HSET @ f 2",
-    "HDEL @ f; HDEL @ g; HSET @ f 2",
-    "PERSIST @; HDEL @ f g; HSET @ f 2",
+    "HEXPIRE @ 9999 FIELDS 2 f g; hset @ f 2",
+    "HDEL @ f; HDEL @ g; hset @ f 2",
+    "PERSIST @; HDEL @ f g; hset @ f 2",
 ]
 SCRIPTS = AMBIGUOUS_SCRIPTS + EXACT_SCRIPTS
 

@@ -3,7 +3,7 @@
 import pytest
 
 from harness import get_error_code, has_reply, wait_until
-from harness.imports import KnownIssueError, mark_known_issue, run_import, unfence_source
+from harness.imports import run_failing_import, run_import, unfence_source
 from harness.reference_servers import REFERENCE_NAMES, form_reference_cluster
 
 FOLLOW_FLAGS = ["--follow", "--pause-seconds", 1]
@@ -46,15 +46,15 @@ def test_fence_survives_a_restart_and_unfence_restores_the_settings(
 
 
 @pytest.mark.parametrize("name", REFERENCE_NAMES)
-def test_fence_refuses_a_writer_that_waits_in_the_pause(cluster, start_reference, name):
+@pytest.mark.parametrize("command", [["SET", "late", 1], SCRIPTED_WRITE], ids=["set", "script"])
+def test_fence_refuses_a_writer_that_waits_in_the_pause(cluster, start_reference, name, command):
     source = start_reference(name)
     source.execute("CLIENT", "PAUSE", 600_000, "WRITE")
     with source.connect() as client:
-        client.send_commands([["SET", "late", 1]])
+        client.send_commands([command])
         assert not has_reply(client, timeout=0.2)
 
-        run_import(cluster, source.url, *FOLLOW_FLAGS)
-        source.execute("CLIENT", "UNPAUSE")
+        run_import(cluster, source.url, "--follow")
 
         assert get_error_code(client.read_reply()) == "NOREPLICAS"
 
@@ -66,8 +66,8 @@ def test_chained_replicas_stay_fenced_when_promoted(cluster, start_reference):
 
     result = run_import(cluster, primary.url, *FOLLOW_FLAGS)
 
-    assert f"a restart of {primary.address} ends its fence" in result.stderr
     for replica in replicas:
+        assert replica.address in result.stdout
         replica.execute("REPLICAOF", "NO", "ONE")
         assert_refuses_writes(replica)
 
@@ -101,14 +101,46 @@ def test_pause_is_held_if_the_source_cannot_be_fenced(
 ):
     source = start_reference(name, *flags)
 
-    result = run_import(cluster, source.url, *FOLLOW_FLAGS)
+    assert reason in run_failing_import(cluster, source.url, *FOLLOW_FLAGS)
 
-    assert reason in result.stderr and "Holding the pause" in result.stderr
+    result = run_import(cluster, source.url, *FOLLOW_FLAGS, "--allow-volatile-fence")
+
+    assert reason in result.stderr
     with source.connect() as client:
         client.send_commands([SCRIPTED_WRITE])
         assert not has_reply(client, timeout=2)
         unfence_source(source)
-        assert client.read_reply() == "OK"
+        with pytest.raises(OSError):
+            client.read_reply()
+    assert source.execute("SET", "late", 2, "NX") == "OK"
+
+
+def test_redis_6_refuses_a_plain_write_that_its_pause_has_held(cluster, start_reference):
+    source = start_reference("redis6")
+    source.execute("CLIENT", "PAUSE", 600_000, "WRITE")
+    with source.connect() as client:
+        client.send_commands([["SET", "late", 1]])
+
+        run_import(cluster, source.url, "--follow", "--allow-volatile-fence")
+
+        assert get_error_code(client.read_reply()) == "NOREPLICAS"
+
+
+@pytest.mark.parametrize("has_config_file", [False, True], ids=["no_file", "failed_rewrite"])
+def test_fence_that_a_restart_would_end_needs_a_flag(cluster, start_reference, has_config_file):
+    primary = start_reference("valkey")
+    replica = start_reference("valkey", has_config_file=has_config_file)
+    replica.replicate_from(primary)
+    if has_config_file:
+        (replica.directory / "server.conf").unlink()
+        (replica.directory / "server.conf").mkdir()
+    message = f"a restart of {replica.address} ends its fence"
+
+    assert message in run_failing_import(cluster, primary.url, "--follow")
+
+    assert primary.execute("SET", "seat", "sold") == "OK"
+    assert message in run_import(cluster, primary.url, "--follow", "--allow-volatile-fence").stderr
+    assert_refuses_writes(primary)
 
 
 def test_fence_of_unselected_slots_is_announced(cluster, start_reference):
@@ -124,19 +156,3 @@ def test_source_without_a_fence_accepts_writes_after_the_pause(cluster, start_re
 
     assert "the source is not fenced" in result.stderr
     assert source.execute("SET", "late", 1) == "OK"
-
-
-@mark_known_issue("a flag overrides the saved fence")
-def test_fence_survives_a_restart_with_its_setting_as_a_flag(cluster, start_reference, tmp_path):
-    config_path = tmp_path / "source.conf"
-    config_path.touch()
-    source = start_reference("valkey", config_path, "--min-replicas-to-write", 0)
-    run_import(cluster, source.url, *FOLLOW_FLAGS)
-
-    source.restart()
-
-    assert "min-replicas-to-write 1000000000" in config_path.read_text()
-    with source.connect() as client:
-        if client.try_execute("SET", "late", 1) == "OK":
-            raise KnownIssueError("the source accepts SET despite its saved fence")
-    assert_refuses_writes(source)

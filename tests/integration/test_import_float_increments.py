@@ -9,7 +9,7 @@ import pytest
 from harness import encode_command, reference_servers, wait_until
 from harness.cluster import Cluster
 from harness.datasets import read_cluster_contents, read_contents
-from harness.imports import mark_known_issue, run_failing_import, run_import
+from harness.imports import run_failing_import, run_import
 from harness.programs import find_optional_program, run_program
 from harness.reference_servers import ReferenceServer
 
@@ -95,10 +95,12 @@ def test_logged_increment_is_unsupported_unless_the_deadline_is_set_later(cluste
 
 
 @pytest.mark.parametrize("name", ["redis", "valkey"])
-def test_logged_hset_of_a_later_version_removes_the_field_deadline(cluster, start_reference, name):
+def test_logged_increment_of_a_later_version_keeps_the_field_deadline(
+    cluster, start_reference, name
+):
     source = start_reference(name, *AOF_FLAGS)
     create_hashes(source)
-    source.execute_script("HSET overwritten f 2; HINCRBYFLOAT kept f 1.5")
+    source.execute_script("HSET overwritten f 2 g 2; HINCRBYFLOAT kept f 1.5")
 
     run_import(cluster, source.directory)
 
@@ -120,7 +122,6 @@ def test_ttl_change_of_several_fields_does_not_revive_an_incremented_one(
     assert "HINCRBYFLOAT" in run_failing_import(cluster, path)
 
 
-@mark_known_issue("only the base of an append-only file has a version")
 def test_increment_that_was_logged_after_a_downgrade_is_unsupported(
     cluster: Cluster,
     start_reference: Callable[..., ReferenceServer],
@@ -135,10 +136,4 @@ def test_increment_that_was_logged_after_a_downgrade_is_unsupported(
     wait_until(lambda: downgraded_source.execute("EXISTS", "kept"), "the AOF is loaded")
     downgraded_source.execute("EVAL", INCREMENT_SCRIPT, 1, "kept")
 
-    error = run_failing_import(
-        cluster,
-        source.directory,
-        has_known_effect=lambda: cluster.execute("HTTL", "kept", "FIELDS", 1, "f") == [-1],
-    )
-
-    assert "HINCRBYFLOAT" in error
+    assert "HINCRBYFLOAT" in run_failing_import(cluster, source.directory)

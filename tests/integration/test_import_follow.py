@@ -18,9 +18,6 @@ from harness.datasets import (
     read_contents,
 )
 from harness.imports import (
-    ImportRun,
-    KnownIssueError,
-    mark_known_issue,
     run_failing_import,
     run_import,
     unfence_source,
@@ -170,7 +167,7 @@ def test_redis_6_is_followed_and_scanned_with_exact_deadlines(
     followed_cluster, scanned_cluster = start_cluster(1), start_cluster(1)
     source = start_reference("redis6")
     source.execute_all(make_encoding_commands())
-    run = start_following(followed_cluster, source)
+    run = start_following(followed_cluster, source, "--allow-volatile-fence")
     source.execute_all([["SET", f"hold:{index}", 1, "EX", 600] for index in range(5000)])
     source.execute_script("SETEX a 600 1; RPUSH b 1; EXPIRE b 600; SET c 1; GETEX c PX 600000")
     source.execute("RESTORE", "restored", 600_000, source.execute("DUMP", "b"))
@@ -299,16 +296,35 @@ def stopped_cutover(start_cluster, start_reference, start_following, cutover_pat
     return cluster, source, run
 
 
-def test_write_during_the_cutover_fails_the_import(stopped_cutover):
+@pytest.mark.parametrize("command", [["SET", "late", 1], ["DEL", "key:1"]], ids=["set", "del"])
+def test_write_during_the_cutover_fails_the_import(stopped_cutover, command):
     cluster, source, run = stopped_cutover
 
     unfence_source(source)
-    source.execute_all([["SET", "late", 1]])
+    source.execute_all([command])
     run.process.send_signal(signal.SIGCONT)
 
-    assert "the source accepted writes during the cut-over" in run.wait_for_exit(1)
+    assert "fence has ended" in run.wait_for_exit(1)
     assert cluster.shards[0].wait_for_primary().execute("DBSIZE") < 20_000
-    assert is_fenced(source)
+    assert "may be stale" in run_failing_import(cluster, source.url, "--follow")
+
+
+def test_expiry_on_the_fenced_source_is_no_write(
+    start_cluster, start_reference, start_following, cutover_path
+):
+    cluster = start_cluster(1, {"import-budget": "256kb"})
+    source = start_reference("valkey")
+    source.execute("DEBUG", "POPULATE", 5000, "key", 1000)
+    source.execute_all([["SET", f"hold:{index}", 1, "PX", 20 * index] for index in range(1, 5000)])
+    run = start_following(cluster, source)
+
+    cutover_path.touch()
+    run.wait_for_exit()
+
+    key_count = source.execute("DBSIZE")
+    wait_until(lambda: source.execute("DBSIZE") < key_count, "a key expires on the source")
+    assert is_fenced(source) and cluster.execute("EXISTS", "key:4999")
+    run_import(cluster, source.url, "--follow")
 
 
 def test_second_run_finishes_a_killed_cutover(stopped_cutover):
@@ -419,27 +435,13 @@ def test_follow_is_refused_without_psync_or_pause(start_cluster, start_reference
     assert "client|pause" in run_failing_import(cluster, source.url, "--follow")
 
 
-UNNAMED_ELEMENTS = mark_known_issue("a job cannot fetch a refused key")
-
-
-def wait_for_large_command_import(run: ImportRun) -> None:
-    if run.process.wait(120) == 1 and "the changes exceed the limit" in run.read_output():
-        raise KnownIssueError(run.read_output())
-    run.wait_for_exit()
-
-
 @pytest.mark.parametrize(
     "script",
     [
-        pytest.param(
-            "SADD SHORT ELEMENTS; SUNIONSTORE LONG SHORT; SADD LONG later", marks=UNNAMED_ELEMENTS
-        ),
-        pytest.param("HSET SHORT ELEMENTS; COPY SHORT LONG", marks=UNNAMED_ELEMENTS),
-        pytest.param(
-            "ZADD SHORT ELEMENTS; RENAME SHORT LONG; ZREMRANGEBYRANK LONG 1 -1",
-            marks=UNNAMED_ELEMENTS,
-        ),
-        pytest.param("ZADD SHORT ELEMENTS; ZRANGESTORE LONG SHORT 0 -1", marks=UNNAMED_ELEMENTS),
+        "SADD SHORT ELEMENTS; SUNIONSTORE LONG SHORT; SADD LONG later",
+        "HSET SHORT ELEMENTS; COPY SHORT LONG",
+        "ZADD SHORT ELEMENTS; RENAME SHORT LONG; ZREMRANGEBYRANK LONG 1 -1",
+        "ZADD SHORT ELEMENTS; ZRANGESTORE LONG SHORT 0 -1",
         "SADD LONG ELEMENTS",
     ],
     ids=["sunionstore", "copy", "zremrange", "zrangestore", "sadd"],
@@ -457,11 +459,10 @@ def test_command_whose_changes_exceed_the_log_limit_is_followed(
 
     cutover_path.touch()
 
-    wait_for_large_command_import(run)
+    run.wait_for_exit()
     assert_equal_contents(read_cluster_contents(cluster), read_contents(source))
 
 
-@UNNAMED_ELEMENTS
 def test_large_copy_of_a_snapshot_key_is_followed(
     cluster, start_reference, start_following, cutover_path
 ):
@@ -473,5 +474,5 @@ def test_large_copy_of_a_snapshot_key_is_followed(
 
     cutover_path.touch()
 
-    wait_for_large_command_import(run)
+    run.wait_for_exit()
     assert cluster.execute("SCARD", key) == 5000

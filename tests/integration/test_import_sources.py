@@ -111,7 +111,7 @@ def test_errors_never_show_the_password(start_cluster, start_reference):
     expected_errors = {
         f"redis://:s3cret@{source.address}": "WRONGPASS",
         f"redis://:s3cret@{without_auth.address}": "unknown command",
-        f"redis://:s3cret@{source.address}/1": "not a valid URL",
+        f"redis://:s3cret@{source.address}/x": "not a valid URL",
         f"http://:s3cret@{source.address}": "not a valid URL",
         f"redis:/:s3cret@{source.address}": "No such file",
         source.url: "NOAUTH",

@@ -16,7 +16,7 @@ std::vector<RdbSample> list_rdb_samples();
 
 // Ignores spaces.
 std::string decode_hexadecimal(std::string_view digits);
-// Appends the version of Redis 8.8 and the checksum.
+// Appends the version of the latest Redis and the checksum.
 std::string add_dump_footer(std::string_view encoded);
 
 }  // namespace slotkv

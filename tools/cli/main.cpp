@@ -2,6 +2,7 @@
 
 #include <CLI/CLI.hpp>
 
+#include "cli/import/source_url.h"
 #include "cli/subcommands/subcommands.h"
 #include "client/credential_flags.h"
 
@@ -444,16 +445,31 @@ class CommandLine {
   void define_import() {
     CLI::App& command = add_seeded_command(
         app_, "import", "Copy keys from Redis or Valkey, from their files or from a backup", 120s,
-        [this](auto& cluster) { return run_import(cluster, import_); }, "--to");
+        [this](auto& cluster) -> Status {
+          SLOTKV_RETURN_IF_ERROR(select_url_database(import_));
+          return run_import(cluster, import_);
+        },
+        "--to");
     command
-        .add_option("--from", import_.sources,
-                    "redis[s]://[[USER]:PASSWORD@]HOST:PORT of any source node, or RDB files, "
-                    "append-only files, their directories, or backup directories")
+        .add_option(
+            "--from", import_.sources,
+            "HOST:PORT or redis[s]://[[USER]:PASSWORD@]HOST:PORT[/DATABASE] of any source "
+            "node, or RDB files, append-only files, their directories, or backup directories")
+        ->transform(expand_source_address)
         ->type_name("SOURCE")
         ->required();
     add_parsed_option(command, "--slots", import_.slots, parse_slot_set,
                       "Import only these slots, such as 0-299")
         ->type_name("SLOTS");
+    command
+        .add_option("--database", import_.keys.database_index,
+                    "Import only this database of the source")
+        ->check(CLI::Range(0, INT32_MAX).description(""))
+        ->type_name("INDEX");
+    command
+        .add_option("--match", import_.keys.patterns,
+                    "Import only the keys that match one of these glob patterns")
+        ->type_name("PATTERN");
     command
         .add_option("--to-shard", import_.target_shard_selector,
                     "Also move the slots to this shard")
@@ -484,7 +500,7 @@ class CommandLine {
         ->needs(follow);
     command
         .add_option("--pause-seconds", import_.pause_seconds,
-                    "How long the source's writers wait after the cut-over")
+                    "With --no-fence, how long the source's writers wait after the cut-over")
         ->check(CLI::Range(int64_t{1}, kMaxSeconds).description(""))
         ->capture_default_str()
         ->needs(follow);
@@ -494,7 +510,11 @@ class CommandLine {
         ->needs(follow);
     command
         .add_flag("--confirm-primary", import_.is_primary_confirmed,
-                  "Confirm that no former replica of a standalone source has been promoted")
+                  "Confirm that no unreachable replica of a standalone source accepts writes")
+        ->needs(follow);
+    command
+        .add_flag("--allow-volatile-fence", import_.allows_volatile_fence,
+                  "Accept a fence that a restart of a source node would end")
         ->needs(follow);
     command
         .add_flag("--no-fence", import_.skips_fence,
@@ -508,9 +528,9 @@ class CommandLine {
   void define_unfence() {
     CLI::App& command =
         add_command(app_, "unfence", "Let the source of import --follow accept writes again");
-    command
-        .add_option("--from", import_.sources, "The URL of any node of a cluster, or of a primary")
-        ->type_name("URL")
+    command.add_option("--from", import_.sources, "HOST:PORT or the URL of any node of the source")
+        ->transform(expand_source_address)
+        ->type_name("SOURCE")
         ->expected(1)
         ->required();
     add_source_credential_flags(command);

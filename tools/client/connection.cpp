@@ -47,14 +47,27 @@ Status receive_available(SocketStream& stream, ByteBuffer& input, size_t max_byt
 }
 
 Result<Connection> Connection::open(const Endpoint& endpoint, const ConnectionOptions& options) {
+  Result<Connection> connection = open_with_tls_name(endpoint, options, endpoint.host);
+  if (!connection && !options.alternative_tls_name.empty() &&
+      connection.get_error().code != ErrorCode::kUnavailable) {
+    return open_with_tls_name(endpoint, options, options.alternative_tls_name);
+  }
+  return connection;
+}
+
+Result<Connection> Connection::open_with_tls_name(const Endpoint& endpoint,
+                                                  const ConnectionOptions& options,
+                                                  const std::string& tls_name) {
   Connection connection(endpoint, options.reply_timeout);
   if (const Status status =
-          connection.connect_socket(options.connect_timeout, options.credentials.tls);
+          connection.connect_socket(options.connect_timeout, options.credentials.tls, tls_name);
       !status) {
     return connection.close_with_error(status.get_error());
   }
   if (!options.credentials.password.empty()) {
     SLOTKV_RETURN_IF_ERROR(connection.authenticate_user(options.credentials));
+  } else if (!options.alternative_tls_name.empty()) {
+    SLOTKV_RETURN_IF_ERROR(connection.run_command({"PING"}));  // It verifies the certificate.
   }
   return connection;
 }
@@ -77,7 +90,8 @@ Status Connection::authenticate_user(const Credentials& credentials) {
           .with_code(classify_error_reply(reply)));
 }
 
-Status Connection::connect_socket(Duration timeout, const TlsContext& tls) {
+Status Connection::connect_socket(Duration timeout, const TlsContext& tls,
+                                  const std::string& tls_name) {
   SLOTKV_ASSIGN_OR_RETURN(const SocketAddress address, resolve_endpoint(endpoint_));
   SLOTKV_ASSIGN_OR_RETURN(FileDescriptor socket, start_connect(address));
   SLOTKV_RETURN_IF_ERROR(wait_for_events(socket, POLLOUT, timeout));
@@ -87,7 +101,7 @@ Status Connection::connect_socket(Duration timeout, const TlsContext& tls) {
   if (error_number != 0) {
     return make_system_error("connect", error_number).with_code(ErrorCode::kUnavailable);
   }
-  stream_ = SocketStream(std::move(socket), tls.create_client_session(endpoint_.host));
+  stream_ = SocketStream(std::move(socket), tls.create_client_session(tls_name));
   return {};
 }
 

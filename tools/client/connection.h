@@ -19,6 +19,8 @@ struct ConnectionOptions {
   Credentials credentials;
   Duration connect_timeout = 2s;
   Duration reply_timeout = 10s;  // The longest wait without any byte sent or received.
+  // If not empty, a certificate for this name is also valid for any endpoint.
+  std::string alternative_tls_name;
 };
 
 // Sends and consumes as much of `output` as the stream accepts without blocking.
@@ -66,7 +68,10 @@ class Connection {
   Connection(Endpoint endpoint, Duration reply_timeout)
       : endpoint_(std::move(endpoint)), reply_timeout_(reply_timeout) {}
 
-  Status connect_socket(Duration timeout, const TlsContext& tls);
+  static Result<Connection> open_with_tls_name(const Endpoint& endpoint,
+                                               const ConnectionOptions& options,
+                                               const std::string& tls_name);
+  Status connect_socket(Duration timeout, const TlsContext& tls, const std::string& tls_name);
   Status authenticate_user(const Credentials& credentials);
   Status transfer_bytes();
 

@@ -11,14 +11,16 @@ namespace {
 
 TEST(SourceUrlTest, ParsesCredentialsSchemeAndDefaultPort) {
   EXPECT_EQ(*parse_source_url("redis://host"), (SourceUrl{{"host", 6379}}));
-  EXPECT_EQ(*parse_source_url("valkey://secret@[::1]/0"), (SourceUrl{{"::1", 6379}, "", "secret"}));
+  EXPECT_EQ(*parse_source_url("valkey://secret@[::1]/0"),
+            (SourceUrl{{"::1", 6379}, "", "secret", false, 0}));
   EXPECT_EQ(*parse_source_url("REDISS://user:a%25@:/b@host:7/"),
             (SourceUrl{{"host", 7}, "user", "a%@:/b", true}));
 }
 
 TEST(SourceUrlTest, RejectsMalformedUrls) {
-  for (const char* text : {"redis://", "ftp://host", "redis://host:x", "redis://host/1",
-                           "redis://host?password=a", "redis://:%4@host", "redis://:%@host"}) {
+  for (const char* text :
+       {"redis://", "ftp://host", "redis://host:x", "redis://host/-1", "redis://host/x",
+        "redis://host?password=a", "redis://:%4@host", "redis://:%@host"}) {
     EXPECT_FALSE(parse_source_url(text)) << text;
   }
 }

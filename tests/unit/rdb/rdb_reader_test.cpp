@@ -109,6 +109,11 @@ TEST_F(RdbTest, NamesTheCauseOfAnUnreadableValue) {
            {"14 0a 0a000000 0200 816102 ff", "malformed"},
            {"f3 00 16 00", "unknown type or opcode 22"},  // Valkey's tag in a payload of Redis.
            {"16 01 0161 0162 feffffffffffffff", "deadline of a field is negative"},
+           {"1d 01 01 0161 09 09000000 0100 0001 ff", "do not match its template"},
+           {"1e 09 09000000 0100 0001 ff", "hash template 0 is not defined"},
+           {"21 01 1e 0100000000000000 00000000 3a300000 01000000 00000000 10000000 0800",
+            "malformed Roaring"},
+           {"22 0100000000000000 0c 0c000000 0200 816102 0101 ff", "members have TTLs"},
            {"00 0161 00", "bytes follow the value"},
            {"f3 01 00000000 0101 00 00 0161", "a value with module metadata"}}) {
     EXPECT_THAT(decode_payload(decode_hexadecimal(digits)), testing::HasSubstr(cause)) << digits;

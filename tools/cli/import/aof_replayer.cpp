@@ -48,13 +48,6 @@ class NamedKeyLoader final : public RdbKeyRouter {
     server_.begin_slot_import(job_name, slots);
     return {};
   }
-  Status handle_auxiliary_field(std::string_view name, std::string_view value) override {
-    if (name == "redis-ver" || name == "valkey-ver") {
-      (name == "redis-ver" ? redis_version_ : valkey_version_) = value;
-      server_.set_logs_increment_as_hset(logs_increment_as_hset(redis_version_, valkey_version_));
-    }
-    return {};
-  }
 
  private:
   RdbHandler* select_handler(RdbKey& key) override {
@@ -64,8 +57,6 @@ class NamedKeyLoader final : public RdbKeyRouter {
   const KeyHashSet& named_keys_;
   ReplayedServer& server_;
   ReplayedDatabase* database_ = nullptr;
-  std::string redis_version_;
-  std::string valkey_version_;
 };
 
 class UnnamedKeyFilter final : public RdbKeyRouter {

@@ -57,10 +57,10 @@ uint64_t CommandSpool::count_argument_bytes() const {
   return byte_count;
 }
 
-uint64_t CommandSpool::estimate_staged_bytes(Slot slot) const {
-  constexpr uint64_t kOverheadBytesPerArgument = 16;
+uint64_t CommandSpool::estimate_staged_bytes(Slot slot,
+                                             uint64_t overhead_bytes_per_argument) const {
   const SlotTotals& totals = totals_[slot.value];
-  return totals.argument_bytes + kOverheadBytesPerArgument * totals.argument_count;
+  return totals.argument_bytes + overhead_bytes_per_argument * totals.argument_count;
 }
 
 SpoolReader::SpoolReader(const CommandSpool& spool, const SlotSet& slots)

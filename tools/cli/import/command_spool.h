@@ -33,7 +33,7 @@ class CommandSpool {
   // The sum of the sizes of all `encoded_arguments`.
   uint64_t count_argument_bytes() const;
   // Estimates the memory that the commands of `slot` occupy on a server.
-  uint64_t estimate_staged_bytes(Slot slot) const;
+  uint64_t estimate_staged_bytes(Slot slot, uint64_t overhead_bytes_per_argument = 16) const;
 
  private:
   friend class SpoolReader;

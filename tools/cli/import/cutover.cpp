@@ -20,24 +20,19 @@ Milliseconds get_short_pause(const ImportOptions& options) {
 
 Status Cutover::verify_source() {
   SLOTKV_RETURN_IF_ERROR(verify_finished_slots());
-  SLOTKV_RETURN_IF_ERROR(members_.verify_topology());
-  // The run that has published slots has already chosen this primary.
-  const bool is_resumed = std::ranges::any_of(
-      finished_, [](const FinishedSlots& finished) { return !finished.slots.is_empty(); });
-  return is_resumed ? Status{} : members_.check_no_unknown_replica();
+  return members_.prepare_cutover();
 }
 
-Status Cutover::observe_source() {
+void Cutover::observe_source() {
   if (read_monotonic_clock() >= next_discovery_time_) {
-    SLOTKV_RETURN_IF_ERROR(members_.discover_replicas());
+    members_.discover_replicas();
     next_discovery_time_ = read_monotonic_clock() + kDiscoveryInterval;
   }
-  return {};
 }
 
 Status Cutover::pause_and_drain() {
   // This keeps most failures, and the timeouts of unreachable nodes, out of the pause.
-  SLOTKV_RETURN_IF_ERROR(members_.verify_topology());
+  SLOTKV_RETURN_IF_ERROR(members_.prepare_cutover());
   // Draining first keeps a replication backlog out of the pause.
   SLOTKV_RETURN_IF_ERROR(run_on_readers([](ShardReader& reader) -> Status {
     SLOTKV_RETURN_IF_ERROR(reader.drain_stream());
@@ -46,7 +41,7 @@ Status Cutover::pause_and_drain() {
   pause_time_ = read_monotonic_clock();
   SLOTKV_RETURN_IF_ERROR(begin_short_pause());
   SLOTKV_RETURN_IF_ERROR(run_on_readers(&ShardReader::spool_final_state));
-  // confirm_pause detects any write that follows this verification.
+  // confirm_final_state detects any write that follows this verification.
   SLOTKV_RETURN_IF_ERROR(verify_finished_slots());
   print_line("Cut-over: the source is paused and its replication stream is drained");
   is_spool_complete_ = true;
@@ -62,7 +57,7 @@ Status Cutover::begin_short_pause() {
       MonotonicTime renewal_time = read_monotonic_clock() + kPauseRenewalInterval;
       for (; should_renew_pause_; std::this_thread::sleep_for(5ms)) {
         if (read_monotonic_clock() >= renewal_time) {
-          std::ignore = reader.pause_writes(duration);  // confirm_pause detects a gap.
+          std::ignore = reader.pause_writes(duration);  // confirm_final_state detects a gap.
           renewal_time = read_monotonic_clock() + kPauseRenewalInterval;
         }
       }
@@ -114,32 +109,25 @@ ReplicationOffsets Cutover::get_drained_offsets(const SlotSet& slots) const {
 Status Cutover::authorize_commit(const SlotSet& slots) {
   std::call_once(first_commit_flag_, [this] { first_commit_status_ = prepare_first_commit(); });
   SLOTKV_RETURN_IF_ERROR(first_commit_status_);
-  return confirm_pause(slots);
+  return confirm_final_state(slots);
 }
 
 Status Cutover::prepare_first_commit() {
   SLOTKV_RETURN_IF_ERROR(members_.verify_topology());
   SLOTKV_RETURN_IF_ERROR(run_on_readers(&ShardReader::confirm_final_state));
-  has_authorized_commit_ = true;
-  should_renew_pause_ = false;
-  return refuse_writes();
+  has_begun_fence_ = true;
+  SLOTKV_RETURN_IF_ERROR(members_.fence_members());
+  SLOTKV_RETURN_IF_ERROR(confirm_final_state());
+  stop_pause_renewals();
+  members_.resume_fenced_members();
+  return {};
 }
 
-// A primary that cannot be paused must not leave the other nodes unfenced.
-Status Cutover::refuse_writes() {
-  Status pause_status = run_on_readers(
-      [this](ShardReader& reader) { return reader.pause_writes(options_.pause_seconds * 1s); });
-  if (has_authorized_commit_ && !options_.skips_fence) {
-    is_fenced_ = false;
-    SLOTKV_RETURN_IF_ERROR(members_.fence_members());
-    is_fenced_ = true;
-  }
-  return pause_status;
-}
-
-Status Cutover::confirm_pause(const SlotSet& slots) {
+Status Cutover::confirm_final_state(const SlotSet& slots) {
   const auto confirm_shard = [this](ShardReader& reader) -> Status {
-    SLOTKV_RETURN_IF_ERROR(reader.pause_writes(options_.pause_seconds * 1s));
+    if (options_.skips_fence) {
+      SLOTKV_RETURN_IF_ERROR(reader.pause_writes(options_.pause_seconds * 1s));
+    }
     return reader.confirm_final_state();
   };
   return run_on_readers(confirm_shard, slots);
@@ -147,31 +135,31 @@ Status Cutover::confirm_pause(const SlotSet& slots) {
 
 // The second fence covers the nodes that have joined or restarted since the first.
 Status Cutover::finish_cutover() {
-  SLOTKV_RETURN_IF_ERROR(authorize_commit({}));
-  stop_pause_renewals();
-  SLOTKV_RETURN_IF_ERROR(members_.verify_topology());
-  SLOTKV_RETURN_IF_ERROR(refuse_writes());
-  SLOTKV_RETURN_IF_ERROR(run_on_readers(&ShardReader::confirm_final_state));
+  SLOTKV_RETURN_IF_ERROR(authorize_commit({{kAllSlots}}));
+  SLOTKV_RETURN_IF_ERROR(members_.fence_members());
+  SLOTKV_RETURN_IF_ERROR(confirm_final_state());
   print_line("Cut-over: finished {} ms after the pause began",
              (read_monotonic_clock() - *pause_time_) / 1ms);
-  print_fence_state();
-  return {};
-}
-
-void Cutover::print_fence_state() const {
-  if (!is_fenced_) {
+  if (options_.skips_fence) {
     print_warning(
         "the source is not fenced. It accepts writes again in {} s, and they are not copied",
         options_.pause_seconds);
-    return;
+    return {};
   }
-  const std::string& url = options_.sources.front();
-  print_line(
-      "The source is fenced: move its clients. To undo that, run: slotkv unfence --from {}://{}",
-      url.substr(0, url.find(':')), format_endpoint(readers_.front().get_shard().endpoint));
+  print_line("The source is fenced: move its clients. To undo that, run: {}",
+             format_unfence_command());
+  print_line("Fenced nodes: {}. Stop any other server that has replicated the source",
+             members_.format_fenced_members());
   print_line(
       "If a node's command line has --min-replicas-to-write or --min-replicas-max-lag, remove the "
       "flag: a restart with it ends its fence");
+  return {};
+}
+
+std::string Cutover::format_unfence_command() const {
+  const std::string& url = options_.sources.front();
+  return format_text("slotkv unfence --from {}://{}", url.substr(0, url.find(':')),
+                     format_endpoint(readers_.front().get_shard().endpoint));
 }
 
 void Cutover::abandon_cutover(bool has_finished_slots) {
@@ -179,20 +167,20 @@ void Cutover::abandon_cutover(bool has_finished_slots) {
     return;
   }
   stop_pause_renewals();
-  if (!has_authorized_commit_ && !has_finished_slots) {
+  if (!has_begun_fence_ && !(has_finished_slots && options_.skips_fence)) {
     const Milliseconds duration = get_short_pause(options_);
     print_line("Cut-over: abandoned. This run's pause of the source ends in {} s", duration / 1s);
     std::this_thread::sleep_for(duration);
     return;
   }
-  if (const Status status = refuse_writes(); !status) {
-    print_warning("cannot extend the source's pause or fence: {}", status.get_error().message);
+  if (const Status status = options_.skips_fence ? members_.fence_members() : Status{}; !status) {
+    print_warning("cannot extend the source's pause: {}", status.get_error().message);
   }
   print_warning(
-      "the source stays paused, because slots may have been published. Run the import again. "
-      "If the source has accepted a write since, empty the target's "
-      "imported slots and add --restart");
-  print_fence_state();
+      "the source stays {}, because slots may have been published. Run the import again, or go "
+      "back to the source with: {}",
+      options_.skips_fence ? format_text("paused for {} s", options_.pause_seconds) : "fenced",
+      format_unfence_command());
 }
 
 Status Cutover::run_on_readers(const std::function<Status(ShardReader&)>& action,

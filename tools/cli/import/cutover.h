@@ -7,11 +7,13 @@
 
 namespace slotkv::cli {
 
-// Ends a followed import: pauses and fences the source, completes the spool, and lets each job
-// commit only while the source still equals the spool.
+// Ends a followed import. A short pause of the source's primaries holds their state while the spool
+// is completed. Before the first commit, every node of the source is fenced, and the final offsets
+// are confirmed after that. The pause then ends, so that the source refuses the writes that it has
+// held. Each job commits only while the source still equals the spool.
 //
-// Other runs may rely on the same pause and fence, and the source cannot tell whose they are. So a
-// run never ends either. Until its first commit it sets no fence, and only renews a short pause.
+// Other runs may rely on the same fence, and the source cannot tell whose it is. So a run never
+// ends a fence, and sets none until only its commits remain.
 class Cutover {
  public:
   Cutover(const ImportOptions& options, std::deque<ShardReader>& readers, SourceMembers members,
@@ -25,9 +27,9 @@ class Cutover {
   // Reports before the copy what would fail the cut-over.
   Status verify_source();
   // Runs periodically until pause_and_drain.
-  Status observe_source();
+  void observe_source();
   Status pause_and_drain();
-  // Confirms, after the last commit, that the pause has held throughout.
+  // Confirms, after the last commit, that the source has refused writes throughout.
   Status finish_cutover();
   // After a failure. Waits for the end of the pause, unless any slot may have been published.
   void abandon_cutover(bool has_finished_slots);
@@ -47,11 +49,9 @@ class Cutover {
   // Verifies the whole source, and then makes it refuse writes also if this process is killed. Only
   // the first call runs.
   Status prepare_first_commit();
-  Status refuse_writes();
-  // Extends the pause of the source shards of `slots`, and fails unless it has held.
-  Status confirm_pause(const SlotSet& slots);
-  // Prints how long the source refuses writes.
-  void print_fence_state() const;
+  // Fails unless the source shards of `slots` have refused writes. Extends any long pause.
+  Status confirm_final_state(const SlotSet& slots = {{kAllSlots}});
+  std::string format_unfence_command() const;
   // Runs `action` concurrently for the source shards that own any of `slots`.
   Status run_on_readers(const std::function<Status(ShardReader&)>& action,
                         const SlotSet& slots = {{kAllSlots}});
@@ -69,8 +69,7 @@ class Cutover {
 
   std::once_flag first_commit_flag_;
   Status first_commit_status_;
-  bool has_authorized_commit_ = false;
-  bool is_fenced_ = false;
+  bool has_begun_fence_ = false;
 };
 
 }  // namespace slotkv::cli

@@ -116,7 +116,8 @@ class SourceMerger final : public RdbKeyRouter {
   Status begin_value(const RdbKey& key, ValueType type) override {
     has_keys_ = true;
     const Slot slot = compute_slot(key.name);
-    if (earlier_slots_[slot.value] && !importing_slots_.contains(slot) && key.database_index == 0) {
+    if (earlier_slots_[slot.value] && !importing_slots_.contains(slot) &&
+        context_.options.keys.contains_key(key.database_index, key.name)) {
       SLOTKV_RETURN_IF_ERROR(duplicate_finder_.check_key(key.name, slot));
     }
     return RdbKeyRouter::begin_value(key, type);

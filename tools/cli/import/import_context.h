@@ -18,6 +18,7 @@ struct ImportCounters {
   std::atomic<uint64_t> total_source_key_count = 0;
   std::atomic<uint64_t> read_key_count = 0;
   std::atomic<uint64_t> skipped_count = 0;
+  std::atomic<uint64_t> excluded_key_count = 0;  // By ImportOptions::keys.
   std::atomic<uint64_t> staged_bytes = 0;  // As CommandSpool::count_argument_bytes counts them.
   std::atomic<uint64_t> published_job_count = 0;
   std::atomic<uint64_t> published_slot_count = 0;

@@ -3,6 +3,7 @@
 #include <string>
 #include <vector>
 
+#include "cli/import/key_selection.h"
 #include "client/credentials.h"
 #include "util/clock.h"
 #include "util/slot_set.h"
@@ -13,6 +14,7 @@ struct ImportOptions {
   std::vector<std::string> sources;  // One URL, or files and directories.
   client::CredentialOptions source_credentials;
   SlotSet slots{{kAllSlots}};
+  KeySelection keys;
   std::string target_shard_selector;  // Empty to leave each slot with its owner.
   std::string spool_directory = "/var/tmp";
   bool replaces_keys = false;
@@ -26,8 +28,9 @@ struct ImportOptions {
   bool follows_source = false;
   bool merges_imports = false;        // Keys of earlier imports count as the target's own.
   std::string cutover_file;           // If not empty, the cut-over waits until it exists.
-  bool is_primary_confirmed = false;  // No former replica of a standalone source was promoted.
+  bool is_primary_confirmed = false;  // No unreachable replica of the source accepts writes.
   bool skips_fence = false;
+  bool allows_volatile_fence = false;  // A restart of a source node may end its fence.
   int64_t pause_seconds = 300;
 };
 

@@ -51,7 +51,8 @@ Status KeyFetcher::fetch_keys(std::span<const std::string> keys) {
     for (std::string& key : std::exchange(batch, {})) {
       SLOTKV_ASSIGN_OR_RETURN(const client::Reply reply, read_transaction(*connection, key));
       if (const auto deadline = compute_deadline(std::span(reply.elements).subspan(1))) {
-        SLOTKV_RETURN_IF_ERROR(spool_key({.name = key, .deadline = *deadline}, reply.elements[0]));
+        SLOTKV_RETURN_IF_ERROR(spool_key(
+            {key, context_.options.keys.get_database_index(), *deadline}, reply.elements[0]));
       } else {
         batch.push_back(std::move(key));
       }
@@ -113,8 +114,11 @@ Status KeyFetcher::scan_keyspace() {
     std::vector<std::string> keys;
     for (client::Reply& key : page.elements[1].elements) {
       const Slot slot = compute_slot(key.text);
-      if (context_.slots.contains(slot) ||
-          (context_.options.slots.contains(slot) && !context_.source_keys.is_sample_final(slot))) {
+      if (!context_.options.keys.matches_name(key.text)) {
+        ++context_.counters.read_key_count;
+        ++context_.counters.excluded_key_count;
+      } else if (context_.slots.contains(slot) || (context_.options.slots.contains(slot) &&
+                                                   !context_.source_keys.is_sample_final(slot))) {
         keys.push_back(std::move(key.text));
       } else {
         ++context_.counters.read_key_count;
@@ -130,7 +134,8 @@ Status KeyFetcher::check_unscanned_data() {
   SLOTKV_ASSIGN_OR_RETURN(const auto info, node_.run_checked_command({"INFO", "keyspace"}));
   std::istringstream lines(info.text);
   for (std::string line; std::getline(lines, line);) {
-    if (line.starts_with("db") && !line.starts_with("db0:")) {
+    if (!context_.options.keys.database_index && line.starts_with("db") &&
+        !line.starts_with("db0:")) {
       SLOTKV_RETURN_IF_ERROR(context_.report_unsupported(
           "the source", "keys in database " + sanitize_text(line.substr(2, line.find(':') - 2))));
     }

@@ -1,5 +1,6 @@
 #include "cli/import/replayed_database.h"
 
+#include "cli/import/move_commands.h"
 #include "cli/import/source_commands.h"
 #include "commands/data/field_list.h"
 #include "commands/data/hyperloglog_encoding.h"
@@ -22,7 +23,8 @@ std::optional<std::string_view> find_foreign_output(std::string_view name, Argum
           "pfcount", "geoadd", "geosearchstore", "move",
           "xadd", "xack", "xackdel", "xautoclaim", "xcfgset", "xclaim", "xdel", "xdelex",
           "xidmprecord", "xnack", "xsetid", "xtrim",
-          "arset", "armset", "ardel", "ardelrange", "arinsert", "arring", "arseek"})) {
+          "arset", "armset", "ardel", "ardelrange", "arinsert", "arring", "arseek",
+          "saddex", "spersist", "spexpireat", "phset", "phmset", "phdel", "phpathdel"})) {
     return arguments[1];
   }
   // clang-format on
@@ -67,6 +69,9 @@ std::string describe_logged_result(std::string_view command, const Error& cause)
 }  // namespace
 
 Result<CommandKeys> find_command_keys(std::string_view name, Arguments arguments) {
+  if (is_move_command(name, arguments)) {
+    return CommandKeys{{arguments[1], arguments[2]}, {arguments[1], arguments[2]}};
+  }
   std::vector<SlotKey> keys;
   const CommandSpec* command = resolve_command(arguments, KeyHasher(0), keys);
   if (command == nullptr || keys.empty() || !command->is_write()) {
@@ -128,6 +133,9 @@ Status ReplayedDatabase::execute_command(std::string_view name, Arguments argume
   if (name == "pfcount" && arguments.size() == 2) {
     return store_cardinality(arguments[1]);
   }
+  if (is_move_command(name, arguments)) {
+    return replay_move_command(values_, name, arguments);
+  }
   std::vector<std::string_view> reordered_arguments;
   if (is_one_of(name, {"hsetex", "hpexpireat"})) {
     arguments = reordered_arguments = move_fields_to_end(name, arguments);
@@ -175,7 +183,8 @@ Status ReplayedDatabase::check_uncertain_fields(std::string_view name, Arguments
       return Error{kUncertainFieldsMessage};
     }
     SLOTKV_RETURN_IF_ERROR(fields.handle_command(name, arguments, entry));
-    if (logs_increment_as_hset_ && may_be_logged_increment(arguments)) {
+    // A log does not record the version of the server that has appended a command.
+    if (may_be_logged_increment(arguments)) {
       fields.handle_possible_increment(arguments[2], entry);
     }
     if (fields.is_empty()) {

@@ -23,7 +23,6 @@ class ReplayedDatabase {
   // `description` is a noun phrase, as in RdbHandler::handle_unsupported.
   void mark_unsupported(std::string_view key, std::string_view description);
 
-  void set_logs_increment_as_hset(bool value) { logs_increment_as_hset_ = value; }
   // Fails only if the keys of the command are unknown.
   Status replay_command(std::string_view name, Arguments arguments);
   // `destination` must be another database.
@@ -43,7 +42,6 @@ class ReplayedDatabase {
   void set_uncertain_fields(std::string_view key, UncertainFields fields, bool is_copy);
   Status store_cardinality(std::string_view key);
 
-  bool logs_increment_as_hset_ = true;
   LocalDatabase values_;
   std::map<std::string, std::string, std::less<>> unsupported_keys_;  // With their descriptions.
   std::map<std::string, UncertainFields, std::less<>> uncertain_fields_;

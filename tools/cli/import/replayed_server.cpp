@@ -34,6 +34,8 @@ Result<SlotSet> parse_slot_pairs(Arguments arguments, size_t first_index) {
 
 Status ReplayedServer::visit_named_keys(Arguments arguments,
                                         const std::function<void(std::string_view)>& visit_key) {
+  std::vector<std::string_view> translated_arguments;
+  arguments = translate_bitmap_command(arguments, translated_arguments);
   if (const std::string name = to_lower_case(arguments[0]); !is_keyless_command(name)) {
     SLOTKV_ASSIGN_OR_RETURN(const CommandKeys keys, find_command_keys(name, arguments));
     std::ranges::for_each(keys.inputs, std::cref(visit_key));
@@ -64,6 +66,8 @@ Result<uint64_t> ReplayedServer::parse_database_index(Arguments arguments, size_
 }
 
 Status ReplayedServer::replay_command(Arguments arguments) {
+  std::vector<std::string_view> translated_arguments;
+  arguments = translate_bitmap_command(arguments, translated_arguments);
   const std::string name = to_lower_case(arguments[0]);
   has_replayed_commands_ = true;
   SLOTKV_RETURN_IF_ERROR(open_database(selected_index_));
@@ -128,7 +132,6 @@ Status ReplayedServer::replay_cluster_command(Arguments arguments) {
 
 Status ReplayedServer::replay_keyed_command(const std::string& name, Arguments arguments) {
   ReplayedDatabase& database = *databases_[selected_index_].keys;
-  database.set_logs_increment_as_hset(logs_increment_as_hset_);
   const std::optional<std::string_view> text = find_destination_database(name, arguments);
   if (!text) {
     return database.replay_command(name, arguments);

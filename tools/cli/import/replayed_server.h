@@ -20,7 +20,6 @@ class ReplayedServer {
   void begin_slot_import(std::string_view job_name, const SlotSet& slots) {
     slot_imports_[std::string(job_name)] = slots;
   }
-  void set_logs_increment_as_hset(bool value) { logs_increment_as_hset_ = value; }
   void begin_file() { selected_index_ = 0; }
   Status replay_command(Arguments arguments);
 
@@ -49,7 +48,6 @@ class ReplayedServer {
   std::map<uint64_t, Database> databases_;
   uint64_t selected_index_ = 0;
   std::map<std::string, SlotSet> slot_imports_;  // By job name.
-  bool logs_increment_as_hset_ = true;
   bool has_replayed_commands_ = false;
   bool has_function_library_ = false;
   bool has_restored_functions_ = false;

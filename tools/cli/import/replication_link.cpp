@@ -4,7 +4,7 @@
 
 #include "cli/console.h"
 #include "cli/import/source_commands.h"
-#include "cli/import/source_node.h"
+#include "cli/import/source_fence.h"
 #include "cli/retry.h"
 
 namespace slotkv::cli {
@@ -12,68 +12,27 @@ namespace {
 
 constexpr Duration kPollInterval = 50ms;
 constexpr Duration kAcknowledgementInterval = 100ms;
+constexpr Duration kCheckInterval = 200ms;
 constexpr Duration kSilenceTimeout = 60s;  // The default repl-timeout. A source pings every 10 s.
 constexpr size_t kMaxLineBytes = 4 * kKiB;
 
-// The source rejects this for its arity, and counts that for as long as it counts `sync_full`. One
-// accompanies each synchronization of this program. Other clients' rejected calls count too, so it
-// is an internal test command that they do not send.
-client::Command make_sync_marker() { return {"PFSELFTEST", "slotkv-import"}; }
-
-// The field of a command in INFO is "calls=N,...,rejected_calls=N,failed_calls=N".
-int64_t parse_call_count(std::string_view info, std::string_view command,
-                         std::string_view counter) {
-  const std::string field = format_text(
-      ",{}", client::find_info_field(info, format_text("cmdstat_{}", command)).value_or(""));
-  const std::string prefix = format_text(",{}=", counter);
-  int64_t count = 0;
-  if (const size_t index = field.find(prefix); index != std::string::npos) {
-    std::istringstream(field.substr(index + prefix.size())) >> count;
-  }
-  return count;
-}
-
 }  // namespace
 
-int64_t count_replica_synchronizations(std::string_view info) {
-  const int64_t import_count = parse_call_count(info, "pfselftest", "rejected_calls") -
-                               parse_call_count(info, "psync", "rejected_calls") -
-                               parse_call_count(info, "psync", "failed_calls");
-  const auto parse_counter = [&](std::string_view name) {
-    return parse_int64(client::find_info_field(info, name).value_or("")).value_or(0);
-  };
-  // Tools such as `redis-cli --rdb` send SYNC. So does a dual-channel replica, which then counts
-  // through its partial synchronization.
-  const int64_t sync_count =
-      parse_call_count(info, "sync", "calls") - parse_call_count(info, "sync", "failed_calls");
-  return parse_counter("sync_full") - sync_count + parse_counter("sync_partial_ok") -
-         std::max<int64_t>(import_count, 0);
-}
-
 Result<std::string> ReplicationLink::send_psync(const std::string& replication_id, int64_t offset) {
-  SLOTKV_ASSIGN_OR_RETURN(connection_, client::Connection::open(endpoint_, options_));
-  // A source may refuse any of these. Without the version, Valkey 9 fails to write hashes with
-  // per-field TTLs, which must be reported by key.
+  SLOTKV_ASSIGN_OR_RETURN(connection_,
+                          client::Connection::open(node_.get_endpoint(), node_.get_options()));
+  // A source may refuse any of these. Without the version, Valkey 9 fails to write the types
+  // that it has added, such as hashes with field TTLs.
   std::vector<client::Command> settings{{"REPLCONF", "capa", "eof", "capa", "psync2"},
-                                        {"REPLCONF", "version", "9.1.0"}};
+                                        {"REPLCONF", "version", "9.2.0"}};
   if (!context_.options.follows_source) {
     settings.push_back({"REPLCONF", "rdb-only", "1"});
-  }
-  if (replication_id == "?") {
-    settings.push_back(make_sync_marker());
   }
   SLOTKV_RETURN_IF_ERROR(connection_->run_pipeline(settings));
   connection_->queue_command({"PSYNC", replication_id, std::to_string(offset)});
   last_input_time_ = read_monotonic_clock();
   parser_.reset();
-  Result<std::string> line = read_line();
-  // The marker follows the reply, because one without a synchronization would hide a replica.
-  if (line && line->starts_with("+CONTINUE")) {
-    if (auto marker_connection = client::Connection::open(endpoint_, options_)) {
-      std::ignore = marker_connection->run_command(make_sync_marker());
-    }
-  }
-  return line;
+  return read_line();
 }
 
 Result<std::optional<std::string>> ReplicationLink::request_snapshot() {
@@ -163,9 +122,6 @@ Status ReplicationLink::request_continuation() {
       },
       [this] { return context_.tasks.check_cancellation(); }));
   if (line != "+CONTINUE " + replication_id_) {
-    if (line.starts_with("+FULLRESYNC")) {
-      std::ignore = SourceNode(endpoint_, options_).run_command(make_sync_marker());
-    }
     return make_error(
         "the replication stream cannot resume at offset {}: the source has restarted or failed "
         "over, or its repl-backlog-size or client-output-buffer-limit is too small",
@@ -176,13 +132,35 @@ Status ReplicationLink::request_continuation() {
 
 Status ReplicationLink::resume_stream() {
   SLOTKV_RETURN_IF_ERROR(request_continuation());
-  print_line("Resumed the replication stream of {} at offset {}", format_endpoint(endpoint_),
-             get_offset());
+  print_line("Resumed the replication stream of {} at offset {}",
+             format_endpoint(node_.get_endpoint()), get_offset());
   return {};
+}
+
+// A source that shuts down waits, with its writes paused, until each replica has acknowledged its
+// offset or has disconnected. An acknowledgement would also count for WAIT, so the import fails.
+Status ReplicationLink::check_source_state() {
+  if (read_monotonic_clock() < next_check_time_) {
+    return {};
+  }
+  const Result<client::Reply> info = node_.run_checked_command({"INFO"});
+  next_check_time_ = read_monotonic_clock() + kCheckInterval;
+  if (!info) {
+    return {};  // The link itself detects a lost source.
+  }
+  if (client::find_info_field(info->text, "shutdown_in_milliseconds")) {
+    return Error{"the source is shutting down"};
+  }
+  return context_.options.follows_source ? check_real_replica_count(node_, info->text) : Status{};
 }
 
 Status ReplicationLink::receive_input() {
   SLOTKV_RETURN_IF_ERROR(context_.tasks.check_cancellation());
+  if (const Status status = check_source_state(); !status) {
+    std::ignore = connection_->close_with_error(status.get_error());
+    context_.tasks.report_status(status);  // This prevents a reconnection.
+    return status;
+  }
   const size_t previous_size = connection_->get_input().size();
   Status status = connection_->exchange_bytes(kPollInterval);
   const MonotonicTime now = read_monotonic_clock();

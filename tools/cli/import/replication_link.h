@@ -1,22 +1,19 @@
 #pragma once
 
 #include "cli/import/import_context.h"
-#include "client/connection.h"
+#include "cli/import/source_node.h"
 #include "commands/command_table.h"
 #include "protocol/request_parser.h"
 #include "rdb/rdb_reader.h"
 
 namespace slotkv::cli {
 
-// Returns the number of full and partial synchronizations that `info`, a reply to INFO ALL, reports
-// for replicas. Those of this program and of backup tools do not count.
-int64_t count_replica_synchronizations(std::string_view info);
-
 // The replica's side of the PSYNC protocol. Only get_offset is thread-safe.
 class ReplicationLink {
  public:
-  ReplicationLink(ImportContext& context, Endpoint endpoint, client::ConnectionOptions options)
-      : context_(context), endpoint_(std::move(endpoint)), options_(std::move(options)) {}
+  ReplicationLink(ImportContext& context, const Endpoint& endpoint,
+                  const client::ConnectionOptions& options)
+      : context_(context), node_(endpoint, options) {}
 
   // Connects and asks for a full resynchronization. Returns the source's error reply if it does not
   // allow PSYNC, and otherwise nothing.
@@ -40,16 +37,18 @@ class ReplicationLink {
   Result<std::string> send_psync(const std::string& replication_id, int64_t offset);
   Status request_continuation();
   Status resume_stream();
+  // Fails if the presence of this link harms the source.
+  Status check_source_state();
   Status receive_input();
   Status wait_for_input(size_t byte_count);
   // Skips the empty lines that keep the connection alive.
   Result<std::string> read_line();
 
   ImportContext& context_;
-  Endpoint endpoint_;
-  client::ConnectionOptions options_;
+  SourceNode node_;  // Has a second connection, for check_source_state.
   std::optional<client::Connection> connection_;
   MonotonicTime last_input_time_;
+  MonotonicTime next_check_time_;
   MonotonicTime next_acknowledgement_time_;
 
   std::string replication_id_;

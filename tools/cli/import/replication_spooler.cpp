@@ -7,6 +7,8 @@ namespace slotkv::cli {
 namespace {
 
 constexpr size_t kMaxDirtyKeyBytes = 64 * kMiB;
+// A command that copies a collection also needs free memory on the target for all of its changes.
+constexpr size_t kMaxCopiedBytes = 8 * kMiB;
 constexpr size_t kEffectOverheadBytes = 32;
 constexpr size_t kDirtyKeyOverheadBytes = 80;
 
@@ -14,6 +16,12 @@ constexpr size_t kDirtyKeyOverheadBytes = 80;
 bool fits_in_request(Arguments arguments) {
   return count_request_bytes(arguments) <= kMaxValueBytes &&
          arguments.size() <= RequestLimits{}.max_argument_count / 2;
+}
+
+bool removes_unnamed_elements(std::string_view name, Arguments arguments) {
+  return name.starts_with("zremrange") || is_one_of(name, {"ltrim", "lrem"}) ||
+         (arguments.size() > 2 &&
+          is_one_of(name, {"lpop", "rpop", "zpopmin", "zpopmax", "lmpop", "zmpop"}));
 }
 
 // `row` of COMMAND INFO starts with: name, arity, flags, first key index, last key index.
@@ -51,6 +59,8 @@ void ReplicationSpooler::set_source_version(const std::string& info) {
 }
 
 Status ReplicationSpooler::handle_command(Arguments arguments) {
+  std::vector<std::string_view> translated_arguments;
+  arguments = translate_bitmap_command(arguments, translated_arguments);
   const std::string name = to_lower_case(arguments[0]);
   if (name == "select") {
     database_index_ = arguments.back();
@@ -60,34 +70,36 @@ Status ReplicationSpooler::handle_command(Arguments arguments) {
   if (!is_replicated_write(name)) {
     return {};
   }
-  if (name == "cluster") {
+  may_pass_fence_ = may_pass_fence(name);
+  if (is_one_of(name, {"cluster", "trimslots", "sflush"})) {
     return Error{"the source has moved or flushed slots during the import"};
   }
   // Redis 6.2 can replicate a script instead of its effects, and it may write undeclared keys.
-  if (is_one_of(name, {"flushall", "swapdb", "eval", "evalsha"}) ||
-      (name == "flushdb" && database_index_ == "0")) {
+  if (is_one_of(name, {"flushall", "eval", "evalsha"}) ||
+      (name == "flushdb" && database_index_ == imported_database_) ||
+      (name == "swapdb" && std::ranges::count(arguments, imported_database_) == 1)) {
     return make_error("the source ran {}, which --follow cannot apply", to_upper_case(name));
   }
   if (creates_function_library(name, arguments)) {
     return context_.report_unsupported("the source", "a function library");
   }
-  if (name == "function" || name == "flushdb") {
-    return {};  // It deletes only data that is not imported.
+  if (is_one_of(name, {"function", "flushdb", "swapdb"})) {
+    return {};  // It changes only data that is not imported.
   }
   const std::string_view destination_database =
       find_destination_database(name, arguments).value_or(database_index_);
-  if (database_index_ == "0" && destination_database == "0") {
+  if (database_index_ == imported_database_ && destination_database == imported_database_) {
     return handle_write(name, arguments);
   }
-  if (destination_database == "0") {
+  if (destination_database == imported_database_) {
     return mark_dirty(arguments[name == "move" ? 1 : 2]);
   }
-  if (reported_databases_.emplace(destination_database).second) {
+  if (!selection_.database_index && reported_databases_.emplace(destination_database).second) {
     SLOTKV_RETURN_IF_ERROR(context_.report_unsupported(
         arguments.size() > 1 ? describe_key(arguments[1]) : "the source",
         "a write to database " + sanitize_text(destination_database)));
   }
-  return database_index_ == "0" ? mark_dirty(arguments[1]) : Status{};
+  return database_index_ == imported_database_ ? mark_dirty(arguments[1]) : Status{};
 }
 
 Status ReplicationSpooler::handle_write(const std::string& name, Arguments arguments) {
@@ -112,7 +124,7 @@ Status ReplicationSpooler::handle_write(const std::string& name, Arguments argum
           spool_overwrite(arguments[index], {"SET", arguments[index], arguments[index + 1]}));
     }
   } else if (is_within_limits && !name.starts_with("restore") &&
-             can_replay_on_keys(name, arguments) && fits_in_log_entry(arguments) &&
+             can_replay_on_keys(name, arguments) && fits_in_log_entry(name, arguments) &&
              can_replay_arguments(name, arguments)) {
     // RESTORE is excluded because its payload may have an unsupported type.
     track_field_deadlines(name);
@@ -180,19 +192,26 @@ bool ReplicationSpooler::can_replay_on_keys(std::string_view name, Arguments arg
     return false;
   }
   return std::ranges::all_of(keys_, [this](const SlotKey& key) {
-    return key.get_slot() == keys_[0].get_slot() && !dirty_keys_.contains(key.get_name()) &&
-           !skipped_key_hashes_.contains(key.get_hash());
+    return key.get_slot() == keys_[0].get_slot() && selection_.matches_name(key.get_name()) &&
+           !dirty_keys_.contains(key.get_name()) && !skipped_key_hashes_.contains(key.get_hash());
   });
 }
 
-// The target logs the key with each changed element. This counts only the elements that the command
-// names.
-bool ReplicationSpooler::fits_in_log_entry(Arguments arguments) const {
+// The target logs the key with each changed element. A command that changes elements without naming
+// them can reach at most those that the spool has for its slot.
+bool ReplicationSpooler::fits_in_log_entry(std::string_view name, Arguments arguments) const {
   size_t overhead_bytes = 0;
   for (const SlotKey& key : keys_) {
     overhead_bytes = std::max(overhead_bytes, key.get_name().size() + kEffectOverheadBytes);
   }
-  return count_request_bytes(arguments) + arguments.size() * overhead_bytes <= kMaxUnitEffectBytes;
+  const uint64_t slot_bytes =
+      context_.spool.estimate_staged_bytes(keys_[0].get_slot(), overhead_bytes);
+  if (name.ends_with("store") || name == "copy") {
+    return slot_bytes <= kMaxCopiedBytes;
+  }
+  const uint64_t named_bytes = count_request_bytes(arguments) + arguments.size() * overhead_bytes;
+  return named_bytes + (removes_unnamed_elements(name, arguments) ? slot_bytes : 0) <=
+         kMaxUnitEffectBytes;
 }
 
 void ReplicationSpooler::track_field_deadlines(std::string_view name) {
@@ -234,11 +253,11 @@ bool ReplicationSpooler::can_replay_offsets(Arguments arguments) {
 
 Result<bool> ReplicationSpooler::register_write(std::string_view key) {
   const Slot slot = compute_slot(key);
-  if (!context_.options.slots.contains(slot)) {
+  if (!context_.options.slots.contains(slot) || !selection_.matches_name(key)) {
     return false;
   }
   SLOTKV_RETURN_IF_ERROR(check_source_ownership(shard_.slots, key, slot));
-  ++write_count_;
+  ++(may_pass_fence_ ? write_counts_.ambiguous_count : write_counts_.client_count);
   return context_.slots.contains(slot);
 }
 

@@ -9,6 +9,12 @@
 
 namespace slotkv::cli {
 
+// Counts the commands that write a selected key, even in a finished slot.
+struct WriteCounts {
+  uint64_t client_count = 0;
+  uint64_t ambiguous_count = 0;  // Those that satisfy may_pass_fence.
+};
+
 // Spools the commands of a replication stream. The spool orders commands only within a slot, so one
 // that spans slots cannot be replayed, and neither can one that slotkv lacks or refuses. Its keys
 // become dirty: their commands are ignored, and their values are fetched while the source is
@@ -17,7 +23,9 @@ class ReplicationSpooler {
  public:
   ReplicationSpooler(ImportContext& context, const SourceShard& shard,
                      const client::ConnectionOptions& options)
-      : context_(context), shard_(shard), node_(shard.endpoint, options) {}
+      : context_(context),
+        shard_(shard),
+        node_(shard.endpoint, options, context.options.keys.get_database_index()) {}
 
   // They register the keys of the snapshot on which not every command can be replayed.
   ValueSpooler::KeyHandlers make_snapshot_handlers();
@@ -26,8 +34,7 @@ class ReplicationSpooler {
   Status handle_command(Arguments arguments);
   // The source must be paused, and all its commands handled.
   Status fetch_dirty_keys();
-  // Increases with each command that writes to a selected slot, even a finished one.
-  uint64_t get_write_count() const { return write_count_; }
+  WriteCounts get_write_counts() const { return write_counts_; }
 
  private:
   Status handle_write(const std::string& name, Arguments arguments);
@@ -36,11 +43,11 @@ class ReplicationSpooler {
   // Spools a command that determines the whole state of its only `key`.
   Status spool_overwrite(std::string_view key, std::initializer_list<std::string_view> command);
   bool can_replay_on_keys(std::string_view name, Arguments arguments) const;
-  bool fits_in_log_entry(Arguments arguments) const;
+  bool fits_in_log_entry(std::string_view name, Arguments arguments) const;
   void track_field_deadlines(std::string_view name);
   bool can_replay_arguments(const std::string& name, Arguments arguments);
   bool can_replay_offsets(Arguments arguments);
-  // Returns whether `key` is in an imported slot. Counts a write to any selected slot.
+  // Returns whether `key` is selected and in an imported slot. Counts a write to any selected slot.
   Result<bool> register_write(std::string_view key);
   Status mark_dirty(std::string_view key);
 
@@ -50,6 +57,8 @@ class ReplicationSpooler {
   KeyFetcher fetcher_{context_, node_, shard_.slots};
 
   bool logs_increment_as_hset_ = true;
+  const KeySelection& selection_ = context_.options.keys;
+  std::string imported_database_ = std::to_string(selection_.get_database_index());
   std::string database_index_ = "0";
   std::set<std::string, std::less<>> reported_databases_;
   std::set<std::string, std::less<>> probed_command_names_;
@@ -62,8 +71,9 @@ class ReplicationSpooler {
   boost::unordered_flat_set<uint64_t> field_deadline_key_hashes_;  // They have had such a deadline.
   std::unique_ptr<LocalDatabase> empty_database_;
   std::unique_ptr<LocalDatabase> string_database_;
-  uint64_t write_count_ = 0;
-  std::vector<SlotKey> keys_;  // Of the current command.
+  WriteCounts write_counts_;
+  bool may_pass_fence_ = false;  // Of the current command.
+  std::vector<SlotKey> keys_;    // Of the current command.
 };
 
 }  // namespace slotkv::cli

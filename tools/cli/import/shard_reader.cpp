@@ -2,6 +2,7 @@
 
 #include "cli/console.h"
 #include "cli/import/source_commands.h"
+#include "cli/import/source_fence.h"
 #include "cli/retry.h"
 
 namespace slotkv::cli {
@@ -161,7 +162,9 @@ Result<std::string> ShardReader::fetch_write_counters() {
 Status ShardReader::check_topology() {
   const std::scoped_lock lock(node_mutex_);
   SLOTKV_ASSIGN_OR_RETURN(const SourceTopology topology, node_.fetch_topology());
-  if (std::ranges::find(topology.shards, shard_) == topology.shards.end()) {
+  if (std::ranges::none_of(topology.shards, [this](const SourceShard& shard) {
+        return shard.primary_id == shard_.primary_id && shard.slots == shard_.slots;
+      })) {
     return Error{"the source has failed over or moved slots during the import"};
   }
   return topology.check_owners(source_shards_);
@@ -242,11 +245,13 @@ Status ShardReader::verify_no_writes_since(const ReplicationOffsets& drained_off
         "overflowed"};
   }
   // PING also advances the offset, so the commands in between decide.
+  const bool is_fenced = is_source_fenced();
   ReplicationLink link(context_, shard_.endpoint, connection_options_);
   SLOTKV_RETURN_IF_ERROR(link.request_backlog(replication_id, drained->second));
   while (link.get_offset() < end_offset) {
     SLOTKV_RETURN_IF_ERROR(link.poll_commands([&](Arguments arguments) -> Status {
-      if (is_replicated_write(to_lower_case(arguments[0]))) {
+      const std::string name = to_lower_case(arguments[0]);
+      if (is_replicated_write(name) && !(is_fenced && may_pass_fence(name))) {
         return make_error("the source accepted {} after the drained offset {}",
                           sanitize_text(to_upper_case(arguments[0])), drained->second);
       }
@@ -256,7 +261,7 @@ Status ShardReader::verify_no_writes_since(const ReplicationOffsets& drained_off
   return {};
 }
 
-Result<uint64_t> ShardReader::drain_stream() {
+Result<WriteCounts> ShardReader::drain_stream() {
   SLOTKV_ASSIGN_OR_RETURN(const auto current, fetch_replication_offset());
   if (current.first != link_.get_replication_id()) {
     return Error{kFailoverMessage};
@@ -269,7 +274,7 @@ Result<uint64_t> ShardReader::drain_stream() {
     return make_error("timed out at replication offset {} of {}", link_.get_offset(), offset);
   }
   const std::scoped_lock lock(stream_mutex_);
-  return stream_.get_write_count();
+  return stream_.get_write_counts();
 }
 
 Status ShardReader::pause_writes(std::chrono::milliseconds duration) {
@@ -277,21 +282,35 @@ Status ShardReader::pause_writes(std::chrono::milliseconds duration) {
   return node_.pause_writes(duration);
 }
 
+bool ShardReader::is_source_fenced() {
+  const std::scoped_lock lock(node_mutex_);
+  return is_node_fenced(node_);
+}
+
 Status ShardReader::spool_final_state() {
+  is_final_state_fenced_ = is_source_fenced();
   // The offset is read first, so that the spool has every write up to it.
   SLOTKV_ASSIGN_OR_RETURN(const auto current, fetch_replication_offset());
   final_offset_ = current.second;
-  SLOTKV_ASSIGN_OR_RETURN(final_write_count_, drain_stream());
+  SLOTKV_ASSIGN_OR_RETURN(final_counts_, drain_stream());
   const std::scoped_lock lock(stream_mutex_);
   return stream_.fetch_dirty_keys();
 }
 
-// A paused source still replicates PING, so its offset cannot show that nothing was written.
+// The offset cannot show that nothing was written: a paused source still replicates PING, and a
+// fenced one also deletes expired keys. The spool has their deadlines.
 Status ShardReader::confirm_final_state() {
-  SLOTKV_ASSIGN_OR_RETURN(const uint64_t write_count, drain_stream());
-  if (write_count != final_write_count_) {
-    return Error{"the source accepted writes during the cut-over: its pause was ended or expired"};
+  const std::scoped_lock lock(final_state_mutex_);
+  const bool is_fenced = is_source_fenced();
+  SLOTKV_ASSIGN_OR_RETURN(const WriteCounts counts, drain_stream());
+  if (counts.client_count != final_counts_.client_count ||
+      (!is_final_state_fenced_ && counts.ambiguous_count != final_counts_.ambiguous_count)) {
+    return Error{"the source accepted writes during the cut-over: its pause or fence has ended"};
   }
+  if (is_final_state_fenced_ && !is_fenced) {
+    return Error{"the source's fence has ended during the cut-over"};
+  }
+  is_final_state_fenced_ = is_fenced;
   return check_topology();
 }
 

@@ -18,7 +18,7 @@ class ShardReader {
         connection_options_(options),
         link_(context, shard_.endpoint, options),
         stream_(context, shard_, options),
-        node_(shard_.endpoint, options) {}
+        node_(shard_.endpoint, options, context.options.keys.get_database_index()) {}
 
   const SourceShard& get_shard() const { return shard_; }
   // Empty unless the source has accepted PSYNC.
@@ -38,13 +38,14 @@ class ShardReader {
 
   // Any thread may call the rest while follow_stream runs.
 
-  // Waits until everything that the source has executed so far is handled. Returns the write count.
-  Result<uint64_t> drain_stream();
+  // Waits until everything that the source has executed so far is handled.
+  Result<WriteCounts> drain_stream();
   // Starts or extends the pause.
   Status pause_writes(std::chrono::milliseconds duration);
   // Completes the spool with the final state of the paused source.
   Status spool_final_state();
-  // Fails if a selected slot was written after spool_final_state, or has another owner.
+  // Fails if a client may have written a selected key after spool_final_state, if the fence has
+  // ended, or if a selected slot has another owner.
   Status confirm_final_state();
   // The replication ID and offset that spool_final_state has reached.
   ReplicationOffsets::value_type get_final_offset() const {
@@ -63,6 +64,7 @@ class ShardReader {
   // A cut-over has the stricter SourceMembers::verify_topology instead.
   Status check_not_replaced();
   Status check_follow_support();
+  bool is_source_fenced();
   Result<client::Reply> run_command(const client::Command& command);
 
   ImportContext& context_;
@@ -76,7 +78,9 @@ class ShardReader {
   SourceNode node_;
   bool is_scanning_ = false;
   bool has_stalled_save_ = false;
-  uint64_t final_write_count_ = 0;
+  std::mutex final_state_mutex_;
+  WriteCounts final_counts_;
+  bool is_final_state_fenced_ = false;  // The fence has preceded the reading of `final_counts_`.
   int64_t final_offset_ = 0;
 };
 

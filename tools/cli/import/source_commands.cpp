@@ -48,8 +48,25 @@ size_t count_request_bytes(Arguments arguments) {
 }
 
 bool is_replicated_write(std::string_view name) {
-  return !is_one_of(
-      name, {"multi", "exec", "ping", "replconf", "publish", "spublish", "script", "select"});
+  // BLESS only exempts a key from eviction.
+  return !is_one_of(name, {"multi", "exec", "ping", "replconf", "publish", "spublish", "script",
+                           "select", "bless"});
+}
+
+bool may_pass_fence(std::string_view name) {
+  return is_one_of(name, {"del", "unlink", "hdel", "srem", "pfcount"});
+}
+
+Arguments translate_bitmap_command(Arguments arguments, std::vector<std::string_view>& storage) {
+  if (arguments.size() == 2 && equals_ignoring_case(arguments[0], "bitconvert")) {
+    storage = {"APPEND", arguments[1], ""};  // Both create an empty value if the key is absent.
+  } else if (equals_ignoring_case(arguments[0], "bitroarop")) {
+    storage.assign(arguments.begin(), arguments.end());
+    storage[0] = "BITOP";
+  } else {
+    return arguments;
+  }
+  return storage;
 }
 
 bool creates_function_library(std::string_view name, Arguments arguments) {

@@ -20,6 +20,11 @@ size_t count_request_bytes(Arguments arguments);
 
 // Whether the command can change data.
 bool is_replicated_write(std::string_view name);
+// Whether a fenced source can replicate the write: for expiry, eviction, or the cache of PFCOUNT.
+bool may_pass_fence(std::string_view name);
+// Returns `arguments`, or the equivalent in `storage` of a command for the compressed bitmaps of
+// Redis 8.12, which slotkv stores as strings.
+Arguments translate_bitmap_command(Arguments arguments, std::vector<std::string_view>& storage);
 bool creates_function_library(std::string_view name, Arguments arguments);
 
 bool deletes_fields(std::string_view name);

@@ -1,6 +1,9 @@
 #include "cli/import/source_fence.h"
 
+#include <sstream>
+
 #include "cli/console.h"
+#include "cli/import/source_replicas.h"
 
 namespace slotkv::cli {
 namespace {
@@ -10,6 +13,11 @@ namespace {
 constexpr std::array kFenceSettings{"min-replicas-to-write", "min-replicas-max-lag"};
 constexpr int64_t kFenceOffset = 1'000'000'000;
 constexpr std::chrono::milliseconds kIndefinitePause = std::chrono::years(10);
+constexpr SourceVersion kMinScriptFenceVersion{7, 0};
+constexpr const char* kUnfencedScriptsCause =
+    "scripts ignore min-replicas-to-write before version 7.0";
+// INFO has this field only while both settings are nonzero.
+constexpr const char* kGoodReplicasField = "min_slaves_good_slaves";
 
 Result<int64_t> fetch_setting(SourceNode& node, const char* name) {
   SLOTKV_ASSIGN_OR_RETURN(const auto reply, node.run_checked_command({"CONFIG", "GET", name}));
@@ -28,58 +36,132 @@ Status set_fence_offset(SourceNode& node, int64_t offset) {
   return {};
 }
 
-Result<std::string> hold_pause(SourceNode& node, std::string_view reason) {
-  SLOTKV_RETURN_IF_ERROR(node.pause_writes(kIndefinitePause));
-  return format_text(
-      "cannot fence {} by its configuration ({}). Holding the pause of its writes instead, until "
-      "it restarts or `slotkv unfence` runs",
-      format_endpoint(node.get_endpoint()), reason);
-}
-
-bool is_node_fenced(SourceNode& node) {
-  return std::ranges::any_of(kFenceSettings, [&](const char* name) {
+size_t count_fenced_settings(SourceNode& node) {
+  return std::ranges::count_if(kFenceSettings, [&](const char* name) {
     const Result<int64_t> value = fetch_setting(node, name);
     return value && *value >= kFenceOffset;
   });
 }
 
+// Returns the cause of a failure, or an empty text.
+std::string rewrite_configuration(SourceNode& node) {
+  const Result<client::Reply> reply = node.run_checked_command({"CONFIG", "REWRITE"});
+  return reply ? "" : reply.get_error().message;
+}
+
+// The node examines the held commands again, and refuses those that the fence's settings cover.
+Status restart_pause(SourceNode& node) {
+  SLOTKV_ASSIGN_OR_RETURN(client::Connection* const connection, node.get_connection());
+  const std::vector<client::Command> transaction{
+      {"MULTI"},
+      {"CLIENT", "UNPAUSE"},
+      {"CLIENT", "PAUSE", std::to_string(kIndefinitePause.count()), "WRITE"},
+      {"EXEC"}};
+  SLOTKV_RETURN_IF_ERROR(connection->run_pipeline(transaction));
+  return {};
+}
+
+// A write that a pause has held since the cut-over must not run when the pause ends: its client may
+// have repeated it on the target. CLIENT LIST gives such a client the flag of a blocking command.
+Status disconnect_held_clients(SourceNode& node) {
+  SLOTKV_ASSIGN_OR_RETURN(const auto clients, node.run_checked_command({"CLIENT", "LIST"}));
+  std::istringstream lines(clients.text);
+  for (std::string line; std::getline(lines, line);) {
+    auto fields = parse_named_values(line, ' ');
+    const auto is_running = [&](const char* prefix) { return fields["cmd"].starts_with(prefix); };
+    if (fields["flags"].find('b') != std::string::npos &&
+        fields["flags"].find('M') == std::string::npos &&
+        std::ranges::none_of(std::array{"bl", "br", "bz", "xread", "wait"}, is_running)) {
+      SLOTKV_RETURN_IF_ERROR(node.run_checked_command({"CLIENT", "KILL", "ID", fields["id"]}));
+    }
+  }
+  return {};
+}
+
 }  // namespace
 
-Result<std::string> fence_node(SourceNode& node) {
-  if (const Status status = set_fence_offset(node, kFenceOffset); !status) {
-    return hold_pause(node, status.get_error().message);
-  }
-  std::string warning;
-  if (const auto reply = node.run_checked_command({"CONFIG", "REWRITE"}); !reply) {
-    warning = format_text("a restart of {} ends its fence, which CONFIG REWRITE did not save: {}",
-                          format_endpoint(node.get_endpoint()), reply.get_error().message);
-  }
+Result<std::string> predict_volatility_cause(SourceNode& node, bool may_rewrite) {
   SLOTKV_ASSIGN_OR_RETURN(const SourceVersion version, node.fetch_version());
-  return version < SourceVersion{7, 0}
-             ? hold_pause(node, "scripts ignore min-replicas-to-write before version 7.0")
-             : warning;
+  if (version < kMinScriptFenceVersion) {
+    return std::string(kUnfencedScriptsCause);
+  }
+  if (const Result<int64_t> value = fetch_setting(node, kFenceSettings.front()); !value) {
+    return value.get_error().message;
+  }
+  SLOTKV_ASSIGN_OR_RETURN(const client::Reply info, node.run_checked_command({"INFO", "server"}));
+  if (client::find_info_field(info.text, "config_file").value_or("").empty()) {
+    return std::string("it has no configuration file");
+  }
+  if (!may_rewrite) {
+    return std::string();
+  }
+  // The invalid value changes nothing, and the node checks permissions first.
+  SLOTKV_ASSIGN_OR_RETURN(const client::Reply reply,
+                          node.run_command({"CONFIG", "SET", kFenceSettings.front(), "invalid"}));
+  return reply.has_error_code("NOPERM") ? sanitize_text(reply.text) : rewrite_configuration(node);
+}
+
+Result<NodeFence> fence_node(SourceNode& node, bool may_hold_pause) {
+  SLOTKV_ASSIGN_OR_RETURN(const SourceVersion version, node.fetch_version());
+  const Status status = set_fence_offset(node, kFenceOffset);
+  const std::string cause = status ? rewrite_configuration(node) : status.get_error().message;
+  if (status && version >= kMinScriptFenceVersion) {
+    return NodeFence{.volatility_cause = cause};
+  }
+  const NodeFence fence{.holds_pause = true,
+                        .volatility_cause = status ? kUnfencedScriptsCause : cause};
+  if (!may_hold_pause) {
+    return Error{fence.volatility_cause};
+  }
+  SLOTKV_RETURN_IF_ERROR(node.pause_writes(kIndefinitePause));
+  SLOTKV_RETURN_IF_ERROR(status ? restart_pause(node) : Status{});
+  return fence;
+}
+
+bool is_node_fenced(SourceNode& node) {
+  return count_fenced_settings(node) == kFenceSettings.size();
 }
 
 Status unfence_node(SourceNode& node) {
+  const std::string address = format_endpoint(node.get_endpoint());
+  if (const Status status = disconnect_held_clients(node); !status) {
+    print_warning("{} may run writes that its pause has held: {}", address,
+                  status.get_error().message);
+  }
   SLOTKV_ASSIGN_OR_RETURN(const client::Reply info, node.run_checked_command({"INFO"}));
-  // INFO has this field only while both settings are nonzero. A node that forbids CONFIG, and was
-  // therefore only paused, needs no access to them.
-  const Result<int64_t> readable_value =
-      client::find_info_field(info.text, "min_slaves_good_slaves")
-          ? fetch_setting(node, kFenceSettings.front())
-          : Result<int64_t>(0);
+  // A node that forbids CONFIG, and was therefore only paused, needs no access to the settings.
+  const Result<int64_t> readable_value = client::find_info_field(info.text, kGoodReplicasField)
+                                             ? fetch_setting(node, kFenceSettings.front())
+                                             : Result<int64_t>(0);
   if (!readable_value) {
-    print_warning("{} may still be fenced by {}: {}", format_endpoint(node.get_endpoint()),
-                  kFenceSettings.front(), readable_value.get_error().message);
-  } else if (is_node_fenced(node)) {
+    print_warning("{} may still be fenced by {}: {}", address, kFenceSettings.front(),
+                  readable_value.get_error().message);
+  } else if (count_fenced_settings(node) > 0) {
     SLOTKV_RETURN_IF_ERROR(set_fence_offset(node, 0));
-    const auto reply = node.run_checked_command({"CONFIG", "REWRITE"});
-    if (!reply && !client::find_info_field(info.text, "config_file").value_or("").empty()) {
-      print_warning("the configuration file of {} may still have the fence: {}",
-                    format_endpoint(node.get_endpoint()), reply.get_error().message);
+    if (const std::string cause = rewrite_configuration(node);
+        !cause.empty() && !client::find_info_field(info.text, "config_file").value_or("").empty()) {
+      print_warning("the configuration file of {} may still have the fence: {}", address, cause);
     }
   }
   return node.resume_writes();
+}
+
+Status check_real_replica_count(SourceNode& node, std::string_view info) {
+  const int64_t good_count =
+      parse_int64(client::find_info_field(info, kGoodReplicasField).value_or("")).value_or(0);
+  if (good_count == 0) {
+    return {};
+  }
+  const int64_t real_count = good_count - count_online_imports(info);
+  const Result<int64_t> setting = fetch_setting(node, kFenceSettings.front());
+  const int64_t required_count = setting ? *setting : 1;
+  if (real_count < required_count && required_count <= good_count) {
+    return make_error(
+        "the source has {} good replicas and min-replicas-to-write {}, so it accepts writes only "
+        "because it counts this import as a replica. Repair its replicas, or lower that setting",
+        std::max<int64_t>(real_count, 0), required_count);
+  }
+  return {};
 }
 
 }  // namespace slotkv::cli

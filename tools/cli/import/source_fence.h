@@ -1,17 +1,31 @@
 #pragma once
 
-// A fenced source node acknowledges no write, also after the pause of the cut-over has ended.
+// A fenced source node acknowledges no write. The fence is two settings, with which the node
+// answers writes with NOREPLICAS. A node that forbids or ignores them is paused indefinitely.
 
 #include "cli/import/source_node.h"
 
 namespace slotkv::cli {
 
-// Makes `node` refuse writes with NOREPLICAS, and saves that in its configuration file. If the node
-// forbids that, pauses its writes indefinitely. Returns a warning, which is empty if the fence
-// survives a restart. Idempotent.
-Result<std::string> fence_node(SourceNode& node);
+struct NodeFence {
+  bool holds_pause = false;
+  std::string volatility_cause;  // Why a restart ends the fence. Empty if it does not.
+};
+
+// Predicts NodeFence::volatility_cause without fencing `node`. Only a rewrite of the configuration
+// file shows that the file is writable, so the prediction is optimistic unless `may_rewrite`.
+Result<std::string> predict_volatility_cause(SourceNode& node, bool may_rewrite);
+// Leaves any pause of `node` in place. Fails instead of holding one unless `may_hold_pause`.
+// Idempotent.
+Result<NodeFence> fence_node(SourceNode& node, bool may_hold_pause);
+// Whether `node` reports the fence's settings. False if it does not answer.
+bool is_node_fenced(SourceNode& node);
 // Restores the settings that fence_node has changed, and ends any pause. Idempotent. Only
 // an operator may ask for this, since any run of an import may rely on the fence.
 Status unfence_node(SourceNode& node);
+
+// Fails if a primary, whose reply to INFO is `info`, meets its min-replicas-to-write only because
+// it counts imports as replicas.
+Status check_real_replica_count(SourceNode& node, std::string_view info);
 
 }  // namespace slotkv::cli

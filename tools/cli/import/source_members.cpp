@@ -1,7 +1,6 @@
 #include "cli/import/source_members.h"
 
 #include "cli/console.h"
-#include "cli/import/replication_link.h"
 #include "cli/import/source_fence.h"
 #include "cli/import/source_replicas.h"
 
@@ -30,11 +29,8 @@ std::vector<Result<Value>> run_on_endpoints(const std::vector<Endpoint>& endpoin
 }  // namespace
 
 SourceMembers::SourceMembers(const ImportContext& context, const SourceTopology& topology,
-                             client::ConnectionOptions options, TargetCluster& target)
-    : context_(context),
-      options_(std::move(options)),
-      is_cluster_(!topology.nodes.empty()),
-      replica_records_(context, target, topology) {
+                             client::ConnectionOptions options)
+    : context_(context), options_(std::move(options)), is_cluster_(!topology.nodes.empty()) {
   options_.reply_timeout = kMemberReplyTimeout;
   for (const SourceShard& shard : topology.shards) {
     const bool is_followed = shard.slots.overlaps(context.options.slots);
@@ -45,12 +41,44 @@ SourceMembers::SourceMembers(const ImportContext& context, const SourceTopology&
       followed_shards_.push_back(shard);
     }
   }
-  if (!is_cluster_) {
-    for (const Endpoint& endpoint : replica_records_.list_replicas()) {
-      members_.try_emplace(endpoint, Member{.upstream = topology.shards.front().endpoint,
-                                            .is_former_replica = true});
-    }
+}
+
+Status SourceMembers::prepare_cutover() {
+  SLOTKV_RETURN_IF_ERROR(add_sentinel_servers());
+  SLOTKV_RETURN_IF_ERROR(verify_topology());
+  if (context_.options.skips_fence) {
+    return {};
   }
+  const std::vector<Endpoint> endpoints = list_fenced_members();
+  const auto causes = run_on_endpoints<std::string>(endpoints, [this](const Endpoint& endpoint) {
+    SourceNode node(endpoint, options_);
+    return predict_volatility_cause(node, /*may_rewrite=*/!context_.options.is_dry_run);
+  });
+  for (size_t index = 0; index < endpoints.size(); ++index) {
+    SLOTKV_RETURN_IF_ERROR(causes[index] ? report_volatile_fence(endpoints[index], *causes[index])
+                                         : report_member_failure(endpoints[index], "verify",
+                                                                 causes[index].get_error()));
+  }
+  return {};
+}
+
+Status SourceMembers::add_sentinel_servers() {
+  if (is_cluster_ || has_sentinel_failure_) {
+    return {};
+  }
+  SourceNode primary(followed_shards_.front().endpoint, options_);
+  const Result<std::set<Endpoint>> servers = fetch_sentinel_servers(primary);
+  if (!servers) {
+    has_sentinel_failure_ = true;
+    return report_unverified_replica(
+        format_text("cannot ask the source's Sentinel ({}), which may know a disconnected replica",
+                    servers.get_error().message));
+  }
+  for (const Endpoint& endpoint : *servers) {
+    members_.try_emplace(endpoint,
+                         Member{.upstream = primary.get_endpoint(), .is_listed_by_sentinel = true});
+  }
+  return {};
 }
 
 Status SourceMembers::verify_topology() {
@@ -85,8 +113,8 @@ Result<SourceMembers::Inspection> SourceMembers::inspect_member(const Endpoint& 
 Status SourceMembers::verify_member(const Endpoint& endpoint,
                                     const Result<Inspection>& inspection) {
   Member& member = members_[endpoint];
-  // The source's address may have moved to a promoted replica.
-  if (member.is_former_replica && inspection &&
+  // Sentinel may know the primary by another address.
+  if (member.is_listed_by_sentinel && inspection &&
       client::find_info_field(inspection->topology.info, "run_id") ==
           client::find_info_field(primary_info_, "run_id")) {
     member.is_ignored = true;
@@ -95,8 +123,9 @@ Status SourceMembers::verify_member(const Endpoint& endpoint,
   const Status identity =
       inspection ? check_membership(member, inspection->topology) : inspection.get_error();
   if (!identity) {
-    member.is_ignored = context_.options.allows_incomplete_files && !member.is_followed;
-    return report_member_failure(endpoint, "verify", identity.get_error());
+    SLOTKV_RETURN_IF_ERROR(report_member_failure(endpoint, "verify", identity.get_error()));
+    member.is_ignored = true;
+    return {};
   }
   const SourceTopology& topology = inspection->topology;
   if (const Status status = check_reported_topology(member, *inspection); !status) {
@@ -116,7 +145,8 @@ Status SourceMembers::verify_member(const Endpoint& endpoint,
   } else if (member.is_followed) {
     primary_info_ = topology.info;
   }
-  return add_connected_replicas(endpoint, topology.info);
+  add_connected_replicas(endpoint, topology.info);
+  return {};
 }
 
 // A cluster node may not have heard of the others yet. A promoted replica remembers the replication
@@ -172,59 +202,15 @@ void SourceMembers::add_cluster_nodes(const std::vector<SourceClusterNode>& node
 }
 
 // In a cluster, CLUSTER NODES lists a new replica only after gossip.
-Status SourceMembers::add_connected_replicas(const Endpoint& upstream, std::string_view info) {
+void SourceMembers::add_connected_replicas(const Endpoint& upstream, std::string_view info) {
   for (const Endpoint& endpoint : parse_connected_replicas(info)) {
-    const auto [position, is_new] = members_.try_emplace(endpoint, Member{.upstream = upstream});
-    Member& member = position->second;
-    const bool has_reconnected = std::exchange(member.is_former_replica, false);
-    if (has_reconnected) {
-      member = {.upstream = upstream};
-    }
-    if (!is_cluster_ && (is_new || has_reconnected)) {
-      SLOTKV_RETURN_IF_ERROR(replica_records_.record_replica(endpoint));
-    }
+    members_.try_emplace(endpoint, Member{.upstream = upstream});
   }
-  return {};
 }
 
-Status SourceMembers::check_no_unknown_replica() const {
-  if (is_cluster_ || context_.options.is_primary_confirmed) {
-    return {};
-  }
-  for (const auto& [endpoint, member] : members_) {
-    if (!member.is_ignored) {
-      SLOTKV_RETURN_IF_ERROR(check_synchronization_count(endpoint));
-    }
-  }
-  return {};
-}
-
-Status SourceMembers::check_synchronization_count(const Endpoint& upstream) const {
-  const Result<client::Reply> info =
-      SourceNode(upstream, options_).run_checked_command({"INFO", "ALL"});
-  if (!info) {
-    return report_member_failure(upstream, "verify", info.get_error());
-  }
-  std::set<Endpoint> replicas = parse_connected_replicas(info->text);
-  for (const auto& [endpoint, member] : members_) {
-    if (member.upstream == upstream) {
-      replicas.insert(endpoint);
-    }
-  }
-  const int64_t synchronization_count = count_replica_synchronizations(info->text);
-  if (synchronization_count <= std::ssize(replicas)) {
-    return {};
-  }
-  return context_.report_incomplete(format_text(
-      "{} has served {} synchronizations, but only {} replicas are known, so a former one may "
-      "have been promoted. If {} is the only server that accepts writes, add --confirm-primary",
-      sanitize_text(format_endpoint(upstream)), synchronization_count, replicas.size(),
-      format_endpoint(followed_shards_.front().endpoint)));
-}
-
-Status SourceMembers::discover_replicas() {
+void SourceMembers::discover_replicas() {
   if (is_cluster_) {
-    return {};
+    return;
   }
   std::vector<Endpoint> endpoints;
   for (const auto& [endpoint, member] : members_) {
@@ -238,32 +224,94 @@ Status SourceMembers::discover_replicas() {
     // verify_topology and the follower of the stream report a member that has failed.
     if (const Result<Inspection>& inspection = inspections[index];
         inspection && check_membership(members_[endpoints[index]], inspection->topology)) {
-      SLOTKV_RETURN_IF_ERROR(add_connected_replicas(endpoints[index], inspection->topology.info));
+      add_connected_replicas(endpoints[index], inspection->topology.info);
     }
   }
-  return {};
 }
 
-Status SourceMembers::fence_members() {
+std::vector<Endpoint> SourceMembers::list_fenced_members() const {
   std::vector<Endpoint> endpoints;
   for (const auto& [endpoint, member] : members_) {
     if (member.needs_fence && !member.is_ignored) {
       endpoints.push_back(endpoint);
     }
   }
-  const auto warnings = run_on_endpoints<std::string>(endpoints, [this](const Endpoint& endpoint) {
-    SourceNode node(endpoint, options_);
-    return fence_node(node);
-  });
+  return endpoints;
+}
+
+std::string SourceMembers::format_fenced_members() const {
+  std::string text;
+  for (const Endpoint& endpoint : list_fenced_members()) {
+    text += (text.empty() ? "" : ", ") + sanitize_text(format_endpoint(endpoint));
+  }
+  return text;
+}
+
+Status SourceMembers::fence_members() {
+  for (std::vector<Endpoint> endpoints; endpoints != list_fenced_members();) {
+    endpoints = list_fenced_members();
+    SLOTKV_RETURN_IF_ERROR(fence_endpoints(endpoints));
+    SLOTKV_RETURN_IF_ERROR(verify_topology());
+  }
+  return {};
+}
+
+Status SourceMembers::fence_endpoints(const std::vector<Endpoint>& endpoints) {
+  const ImportOptions& options = context_.options;
+  const auto fences =
+      run_on_endpoints<NodeFence>(endpoints, [&](const Endpoint& endpoint) -> Result<NodeFence> {
+        SourceNode node(endpoint, options_);
+        if (!options.skips_fence) {
+          return fence_node(node, /*may_hold_pause=*/options.allows_volatile_fence);
+        }
+        SLOTKV_RETURN_IF_ERROR(node.pause_writes(options.pause_seconds * 1s));
+        return NodeFence{.holds_pause = true};
+      });
   for (size_t index = 0; index < endpoints.size(); ++index) {
-    const Result<std::string>& warning = warnings[index];
-    if (!warning) {
-      SLOTKV_RETURN_IF_ERROR(report_member_failure(endpoints[index], "fence", warning.get_error()));
-    } else if (std::exchange(members_[endpoints[index]].fence_warning, *warning) != *warning &&
-               !warning->empty()) {
-      print_warning("{}", *warning);
+    Member& member = members_[endpoints[index]];
+    if (const Result<NodeFence>& fence = fences[index]) {
+      member.holds_pause = fence->holds_pause;
+      SLOTKV_RETURN_IF_ERROR(report_volatile_fence(endpoints[index], fence->volatility_cause));
+    } else {
+      SLOTKV_RETURN_IF_ERROR(report_member_failure(endpoints[index], "fence", fence.get_error()));
+      member.is_ignored = true;
     }
   }
+  return {};
+}
+
+// If this fails for a member, the short pause of the cut-over ends by itself.
+void SourceMembers::resume_fenced_members() {
+  run_on_endpoints<bool>(list_fenced_members(), [this](const Endpoint& endpoint) {
+    return !members_.at(endpoint).holds_pause && SourceNode(endpoint, options_).resume_writes();
+  });
+}
+
+Status SourceMembers::report_volatile_fence(const Endpoint& endpoint, std::string_view cause) {
+  if (cause.empty()) {
+    return {};
+  }
+  const std::string message = format_text("a restart of {} ends its fence: {}",
+                                          sanitize_text(format_endpoint(endpoint)), cause);
+  if (!context_.options.allows_volatile_fence) {
+    return make_error(
+        "{}. Add --allow-volatile-fence if the node will not restart before its clients have moved",
+        message);
+  }
+  if (!std::exchange(members_[endpoint].has_volatile_fence, true)) {
+    print_warning("{}", message);
+  }
+  return {};
+}
+
+Status SourceMembers::report_unverified_replica(const std::string& message) const {
+  if (!context_.options.is_primary_confirmed && !context_.options.allows_incomplete_files) {
+    return make_error(
+        "{}. Add --confirm-primary if no server but {} has accepted writes, and no unreachable "
+        "replica will be promoted",
+        message, format_endpoint(followed_shards_.front().endpoint));
+  }
+  print_warning("{}", message);
   return {};
 }
 
@@ -275,10 +323,7 @@ Status SourceMembers::report_member_failure(const Endpoint& endpoint, std::strin
     return Error{message};
   }
   if (!is_cluster_) {
-    return context_.report_incomplete(
-        message +
-        ", which this or an earlier run has seen as a replica, and which accepts writes if it is "
-        "promoted. Make it replicate the source, or confirm that it has accepted none and stop it");
+    return report_unverified_replica(message + ", which accepts writes if it is promoted");
   }
   return context_.report_incomplete(
       message +

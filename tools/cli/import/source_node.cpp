@@ -1,13 +1,53 @@
 #include "cli/import/source_node.h"
 
+#include <arpa/inet.h>
+
 #include <filesystem>
+#include <map>
 #include <sstream>
 
 #include "cli/import/source_commands.h"
 #include "cli/import/source_url.h"
-#include "client/slot_map.h"
 
 namespace slotkv::cli {
+namespace {
+
+bool is_host_name(const std::string& host) {
+  in_addr address{};
+  return host.find(':') == std::string::npos && ::inet_pton(AF_INET, host.c_str(), &address) != 1;
+}
+
+// Returns the endpoints by node ID that `ranges`, the reply to CLUSTER SLOTS, recommends to
+// clients. A range is [first, last, node...], and a node is [host, port, id, ...].
+std::map<std::string, Endpoint> parse_preferred_endpoints(const client::Reply& ranges) {
+  std::map<std::string, Endpoint> endpoints;
+  for (const client::Reply& range : ranges.elements) {
+    for (const client::Reply& node : range.elements) {
+      const std::vector<client::Reply>& fields = node.elements;
+      if (fields.size() > 2 && !is_one_of(fields[0].text, {"", "?"}) && fields[1].integer > 0) {
+        endpoints[fields[2].text] = {fields[0].text, static_cast<uint16_t>(fields[1].integer)};
+      }
+    }
+  }
+  return endpoints;
+}
+
+// `text` is: PING_TIME PONG_TIME EPOCH LINK_STATE SLOTS... [SLOT->-ID]... [SLOT-<-ID]...
+Status parse_node_slots(const std::string& text, SourceClusterNode& node) {
+  std::istringstream words(text);
+  std::string word;
+  for (words >> word >> word >> word >> word; words >> word;) {
+    if (word.starts_with('[')) {
+      node.migrating_slot = word.substr(1, word.find('-') - 1);
+      break;
+    }
+    SLOTKV_ASSIGN_OR_RETURN(const SlotSet slots, parse_slot_set(word));
+    node.slots.insert_set(slots);
+  }
+  return {};
+}
+
+}  // namespace
 
 std::optional<SourceVersion> parse_source_version(std::string_view text) {
   std::istringstream stream{std::string(text)};
@@ -51,12 +91,24 @@ Result<SourceNode> SourceNode::parse_url(std::string_view url,
   if (credentials.password.empty()) {
     credentials.password = parsed_url.password;
   }
+  // Nodes list each other by IP address, which a certificate often lacks.
+  if (credentials.tls.is_enabled() && is_host_name(parsed_url.endpoint.host)) {
+    options.alternative_tls_name = parsed_url.endpoint.host;
+  }
   return SourceNode(parsed_url.endpoint, options);
 }
 
 Result<client::Connection*> SourceNode::get_connection() {
   if (!connection_ || !connection_->is_open()) {
     SLOTKV_ASSIGN_OR_RETURN(connection_, client::Connection::open(endpoint_, options_));
+    const std::string index = std::to_string(database_index_);
+    if (const auto reply = database_index_ == 0
+                               ? client::Reply{}
+                               : connection_->run_checked_command({"SELECT", index});
+        !reply) {
+      connection_.reset();
+      return make_error("cannot select database {}: {}", index, reply.get_error().message);
+    }
   }
   return &*connection_;
 }
@@ -113,37 +165,47 @@ Result<SourceTopology> SourceNode::fetch_unchecked_topology() {
   SLOTKV_ASSIGN_OR_RETURN(topology.nodes, fetch_cluster_nodes());
   std::ranges::transform(topology.nodes, std::back_inserter(identity.names),
                          &SourceClusterNode::id);
-  SLOTKV_ASSIGN_OR_RETURN(const client::SlotMap map, client::fetch_slot_map(*connection_));
-  for (const client::MappedShard& shard : map.get_shards()) {
-    topology.shards.push_back({shard.primary.endpoint, shard.slots, shard.primary.id});
-    for (const client::MappedNode& node : shard.list_members()) {
-      identity.job_name = std::max(identity.job_name, node.id);
+  for (const SourceClusterNode& node : topology.nodes) {
+    if (!node.slots.is_empty()) {
+      topology.shards.push_back({node.endpoint, node.slots, node.id});
     }
+    identity.job_name = std::max(identity.job_name, node.id);
   }
   return topology;
 }
 
-// A line is: ID HOST:PORT@BUS_PORT FLAGS PRIMARY_ID ... SLOTS [SLOT->-ID] [SLOT-<-ID]
+// A line is: ID IP:PORT@BUS_PORT[,HOST_NAME[,...]] FLAGS PRIMARY_ID ...
 Result<std::vector<SourceClusterNode>> SourceNode::fetch_cluster_nodes() {
   SLOTKV_ASSIGN_OR_RETURN(const client::Reply reply, run_checked_command({"CLUSTER", "NODES"}));
+  SLOTKV_ASSIGN_OR_RETURN(const client::Reply ranges, run_checked_command({"CLUSTER", "SLOTS"}));
+  const std::map<std::string, Endpoint> preferred_endpoints = parse_preferred_endpoints(ranges);
   std::vector<SourceClusterNode> nodes;
   bool has_own_line = false;
   std::istringstream lines(reply.text);
   for (std::string id, address, flags, primary_id, rest;
        std::getline(lines >> id >> address >> flags >> primary_id, rest);) {
-    // A node whose address is unknown keeps an endpoint that accepts no connection.
-    const Result<Endpoint> endpoint = parse_endpoint(address.substr(0, address.find('@')));
-    SourceClusterNode node{id, endpoint ? *endpoint : Endpoint{id},
-                           primary_id == "-" ? "" : primary_id};
+    SourceClusterNode node{.id = id, .primary_id = primary_id == "-" ? "" : primary_id};
     node.is_replica = flags.find("slave") != std::string::npos;
-    if (const size_t offset = rest.find('['); offset != std::string::npos) {
-      node.migrating_slot = rest.substr(offset + 1, rest.find('-', offset) - offset - 1);
+    SLOTKV_RETURN_IF_ERROR(parse_node_slots(rest, node));
+    std::istringstream address_parts(address);
+    std::string host_name;
+    std::getline(std::getline(address_parts, address, ','), host_name, ',');
+    const bool is_own_line = flags.starts_with("myself");
+    const Result<Endpoint> endpoint = parse_endpoint(address.substr(0, address.find('@')));
+    const bool has_address =
+        endpoint && !endpoint->host.empty() && flags.find("noaddr") == std::string::npos;
+    if (!has_address) {
+      node.endpoint = is_own_line ? endpoint_ : Endpoint{id};  // Port 0 accepts no connection.
+    } else if (!host_name.empty() && !options_.alternative_tls_name.empty()) {
+      node.endpoint = {host_name, endpoint->port};
+    } else {
+      node.endpoint = preferred_endpoints.contains(id) ? preferred_endpoints.at(id) : *endpoint;
     }
-    if (flags.starts_with("myself")) {
+    if (is_own_line) {
       has_own_line = true;
-      node.endpoint = endpoint_;
       nodes.insert(nodes.begin(), std::move(node));
-    } else if (flags.find("handshake") == std::string::npos) {
+    } else if (flags.find("handshake") == std::string::npos &&
+               (has_address || !node.slots.is_empty())) {
       nodes.push_back(std::move(node));
     }
   }

@@ -14,8 +14,6 @@ struct SourceShard {
   Endpoint endpoint;  // Of its primary.
   SlotSet slots;
   std::string primary_id;  // Empty for a standalone server.
-
-  friend bool operator==(const SourceShard&, const SourceShard&) = default;
 };
 
 // A line of CLUSTER NODES.
@@ -28,7 +26,8 @@ struct SourceClusterNode {
   Endpoint endpoint;
   std::string primary_id;      // Empty for a primary.
   std::string migrating_slot;  // One that it moves key by key, if it is the node that was asked.
-  bool is_replica = false;     // `primary_id` is empty until the replica itself reports it.
+  SlotSet slots;
+  bool is_replica = false;  // `primary_id` is empty until the replica itself reports it.
 };
 
 // What one node of the source reports.
@@ -52,8 +51,10 @@ std::optional<SourceVersion> parse_source_version(std::string_view text);
 // A Redis or Valkey server. Opens a new connection after a failure. Not thread-safe.
 class SourceNode {
  public:
-  SourceNode(Endpoint endpoint, client::ConnectionOptions options)
-      : endpoint_(std::move(endpoint)), options_(std::move(options)) {}
+  SourceNode(Endpoint endpoint, client::ConnectionOptions options, uint64_t database_index = 0)
+      : endpoint_(std::move(endpoint)),
+        options_(std::move(options)),
+        database_index_(database_index) {}
 
   // Does not connect. `credential_options` take precedence over the credentials in `url`.
   static Result<SourceNode> parse_url(std::string_view url,
@@ -72,7 +73,8 @@ class SourceNode {
   // last call, which may have emptied it.
   Result<SourceTopology> fetch_topology();
   Result<SourceTopology> fetch_unchecked_topology();
-  // The node itself comes first. Omits the nodes that are in their handshake.
+  // The node itself comes first. Omits the nodes that are in their handshake, and the stale entries
+  // that have neither an address nor slots.
   Result<std::vector<SourceClusterNode>> fetch_cluster_nodes();
   // Whether this cluster node sends or receives slots in a way that CLUSTER NODES does not show.
   Result<bool> detect_atomic_migration();
@@ -88,6 +90,7 @@ class SourceNode {
  private:
   Endpoint endpoint_;
   client::ConnectionOptions options_;
+  uint64_t database_index_;
   std::optional<client::Connection> connection_;
   std::optional<std::string> run_id_;
 };

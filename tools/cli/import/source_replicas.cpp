@@ -1,6 +1,5 @@
 #include "cli/import/source_replicas.h"
 
-#include <map>
 #include <sstream>
 
 #include "util/text.h"
@@ -8,34 +7,80 @@
 namespace slotkv::cli {
 namespace {
 
-Status visit_replica(const SourceNode& primary, std::string_view primary_info,
-                     const Endpoint& endpoint, const std::function<Status(SourceNode&)>& action) {
-  SourceNode replica(endpoint, primary.get_options());
-  SLOTKV_ASSIGN_OR_RETURN(const client::Reply info, replica.run_checked_command({"INFO"}));
-  if (!is_replica_of(info.text, primary.get_endpoint(), primary_info)) {
-    return Error{"the server at that address does not replicate the source"};
+constexpr const char* kSentinelChannel = "__sentinel__:hello";
+constexpr Duration kSentinelReplyTimeout = 5s;
+
+// Returns nothing for port 0, which is that of an import.
+std::optional<Endpoint> make_endpoint(std::string_view host, std::string_view port_text) {
+  const auto port = static_cast<uint16_t>(parse_int64(port_text).value_or(0));
+  return port == 0 ? std::nullopt : std::optional(Endpoint{std::string(host), port});
+}
+
+// A field is "ip=HOST,port=PORT,state=STATE,...".
+std::vector<std::map<std::string, std::string>> parse_replication_links(std::string_view info) {
+  std::vector<std::map<std::string, std::string>> links;
+  while (const auto field = client::find_info_field(info, format_text("slave{}", links.size()))) {
+    links.push_back(parse_named_values(*field, ','));
   }
-  SLOTKV_RETURN_IF_ERROR(action(replica));
-  return visit_replicas(replica, action);
+  return links;
+}
+
+struct SentinelAnnouncement {
+  Endpoint sentinel;
+  std::string primary_name;
+  Endpoint primary;
+};
+
+// A message is: IP,PORT,RUN_ID,EPOCH,PRIMARY_NAME,PRIMARY_IP,PRIMARY_PORT,PRIMARY_EPOCH
+Result<SentinelAnnouncement> receive_announcement(const SourceNode& node) {
+  client::ConnectionOptions options = node.get_options();
+  options.reply_timeout = kSentinelReplyTimeout;
+  SLOTKV_ASSIGN_OR_RETURN(auto connection, client::Connection::open(node.get_endpoint(), options));
+  SLOTKV_RETURN_IF_ERROR(connection.run_checked_command({"SUBSCRIBE", kSentinelChannel}));
+  SLOTKV_ASSIGN_OR_RETURN(const client::Reply message, connection.read_reply());
+  std::istringstream text(message.elements.empty() ? "" : message.elements.back().text);
+  std::array<std::string, 7> fields;
+  for (std::string& field : fields) {
+    std::getline(text, field, ',');
+  }
+  const std::optional<Endpoint> sentinel = make_endpoint(fields[0], fields[1]);
+  const std::optional<Endpoint> primary = make_endpoint(fields[5], fields[6]);
+  if (!sentinel || !primary) {
+    return make_error("a message on {} is malformed", kSentinelChannel);
+  }
+  return SentinelAnnouncement{*sentinel, fields[4], *primary};
 }
 
 }  // namespace
 
-// A field is "ip=HOST,port=PORT,...". A reader such as this program has port 0.
+std::map<std::string, std::string> parse_named_values(std::string_view text, char separator) {
+  std::istringstream pairs{std::string(text)};
+  std::map<std::string, std::string> values;
+  for (std::string name; std::getline(pairs, name, '=');) {
+    std::getline(pairs, values[name], separator);
+  }
+  return values;
+}
+
 std::set<Endpoint> parse_connected_replicas(std::string_view info) {
   std::set<Endpoint> endpoints;
-  size_t index = 0;
-  while (const auto field = client::find_info_field(info, format_text("slave{}", index++))) {
-    std::istringstream pairs{std::string(*field)};
-    std::map<std::string, std::string> values;
-    for (std::string name; std::getline(pairs, name, '=');) {
-      std::getline(pairs, values[name], ',');
-    }
-    if (const auto port = static_cast<uint16_t>(parse_int64(values["port"]).value_or(0))) {
-      endpoints.insert({values["ip"], port});
+  for (auto& link : parse_replication_links(info)) {
+    if (const std::optional<Endpoint> endpoint = make_endpoint(link["ip"], link["port"])) {
+      endpoints.insert(*endpoint);
     }
   }
   return endpoints;
+}
+
+int64_t count_online_imports(std::string_view info) {
+  return std::ranges::count_if(parse_replication_links(info), [](auto link) {
+    return link["port"] == "0" && link["state"] == "online";
+  });
+}
+
+std::optional<Endpoint> parse_upstream(std::string_view info) {
+  return make_endpoint(client::find_info_field(info, "master_host").value_or(""),
+                       client::find_info_field(info, "master_port").value_or(""));
 }
 
 bool is_replica_of(std::string_view info, const Endpoint& primary, std::string_view primary_info) {
@@ -43,32 +88,37 @@ bool is_replica_of(std::string_view info, const Endpoint& primary, std::string_v
   const auto equals_primary_field = [&](std::string_view name) {
     return find_info_field(info, name) == find_info_field(primary_info, name);
   };
-  const bool names_primary = find_info_field(info, "master_host") == primary.host &&
-                             find_info_field(info, "master_port") == std::to_string(primary.port);
   return find_info_field(info, "role") == "slave" && !equals_primary_field("run_id") &&
-         (names_primary || equals_primary_field("master_replid"));
+         (parse_upstream(info) == primary || equals_primary_field("master_replid"));
 }
 
-Status visit_replicas(SourceNode& primary, const std::function<Status(SourceNode&)>& action) {
-  SLOTKV_ASSIGN_OR_RETURN(const client::Reply info, primary.run_checked_command({"INFO"}));
-  std::set<Endpoint> endpoints = parse_connected_replicas(info.text);
-  // CLUSTER NODES also lists disconnected replicas, but a new one only after gossip.
-  if (client::find_info_field(info.text, "cluster_enabled") == "1") {
-    SLOTKV_ASSIGN_OR_RETURN(const auto nodes, primary.fetch_cluster_nodes());
-    for (const SourceClusterNode& node : nodes) {
-      if (node.primary_id == nodes.front().id) {
-        endpoints.insert(node.endpoint);
-      }
+Result<std::set<Endpoint>> fetch_sentinel_servers(SourceNode& node) {
+  SLOTKV_ASSIGN_OR_RETURN(const client::Reply counts,
+                          node.run_command({"PUBSUB", "NUMSUB", kSentinelChannel}));
+  if (counts.get_field(kSentinelChannel).integer == 0) {
+    return std::set<Endpoint>();
+  }
+  SLOTKV_ASSIGN_OR_RETURN(const SentinelAnnouncement announcement, receive_announcement(node));
+  const client::Command query{"SENTINEL", "REPLICAS", announcement.primary_name};
+  client::ConnectionOptions options{
+      .credentials = {.tls = node.get_options().credentials.tls},
+      .reply_timeout = kSentinelReplyTimeout,
+      .alternative_tls_name = node.get_options().alternative_tls_name};
+  // A Sentinel has its own password, which is often none or that of its servers.
+  Result<client::Reply> replicas =
+      SourceNode(announcement.sentinel, options).run_checked_command(query);
+  if (!replicas) {
+    options.credentials = node.get_options().credentials;
+    replicas = SourceNode(announcement.sentinel, options).run_checked_command(query);
+  }
+  SLOTKV_RETURN_IF_ERROR(replicas);
+  std::set<Endpoint> servers{announcement.primary};
+  for (const client::Reply& replica : replicas->elements) {
+    if (auto server = make_endpoint(replica.get_field("ip").text, replica.get_field("port").text)) {
+      servers.insert(*std::move(server));
     }
   }
-  std::string errors;
-  for (const Endpoint& endpoint : endpoints) {
-    if (const Status status = visit_replica(primary, info.text, endpoint, action); !status) {
-      errors += format_text("{}replica {}: {}", errors.empty() ? "" : "; ",
-                            sanitize_text(format_endpoint(endpoint)), status.get_error().message);
-    }
-  }
-  return errors.empty() ? Status{} : Error{errors};
+  return servers;
 }
 
 }  // namespace slotkv::cli

@@ -1,21 +1,28 @@
 #pragma once
 
-// Finds the replicas of a source node.
+// Finds the servers that replicate a standalone source, or that Sentinel can promote.
 
-#include <functional>
+#include <map>
 #include <set>
 
 #include "cli/import/source_node.h"
 
 namespace slotkv::cli {
 
-// `info` is the reply to INFO.
+// Parses pairs of the form NAME=VALUE, as in INFO and CLIENT LIST.
+std::map<std::string, std::string> parse_named_values(std::string_view text, char separator);
+
+// Each `info` is a reply to INFO.
 std::set<Endpoint> parse_connected_replicas(std::string_view info);
+// Counts the replication links that announce no port, as those of this program.
+int64_t count_online_imports(std::string_view info);
+// Returns the server that a replica is configured to replicate.
+std::optional<Endpoint> parse_upstream(std::string_view info);
 // Behind address translation, a replica's announced address can be that of an unrelated server.
 bool is_replica_of(std::string_view info, const Endpoint& primary, std::string_view primary_info);
 
-// Runs `action` on each direct or chained replica of `primary`. Continues after a failure, and
-// returns all errors.
-Status visit_replicas(SourceNode& primary, const std::function<Status(SourceNode&)>& action);
+// Returns the primary and the replicas, even disconnected ones, that a Sentinel of `node` knows.
+// Returns none if no Sentinel monitors `node`. Otherwise it waits about 2 s for an announcement.
+Result<std::set<Endpoint>> fetch_sentinel_servers(SourceNode& node);
 
 }  // namespace slotkv::cli

@@ -1,6 +1,7 @@
 #include "cli/import/source_url.h"
 
 #include <charconv>
+#include <filesystem>
 
 namespace slotkv::cli {
 namespace {
@@ -8,7 +9,8 @@ namespace {
 constexpr size_t kNotFound = std::string_view::npos;
 
 Error make_url_error() {
-  return Error{"--from is not a valid URL: expected redis[s]://[[USER]:PASSWORD@]HOST[:PORT]"};
+  return Error{
+      "--from is not a valid URL: expected redis[s]://[[USER]:PASSWORD@]HOST[:PORT][/DATABASE]"};
 }
 
 Result<std::string> decode_percent_escapes(std::string_view text) {
@@ -39,6 +41,13 @@ Status parse_user_information(std::string_view text, SourceUrl& url) {
 
 }  // namespace
 
+std::string expand_source_address(std::string text) {
+  std::error_code ignored_error;
+  const bool is_address = text.find('/') == kNotFound && parse_endpoint(text) &&
+                          !std::filesystem::exists(text, ignored_error);
+  return is_address ? "redis://" + text : text;
+}
+
 Result<SourceUrl> parse_source_url(std::string_view text) {
   const std::string scheme = to_lower_case(text.substr(0, text.find("://")));
   SourceUrl url{.uses_tls = scheme == "rediss" || scheme == "valkeys"};
@@ -56,11 +65,32 @@ Result<SourceUrl> parse_source_url(std::string_view text) {
     address += ":6379";
   }
   const Result<Endpoint> endpoint = parse_endpoint(address);
-  if (!endpoint || address.find('?') != kNotFound || !std::string_view("/0").starts_with(path)) {
+  if (!endpoint || address.find('?') != kNotFound) {
     return make_url_error();
+  }
+  if (path.size() > 1) {
+    const int64_t database_index = parse_int64(path.substr(1)).value_or(-1);
+    if (database_index < 0) {
+      return make_url_error();
+    }
+    url.database_index = database_index;
   }
   url.endpoint = *endpoint;
   return url;
+}
+
+Status select_url_database(ImportOptions& options) {
+  if (!is_url(options.sources.front())) {
+    return {};
+  }
+  SLOTKV_ASSIGN_OR_RETURN(const SourceUrl url, parse_source_url(options.sources.front()));
+  std::optional<uint64_t>& index = options.keys.database_index;
+  if (url.database_index && index && url.database_index != index) {
+    return make_error("--from names database {}, but --database is {}", *url.database_index,
+                      *index);
+  }
+  index = index ? index : url.database_index;
+  return {};
 }
 
 }  // namespace slotkv::cli

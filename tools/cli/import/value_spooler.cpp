@@ -38,8 +38,13 @@ Status ValueSpooler::begin_value(const RdbKey& key, ValueType type) {
   if (!context_.slots.contains(slot_)) {
     return {};
   }
-  if (key.database_index != 0) {
-    return handle_unsupported(&key, format_text("a value in database {}", key.database_index));
+  if (context_.options.keys.excludes_key(key.database_index, key.name)) {
+    ++context_.counters.excluded_key_count;
+    return {};
+  }
+  if (!is_selected(key)) {
+    return handle_unsupported(
+        &key, format_text("a value in database {} (--database selects one)", key.database_index));
   }
   if (key.name.size() > kMaxKeyBytes) {
     return handle_unsupported(&key, format_text("a name of over {} bytes", kMaxKeyBytes));
@@ -53,7 +58,7 @@ Status ValueSpooler::begin_value(const RdbKey& key, ValueType type) {
 }
 
 Status ValueSpooler::add_element(const RdbElement& element) {
-  if (key_.database_index == 0 && key_.name.size() <= kMaxKeyBytes) {
+  if (is_selected(key_) && key_.name.size() <= kMaxKeyBytes) {
     last_element_deadline_ =
         std::max(last_element_deadline_.value_or(UnixTime{}), element.field_deadline);
   }
@@ -107,12 +112,13 @@ Status ValueSpooler::handle_unsupported(const RdbKey* key, std::string_view desc
   }
   last_element_deadline_.reset();
   const Slot slot = compute_slot(key->name);
-  if (!context_.slots.contains(slot)) {
+  if (!context_.slots.contains(slot) ||
+      context_.options.keys.excludes_key(key->database_index, key->name)) {
     return {};
   }
   SLOTKV_RETURN_IF_ERROR(context_.report_unsupported(describe_key(key->name), description));
   SLOTKV_RETURN_IF_ERROR(end_value());
-  if (key->database_index != 0 || key->name.size() > kMaxKeyBytes) {
+  if (!is_selected(*key) || key->name.size() > kMaxKeyBytes) {
     return {};
   }
   if (handlers_.handle_skipped_key) {

@@ -15,7 +15,7 @@ Status check_source_ownership(const SlotSet& source_slots, std::string_view key,
 // slots. A large collection becomes several commands.
 class ValueSpooler final : public RdbHandler {
  public:
-  // Each receives names of keys in database 0.
+  // Each receives names of selected keys.
   struct KeyHandlers {
     std::function<void(std::string_view)> handle_skipped_key;  // Its value is unsupported.
     std::function<void(std::string_view)> handle_field_deadline;
@@ -36,6 +36,9 @@ class ValueSpooler final : public RdbHandler {
   Status handle_slot_import(std::string_view job_name, const SlotSet& slots) override;
 
  private:
+  bool is_selected(const RdbKey& key) const {
+    return context_.options.keys.contains_key(key.database_index, key.name);
+  }
   void add_argument(std::string_view argument);
   Status flush_elements();
 

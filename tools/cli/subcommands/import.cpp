@@ -74,8 +74,7 @@ class Importer {
     SLOTKV_RETURN_IF_ERROR(skip_finished_slots(source_identity));
     create_readers();
     if (options_.follows_source) {
-      cutover_.emplace(options_, readers_,
-                       SourceMembers(context_, topology_, source_options_, *target_),
+      cutover_.emplace(options_, readers_, SourceMembers(context_, topology_, source_options_),
                        earlier_runs_.finished);
       SLOTKV_RETURN_IF_ERROR(cutover_->verify_source());
       SLOTKV_RETURN_IF_ERROR(check_no_earlier_copy());
@@ -352,6 +351,11 @@ class Importer {
           "--no-fence only pauses them",
           sanitize_text(format_slot_set(slots)));
     }
+    if (options_.keys.is_partial() && !options_.skips_fence) {
+      print_warning(
+          "the cut-over fences whole nodes, which also stops the source's writes to the databases "
+          "and keys that are not selected. --no-fence only pauses them");
+    }
   }
 
   // A shard that does not answer is left to its loader, which retries.
@@ -482,7 +486,7 @@ class Importer {
     }
     print_line("Following the source. Create {} to cut over", options_.cutover_file);
     SLOTKV_RETURN_IF_ERROR(context_.tasks.wait_until([this] {
-      context_.tasks.report_status(cutover_->observe_source());
+      cutover_->observe_source();
       std::error_code ignored;
       return std::filesystem::exists(options_.cutover_file, ignored);
     }));
@@ -502,6 +506,9 @@ class Importer {
                counters.published_key_count.load(), counters.published_slot_count.load(),
                counters.published_job_count.load(), std::chrono::duration<double>(elapsed).count());
     context_.conflicts.print_report();
+    if (counters.excluded_key_count > 0) {
+      print_line("Omitted {} keys that are not selected", counters.excluded_key_count.load());
+    }
     if (counters.skipped_count > 0) {
       print_warning("skipped {} unsupported items", counters.skipped_count.load());
     }

@@ -5,7 +5,6 @@
 #include "cli/cluster/node_lock.h"
 #include "cli/cluster/selector.h"
 #include "cli/console.h"
-#include "cli/import/replica_records.h"
 #include "cli/retry.h"
 #include "cli/subcommands/subcommands.h"
 
@@ -147,7 +146,6 @@ Result<bool> retire_drained_shard(ClusterClient& cluster, ShardId id) {
       if (has_slots) {
         return {};
       }
-      SLOTKV_RETURN_IF_ERROR(copy_replica_records(cluster, id));
       SLOTKV_RETURN_IF_ERROR(cluster.run_on_primary(id, {"CLUSTER", "RETIRESHARD"}));
     }
     return check_tombstone_spread(cluster, id);

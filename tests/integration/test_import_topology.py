@@ -1,0 +1,167 @@
+"""An import finds every node of its source, and does not disturb their failover or shutdown."""
+
+import pytest
+
+from harness import get_error_code, has_reply, wait_until
+from harness.certificates import create_certificate
+from harness.imports import run_failing_import, run_import, unfence_source
+from harness.ports import HOST, reserve_port_range
+from harness.reference_servers import form_reference_cluster
+
+CLUSTER_FLAGS = ["--cluster-enabled", "yes"]
+
+
+@pytest.fixture
+def cluster(start_cluster):
+    return start_cluster(1)
+
+
+@pytest.fixture
+def monitored_source(start_reference, tmp_path):
+    """A primary, its replica and their Sentinel, which starts no failover by itself."""
+    primary, replica = (start_reference("valkey") for _ in range(2))
+    replica.replicate_from(primary)
+    primary.execute("SET", "seat", "free")
+    config_path = tmp_path / "sentinel.conf"
+    config_path.write_text(f"sentinel monitor shop {HOST} {primary.port} 2\n")
+    sentinel = start_reference("valkey", config_path, "--sentinel")
+    wait_until(
+        lambda: (
+            "'master-link-status', 'ok'" in str(sentinel.execute("SENTINEL", "REPLICAS", "shop"))
+        ),
+        "Sentinel knows the replica",
+    )
+    return primary, replica, sentinel
+
+
+def try_write(server):
+    with server.connect() as client:
+        return client.try_execute("SET", "seat", "sold")
+
+
+def test_fence_and_unfence_hold_across_a_sentinel_failover(cluster, monitored_source):
+    primary, replica, sentinel = monitored_source
+    run_import(cluster, primary.url, "--follow")
+
+    wait_until(lambda: sentinel.execute("SENTINEL", "FAILOVER", "shop"), "the failover starts")
+    wait_until(lambda: "role:master" in replica.execute("INFO"), "the replica is promoted")
+
+    assert get_error_code(try_write(replica)) == "NOREPLICAS"
+    unfence_source(primary)
+    assert try_write(replica) == "OK"
+    assert primary.execute("CONFIG", "GET", "min-replicas-to-write")[1] == "0"
+
+
+def test_replica_that_only_sentinel_knows_is_verified(cluster, monitored_source):
+    primary, replica, sentinel = monitored_source
+    # Sentinel would make the promoted replica replicate the primary again.
+    replica.execute("ACL", "SETUSER", "default", "-slaveof")
+    replica.execute("REPLICAOF", "NO", "ONE")
+    wait_until(lambda: "connected_slaves:0" in primary.execute("INFO"), "the replica has left")
+    assert "the source has failed over" in run_failing_import(cluster, primary.url, "--follow")
+
+    replica.kill()
+    error = run_failing_import(cluster, primary.url, "--follow")
+    assert replica.address in error and "--confirm-primary" in error
+
+    sentinel.execute("ACL", "SETUSER", "default", ">secret")
+    assert "cannot ask the source's Sentinel" in run_failing_import(
+        cluster, primary.url, "--follow"
+    )
+    run_import(cluster, primary.url, "--follow", "--confirm-primary")
+
+
+def test_promoted_replica_is_paused_without_a_fence(cluster, start_reference):
+    primary, replica = (start_reference("valkey") for _ in range(2))
+    replica.replicate_from(primary)
+    run_import(cluster, primary.url, "--follow", "--no-fence")
+
+    replica.execute("REPLICAOF", "NO", "ONE")
+
+    with replica.connect() as client:
+        client.send_commands([["SET", "seat", "sold"]])
+        assert not has_reply(client, timeout=1)
+
+
+@pytest.mark.parametrize("seed_index", [0, 1, 2])
+def test_unfence_reaches_every_node_from_any(cluster, start_reference, seed_index):
+    servers = [start_reference("valkey") for _ in range(3)]
+    servers[1].replicate_from(servers[0])
+    servers[2].replicate_from(servers[1])
+    run_import(cluster, servers[0].url, "--follow")
+
+    unfence_source(servers[seed_index])
+
+    for server in servers:
+        assert server.execute("CONFIG", "GET", "min-replicas-to-write")[1] == "0"
+
+
+def test_stale_entry_without_an_address_is_ignored(cluster, start_reference):
+    source = start_reference("valkey", *CLUSTER_FLAGS)
+    form_reference_cluster([source])
+    source_id = source.execute("CLUSTER", "MYID")
+    source.execute("CLUSTER", "SAVECONFIG")
+    source.kill()
+    with (source.directory / "nodes.conf").open("a") as file:
+        file.write(f"{'a' * 40} :0@0 slave,noaddr {source_id} 0 0 0 disconnected\n")
+        file.write(f"{'b' * 40} :0@0 master,fail,noaddr - 0 0 0 disconnected\n")
+    source.restart()
+    wait_until(lambda: source.execute("SET", "seat", "free"), "the source serves")
+    assert source.execute("CLUSTER", "NODES").count("noaddr") == 2
+
+    run_import(cluster, source.url, "--dry-run")
+    run_import(cluster, source.url, "--follow")
+    unfence_source(source)
+
+    assert cluster.execute("GET", "seat") == "free"
+
+
+@pytest.mark.parametrize("announces_name", [True, False])
+def test_certificate_without_an_ip_address_is_verified_by_name(
+    cluster, start_reference, cleanup, tmp_path, announces_name
+):
+    files = create_certificate(tmp_path, "source", subject_name="DNS:localhost")
+    flags = [text for name, path in files.items() for text in (f"--{name}", path)]
+    flags += [*CLUSTER_FLAGS, "--tls-cluster", "yes", "--tls-auth-clients", "no"]
+    flags += ["--cluster-announce-hostname", "localhost"] if announces_name else []
+    tls_ports = cleanup.enter_context(reserve_port_range(2))
+    servers = [start_reference("valkey", *flags, "--tls-port", port) for port in tls_ports]
+    servers[0].execute("CLUSTER", "ADDSLOTSRANGE", 0, 8191)
+    servers[1].execute("CLUSTER", "ADDSLOTSRANGE", 8192, 16383)
+    servers[0].execute("CLUSTER", "MEET", HOST, tls_ports[1])
+    wait_until(lambda: servers[0].execute("SET", "b", 1), "the first node serves")
+    wait_until(lambda: servers[1].execute("SET", "a", 2), "the second node serves")
+    flags = ["--follow", "--from-tls-ca-cert-file", files["tls-ca-cert-file"]]
+    error = run_failing_import(cluster, f"rediss://{HOST}:{tls_ports[0]}", *flags)
+    assert "certificate verification failed" in error
+
+    run_import(cluster, f"rediss://localhost:{tls_ports[0]}", *flags)
+
+    assert [cluster.execute("GET", key) for key in "ab"] == ["2", "1"]
+
+
+@pytest.mark.parametrize("name", ["redis", "valkey"])
+def test_followed_source_shuts_down_without_its_timeout(
+    cluster, start_reference, start_following, name
+):
+    source = start_reference(name, "--shutdown-timeout", 3600)
+    run = start_following(cluster, source)
+    source.execute("SET", "seat", "sold")
+
+    with source.connect() as client:
+        client.send_commands([["SHUTDOWN"]])
+
+        assert "the source is shutting down" in run.wait_for_exit(1)
+        assert has_reply(client, timeout=60), "the source has not closed the connection"
+
+
+def test_import_does_not_replace_a_required_replica(cluster, start_reference, start_following):
+    primary, replica = start_reference("valkey"), start_reference("valkey")
+    replica.replicate_from(primary)
+    primary.execute("CONFIG", "SET", "min-replicas-to-write", 1)
+    run = start_following(cluster, primary)
+
+    replica.kill()
+
+    assert "counts this import as a replica" in run.wait_for_exit(1)
+    wait_until(lambda: get_error_code(try_write(primary)) == "NOREPLICAS", "writes are refused")
