@@ -10,7 +10,7 @@ PROGRAMS = slotkv-server slotkv-agent slotkv-proxy slotkv slotkv-bench
 
 .DEFAULT_GOAL := build
 .NOTPARALLEL:
-.PHONY: build build-tests package run test sanitize models faults soak fuzz bench survey
+.PHONY: build build-tests build-sanitize package run test sanitize models faults soak fuzz bench survey
 .PHONY: seeded-bugs lint format docs clean help
 
 build: packages-build build/release/build.ninja ## Build the programs into build/release/bin
@@ -33,8 +33,10 @@ test: build-tests packages-package ## Run the unit, simulation, integration, cli
 	ctest --test-dir build/release -j $(JOBS) --output-on-failure
 	$(PYTEST)
 
-sanitize: packages-build packages-test build/sanitize/build.ninja ## Test under ASan and UBSan
+build-sanitize: packages-build packages-test build/sanitize/build.ninja
 	cmake --build build/sanitize -j $(JOBS)
+
+sanitize: build-sanitize ## Test under ASan and UBSan
 	ctest --test-dir build/sanitize -j $(JOBS) --output-on-failure
 	SLOTKV_PRESET=sanitize $(PYTEST) -m sanitize
 
@@ -66,8 +68,8 @@ survey: build ## Time every kind of request beside Valkey and Redis (needs micro
 	scripts/create_environments.sh valkey redis
 	python3 -m benchmarks.survey $(SURVEY_FLAGS)
 
-lint: packages-build packages-lint ## Check format, lint rules and types
-	cmake --preset release
+lint: packages-build packages-lint build/release/build.ninja ## Check format, lint rules and types
+	cmake --build build/release --target build.ninja
 	scripts/create_environments.sh lint
 	JOBS=$(JOBS) scripts/lint.sh
 

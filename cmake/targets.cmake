@@ -49,5 +49,12 @@ function(slotkv_add_test name directory)
                                                 ${PROJECT_BINARY_DIR}/tests/bin)
   target_include_directories(${name}_test PRIVATE ${PROJECT_SOURCE_DIR}/tests)
   target_link_libraries(${name}_test PRIVATE ${ARGN} GTest::gmock GTest::gtest_main)
-  add_test(NAME ${name} COMMAND ${name}_test)
+  # CTest runs the shards in parallel.
+  set(shard_count 8)
+  foreach(shard RANGE 1 ${shard_count})
+    math(EXPR shard_index "${shard} - 1")
+    add_test(NAME ${name}/${shard} COMMAND ${name}_test --gtest_brief=1)
+    set_tests_properties(${name}/${shard} PROPERTIES
+      ENVIRONMENT "GTEST_TOTAL_SHARDS=${shard_count};GTEST_SHARD_INDEX=${shard_index}")
+  endforeach()
 endfunction()
