@@ -6,6 +6,7 @@ import signal
 import socket
 import ssl
 import time
+from contextlib import suppress
 from pathlib import Path
 
 import pytest
@@ -214,3 +215,42 @@ def test_refusal_waits_for_the_handshake_without_polling(start_cluster, tls_sett
             with node.tls_context.wrap_socket(connection, server_hostname="127.0.0.1") as stream:
                 assert stream.recv(64) == b"-ERR max number of clients reached\r\n"
         client.execute("CONFIG", "SET", "maxclients", 100)
+
+
+@pytest.mark.parametrize(
+    ("policy", "expected_ciphers"),
+    [
+        ("MinProtocol = TLSv1\nCipherString = ALL", {"AES128-GCM", "AES256-GCM"}),
+        ("MinProtocol = TLSv1.3", set()),
+        ("CipherString = DEFAULT:!AES128", {"AES256-GCM"}),
+        ("CipherString = ECDHE+AES128+SHA256:!AESGCM", set()),
+    ],
+)
+def test_system_policy_is_only_tightened(
+    start_cluster, tls_settings, tmp_path, policy, expected_ciphers
+):
+    policy_path = tmp_path / "openssl.cnf"
+    policy_path.write_text(
+        "openssl_conf = init\n[init]\nssl_conf = ssl\n[ssl]\nsystem_default = policy\n"
+        f"[policy]\n{policy}\n"
+    )
+    [node] = start_cluster(0, tls_settings).start_spare_nodes(1)
+    node.terminate()
+    node.environment["OPENSSL_CONF"] = str(policy_path)
+    node.start()
+
+    accepted_ciphers = set()
+    for name, selector in [
+        ("AES128-GCM", "ECDHE+AES128+AESGCM"),
+        ("AES256-GCM", "ECDHE+AES256+AESGCM"),
+        ("AES128-CBC", "ECDHE+AES128+SHA256:!AESGCM"),
+    ]:
+        context = ssl.create_default_context(cafile=tls_settings["tls-ca-cert-file"])
+        context.load_cert_chain(tls_settings["tls-cert-file"], tls_settings["tls-key-file"])
+        context.maximum_version = ssl.TLSVersion.TLSv1_2
+        context.set_ciphers(selector)
+        with suppress(ssl.SSLError, ConnectionError), connect_with_tls(node, context):
+            accepted_ciphers.add(name)
+
+    assert accepted_ciphers == expected_ciphers
+    assert node.execute("PING") == "PONG"

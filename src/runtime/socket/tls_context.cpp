@@ -67,6 +67,24 @@ Status load_files(SSL_CTX* context, const TlsFiles& files) {
   return {};
 }
 
+// Removes protocols before TLS 1.2, and its ciphers without ECDHE and AEAD, from what openssl.cnf
+// allows. It enables nothing that the file forbids.
+void restrict_system_policy(SSL_CTX* context) {
+  std::string cipher_names;
+  const STACK_OF(SSL_CIPHER)* ciphers = SSL_CTX_get_ciphers(context);
+  for (int index = 0; index < sk_SSL_CIPHER_num(ciphers); ++index) {
+    const SSL_CIPHER* cipher = sk_SSL_CIPHER_value(ciphers, index);
+    if (SSL_CIPHER_get_kx_nid(cipher) == NID_kx_ecdhe && SSL_CIPHER_is_aead(cipher) == 1) {
+      cipher_names += format_text("{}:", SSL_CIPHER_get_name(cipher));
+    }
+  }
+  const bool has_ciphers =
+      !cipher_names.empty() && SSL_CTX_set_cipher_list(context, cipher_names.c_str()) == 1;
+  SSL_CTX_set_min_proto_version(context,
+                                std::max<long>(SSL_CTX_get_min_proto_version(context),
+                                               has_ciphers ? TLS1_2_VERSION : TLS1_3_VERSION));
+}
+
 }  // namespace
 
 void TlsSessionDeleter::operator()(SSL* session) const { SSL_free(session); }
@@ -132,8 +150,7 @@ Result<TlsContext> TlsContext::create_context(const TlsFiles& files, TlsGroups g
   TlsContext result;
   result.context_ = std::make_shared<std::atomic<std::shared_ptr<SSL_CTX>>>(
       std::shared_ptr<SSL_CTX>(context, SSL_CTX_free));
-  SSL_CTX_set_min_proto_version(context, TLS1_2_VERSION);
-  SSL_CTX_set_cipher_list(context, "ECDHE+AESGCM:ECDHE+CHACHA20");  // For TLS 1.2.
+  restrict_system_policy(context);
   if (groups == TlsGroups::kPreferFast &&
       SSL_CTX_set1_groups_list(context, "X25519:P-256:P-384:P-521") != 1) {
     return make_tls_error("cannot select the TLS groups");
