@@ -65,18 +65,19 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "Disk writes fail or stall on {{ $labels.instance }}. Check its free disk space."
+      # The threshold of the next two alerts is a bucket bound, so they need no interpolation.
       - alert: SlotkvSlowCommits
-        expr: histogram_quantile(0.99, rate(slotkv_commit_duration_seconds_bucket[5m])) > 0.02
+        expr: histogram_quantile(0.99, rate(slotkv_commit_duration_seconds_bucket[5m])) > 0.016384
         for: 5m
         labels: {severity: warning}
         annotations:
-          summary: "The commit p99 of {{ $labels.instance }} exceeds 20 ms."
+          summary: "The commit p99 of {{ $labels.instance }} exceeds 16 ms."
       - alert: SlotkvSlowLogSyncs
-        expr: histogram_quantile(0.99, rate(slotkv_log_sync_duration_seconds_bucket[5m])) > 0.02
+        expr: histogram_quantile(0.99, rate(slotkv_log_sync_duration_seconds_bucket[5m])) > 0.016384
         for: 5m
         labels: {severity: warning}
         annotations:
-          summary: "The log sync p99 of {{ $labels.instance }} exceeds 20 ms."
+          summary: "The log sync p99 of {{ $labels.instance }} exceeds 16 ms."
       - alert: SlotkvManyRedirects
         expr: |
           rate(slotkv_redirects_total[5m]) > 10

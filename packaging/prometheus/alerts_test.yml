@@ -164,7 +164,7 @@ tests:
         exp_alerts:
           - exp_labels: {severity: warning, instance: a}
             exp_annotations:
-              summary: The commit p99 of a exceeds 20 ms.
+              summary: The commit p99 of a exceeds 16 ms.
 
   - interval: 1m
     input_series:
@@ -186,7 +186,7 @@ tests:
         exp_alerts:
           - exp_labels: {severity: warning, instance: a}
             exp_annotations:
-              summary: The log sync p99 of a exceeds 20 ms.
+              summary: The log sync p99 of a exceeds 16 ms.
 
   - interval: 1m
     input_series:
