@@ -16,7 +16,7 @@ Status write_started_nodes(const LocalAgent& agent, const ProcessIdsByPort& proc
   for (const auto& [port, process_id] : process_ids) {
     text += format_text("{} {}\n", port, process_id);
   }
-  return replace_text_file(agent.get_started_nodes_path(), text);
+  return replace_process_file(agent.get_started_nodes_path(), text);
 }
 
 ProcessIdsByPort read_started_nodes(const LocalAgent& agent) {

@@ -192,10 +192,11 @@ Status run_proxy_server(const ProxyOptions& options) {
   request_time_slice(kEventLoopTimeSlice);
   ::prctl(PR_SET_TIMERSLACK, 1us / 1ns);  // A late flush would miss the tick.
   loop->run_until_stopped();
-  for (const std::string& path : {options.unix_socket, settings.pid_file}) {
-    if (!path.empty()) {
-      ::unlink(path.c_str());
-    }
+  if (!options.unix_socket.empty()) {
+    ::unlink(options.unix_socket.c_str());
+  }
+  if (!settings.pid_file.empty()) {
+    retire_process_file(settings.pid_file);
   }
   log_info("stopped");
   return {};

@@ -111,9 +111,7 @@ ProcessUsage read_process_usage() {
 }
 
 Status write_pid_file(const std::string& path) {
-  if (const Status status =
-          replace_text_file(path, format_text("{}\n", ::getpid()), /*should_sync=*/false);
-      !status) {
+  if (const Status status = replace_process_file(path, format_text("{}\n", ::getpid())); !status) {
     return make_error("pid-file: {}", status.get_error().message);
   }
   return {};

@@ -5,6 +5,9 @@
 #include <array>
 #include <climits>
 #include <csignal>
+#include <cstdio>
+
+#include "util/text_file.h"
 
 namespace slotkv {
 namespace {
@@ -12,6 +15,7 @@ namespace {
 volatile std::sig_atomic_t first_signal_number = 0;
 int event_descriptor = -1;
 std::array<char, PATH_MAX> pid_file_path{};
+std::array<char, PATH_MAX> retired_pid_file_path{};
 
 sigset_t make_termination_set() {
   sigset_t signals;
@@ -23,7 +27,7 @@ sigset_t make_termination_set() {
 
 void handle_signal(int signal_number) {
   if (first_signal_number != 0) {
-    ::unlink(pid_file_path.data());
+    ::rename(pid_file_path.data(), retired_pid_file_path.data());
     ::_exit(EXIT_SUCCESS);
   }
   first_signal_number = signal_number;
@@ -45,6 +49,7 @@ Status handle_termination_signals(Poller& poller, const std::string& pid_file) {
   SLOTKV_RETURN_IF_ERROR(poller.add_descriptor(event, {EventSource::kSignal}, EPOLLIN | EPOLLET));
   event_descriptor = event.get();
   pid_file.copy(pid_file_path.data(), pid_file_path.size() - 1);
+  get_temporary_path(pid_file).copy(retired_pid_file_path.data(), retired_pid_file_path.size() - 1);
 
   struct sigaction action = {};
   action.sa_handler = handle_signal;

@@ -13,7 +13,7 @@ namespace slotkv {
 // Call it before starting threads, which inherit the mask.
 void block_termination_signals();
 // Handles the signals on the calling thread. The first becomes one event of EventSource::kSignal.
-// The second removes `pid_file`.
+// The second retires `pid_file`.
 Status handle_termination_signals(Poller& poller, const std::string& pid_file);
 std::string_view get_termination_signal_name();
 // Lets the signals end the process again. Returns whether one has arrived before.

@@ -11,6 +11,7 @@
 #include "runtime/termination_signals.h"
 #include "server/server.h"
 #include "util/log.h"
+#include "util/text_file.h"
 
 // jemalloc's options. Only freed ranges of 64 MiB or more return to the kernel at once, so that
 // buffers for large values reuse their pages.
@@ -55,7 +56,7 @@ void run_node(const ServerArguments& arguments) {
     status = execute_own_command();
   }
   if (!settings->pid_file.empty()) {
-    ::unlink(settings->pid_file.c_str());
+    retire_process_file(settings->pid_file);
   }
   exit_on_error(status);
 #ifndef SLOTKV_SANITIZE  // LeakSanitizer cannot follow the unaligned pointers of the storage layer.

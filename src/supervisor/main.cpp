@@ -9,6 +9,7 @@
 #include "server/server_main.h"
 #include "supervisor/host_startup.h"
 #include "util/log.h"
+#include "util/text_file.h"
 
 namespace slotkv {
 namespace {
@@ -140,7 +141,7 @@ Result<NextStep> supervise_host(StartedHost& host, const FileDescriptor& signals
   }
   log_info("stopping {} nodes", processes.size());
   SLOTKV_RETURN_IF_ERROR(stop_servers(processes));
-  ::unlink(host.files.get_pid_path().c_str());
+  retire_process_file(host.files.get_pid_path());
   log_info("stopped");
   return NextStep::kExit;
 }

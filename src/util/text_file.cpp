@@ -5,12 +5,23 @@
 #include <unistd.h>
 
 #include <array>
-#include <fstream>
 
 #include "util/byte_size.h"
-#include "util/file_descriptor.h"
 
 namespace slotkv {
+namespace {
+
+Status check_replaceable(const std::string& path) {
+  for (const std::string& replaced_path : {path, get_temporary_path(path)}) {
+    struct stat status = {};
+    if (::lstat(replaced_path.c_str(), &status) == 0 && !S_ISREG(status.st_mode)) {
+      return make_error("cannot replace {}: it is not a regular file", replaced_path);
+    }
+  }
+  return {};
+}
+
+}  // namespace
 
 Result<std::string> read_text_file(const std::string& path) {
   constexpr size_t kMaxFileBytes = kMiB;
@@ -46,18 +57,42 @@ Status check_reloadable_files(std::initializer_list<std::string> paths) {
 }
 
 Status replace_text_file(const std::string& path, std::string_view text, bool should_sync) {
-  const std::string temporary_path = path + ".tmp";
-  for (const std::string& replaced_path : {path, temporary_path}) {
-    struct stat status = {};
-    if (::lstat(replaced_path.c_str(), &status) == 0 && !S_ISREG(status.st_mode)) {
-      return make_error("cannot replace {}: it is not a regular file", replaced_path);
-    }
+  SLOTKV_RETURN_IF_ERROR(check_replaceable(path));
+  // Truncating first would free the block that a retired process file has kept.
+  const std::string temporary_path = get_temporary_path(path);
+  const FileDescriptor file(::open(temporary_path.c_str(), O_WRONLY | O_CREAT | O_CLOEXEC, 0666));
+  if (!file) {
+    return make_system_error("cannot write " + path);
   }
-  if (!(std::ofstream(temporary_path) << text << std::flush) ||
-      (should_sync &&
-       ::fsync(FileDescriptor(::open(temporary_path.c_str(), O_RDONLY | O_CLOEXEC)).get()) != 0) ||
+  SLOTKV_RETURN_IF_ERROR(write_fully(file, 0, text, path));
+  if (::ftruncate(file.get(), static_cast<off_t>(text.size())) != 0 ||
+      (should_sync && ::fsync(file.get()) != 0) ||
       ::rename(temporary_path.c_str(), path.c_str()) != 0) {
     return make_system_error("cannot write " + path);
+  }
+  return {};
+}
+
+Status replace_process_file(const std::string& path, std::string_view text) {
+  SLOTKV_RETURN_IF_ERROR(check_replaceable(path));
+  retire_process_file(path);
+  return replace_text_file(path, text, /*should_sync=*/false);
+}
+
+void retire_process_file(const std::string& path) {
+  ::rename(path.c_str(), get_temporary_path(path).c_str());
+}
+
+Status write_fully(const FileDescriptor& file, uint64_t offset, std::string_view bytes,
+                   const std::string& path) {
+  while (!bytes.empty()) {
+    const ssize_t byte_count =
+        ::pwrite(file.get(), bytes.data(), bytes.size(), static_cast<off_t>(offset));
+    if (byte_count < 0) {
+      return make_system_error("cannot write " + path);
+    }
+    offset += byte_count;
+    bytes.remove_prefix(byte_count);
   }
   return {};
 }

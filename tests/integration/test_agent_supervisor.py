@@ -8,7 +8,7 @@ import socket
 import ssl
 import subprocess
 import time
-from contextlib import suppress
+from contextlib import ExitStack, suppress
 from pathlib import Path
 
 import pytest
@@ -528,3 +528,24 @@ def test_agent_accepts_a_waiting_connection_once_it_has_descriptors_again(host):
 
         connection.settimeout(30)
         assert connection.recv(1) == b""
+
+
+@pytest.mark.parametrize("signal_number", [signal.SIGKILL, signal.SIGTERM])
+def test_restart_reuses_the_blocks_of_its_process_files(host, signal_number):
+    """A full disk has no block for a new file."""
+    agent = host.start_agent()
+    process_ids = [agent.pid, *host.list_process_ids()]
+    paths = [*host.directory.rglob("*.pid"), host.directory / "agent/started-nodes"]
+    with ExitStack() as stack:
+        # An open file's inode number cannot be reused.
+        files = [stack.enter_context(path.open()) for path in paths]
+
+        for process_id in process_ids if signal_number == signal.SIGKILL else [agent.pid]:
+            os.kill(process_id, signal_number)
+        wait_until(lambda: not find_process_ids(host.directory), "all processes have exited")
+        host.start_agent()
+        assert set(host.list_process_ids()).isdisjoint(process_ids)
+
+        assert len(files) == 5
+        for file, path in zip(files, paths, strict=True):
+            assert os.path.samestat(os.fstat(file.fileno()), path.stat())

@@ -8,6 +8,8 @@
 #include <algorithm>
 #include <bit>
 
+#include "util/text_file.h"
+
 namespace slotkv {
 namespace {
 
@@ -49,9 +51,7 @@ Result<FileDescriptor> PosixSharedLog::prepare_file(size_t file_index, uint64_t 
   std::fill_n(zeros, kZeroChunkBytes, '\0');
   for (uint64_t offset = (status.stx_size + kPageBytes - 1) / kPageBytes * kPageBytes;
        offset < file_bytes; offset += kZeroChunkBytes) {
-    if (::pwrite(file.get(), zeros, kZeroChunkBytes, static_cast<off_t>(offset)) < 0) {
-      return make_system_error("cannot write " + path);
-    }
+    SLOTKV_RETURN_IF_ERROR(write_fully(file, offset, {zeros, kZeroChunkBytes}, path));
   }
   return file;
 }

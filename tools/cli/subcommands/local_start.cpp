@@ -11,6 +11,7 @@
 #include "cli/subcommands/subcommands.h"
 #include "launch/server_process.h"
 #include "util/file_descriptor.h"
+#include "util/text_file.h"
 
 namespace slotkv::cli {
 namespace {
@@ -187,9 +188,7 @@ class ClusterLauncher {
     }
     // The agent may get the ID in a stale PID file, so only a new list shows that it has started.
     const fs::path list_path = agent.get_started_nodes_path();
-    if (::unlink(list_path.c_str()) != 0 && errno != ENOENT && errno != ENOTDIR) {
-      return make_system_error("cannot delete " + list_path.native());
-    }
+    retire_process_file(list_path);
     std::vector<std::string> command = {get_sibling_program("slotkv-agent"), "--start-nodes=once"};
     command.insert(command.end(),
                    {"--dir", agent.cluster_directory, "--agent-dir", agent.directory});
