@@ -107,7 +107,7 @@ void KeyspaceStateMachine::roll_back_proposals() {
 
 uint64_t KeyspaceStateMachine::get_state_bytes() const {
   const MemoryUsage usage = keyspace_.get_memory_usage();
-  return usage.served_bytes + usage.staged_bytes;
+  return usage.served_bytes + usage.retained_bytes + usage.staged_bytes;
 }
 
 std::unique_ptr<SnapshotSource> KeyspaceStateMachine::open_snapshot() {

@@ -182,6 +182,7 @@ void add_memory_metrics(const NodeServices& node, PrometheusText& text) {
   const MemoryUsage usage = node.keyspace.get_memory_usage();
   text.begin_gauge("memory_bytes", "Memory in use.");
   text.add_sample(R"(area="dataset")", usage.served_bytes);
+  text.add_sample(R"(area="retained")", usage.retained_bytes);
   text.add_sample(R"(area="staged")", usage.staged_bytes);
   text.add_sample(R"(area="pending_free")",
                   usage.dropped_served_bytes + usage.dropped_staged_bytes);

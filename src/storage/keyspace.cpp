@@ -62,6 +62,15 @@ void Keyspace::set_slot_status(Slot slot, const SlotStatus& status) {
   execute_structural_effect({.kind = EffectKind::kSetSlotStatus, .slot = slot, .status = status});
 }
 
+void Keyspace::retain_slot(Slot slot, StagingId source_id, StagingId retained_id) {
+  if (state_.tables.find_table({slot, source_id}) != nullptr) {
+    execute_structural_effect({.kind = EffectKind::kRetainSlot,
+                               .slot = slot,
+                               .staging_id = retained_id,
+                               .index = source_id.value});
+  }
+}
+
 void Keyspace::publish_staged_slot(StagingId staging_id, Slot slot, MergePolicy policy,
                                    UnixTime now, MergeConflicts* conflicts) {
   if (state_.tables.find_table({slot, staging_id}) != nullptr) {

@@ -26,12 +26,14 @@ struct ElementRun;
 // Allocated bytes, including table and allocator overhead.
 struct MemoryUsage {
   uint64_t served_bytes = 0;
+  uint64_t retained_bytes = 0;
   uint64_t staged_bytes = 0;
   uint64_t dropped_staged_bytes = 0;  // Dropped staging areas that are not freed yet.
   uint64_t dropped_served_bytes = 0;  // Removed data that is not freed yet, and prepared merges.
 
   uint64_t get_total_bytes() const {
-    return served_bytes + staged_bytes + dropped_staged_bytes + dropped_served_bytes;
+    return served_bytes + retained_bytes + staged_bytes + dropped_staged_bytes +
+           dropped_served_bytes;
   }
 };
 
@@ -80,10 +82,15 @@ class Keyspace {
   // All of these take constant time.
   MemoryUsage get_memory_usage() const {
     return {.served_bytes = get_served_counters().memory_bytes,
+            .retained_bytes = state_.tables.get_retained_bytes(),
             .staged_bytes = state_.tables.get_staged_bytes(),
             .dropped_staged_bytes = state_.undo_log.get_dropped_staged_bytes(),
             .dropped_served_bytes = state_.undo_log.get_dropped_served_bytes() +
                                     state_.tables.get_prepared_merge_bytes()};
+  }
+  // The served and the retained keys, which share the serving memory.
+  uint64_t get_data_bytes() const {
+    return get_served_counters().memory_bytes + state_.tables.get_retained_bytes();
   }
   // Resident memory in addition to get_memory_usage: the free blocks of partly used slabs.
   uint64_t get_fragmented_bytes() const { return state_.context.allocator.get_fragmented_bytes(); }
@@ -110,6 +117,9 @@ class Keyspace {
 
   // Changing a slot to kAbsent or kReserved drops its served keys in constant time.
   void set_slot_status(Slot slot, const SlotStatus& status);
+  // Moves the keys that `slot` has in `source_id` to the area `retained_id`, in constant time. If
+  // `source_id` is zero, the caller must then make the slot kAbsent.
+  void retain_slot(Slot slot, StagingId source_id, StagingId retained_id);
   // Moves the staged keys of the stable `slot` into the served keyspace, in time proportional to
   // the smaller side unless prepare_publication has completed. A served key that is expired at
   // `now` never wins. Adds the staged keys that lose to `conflicts`, unless that is null.

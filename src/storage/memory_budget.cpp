@@ -15,7 +15,7 @@ static_assert(kMinCompactionBytes < kMaxFreeBlockBytesForTransfers &&
 uint64_t MemoryBudget::compute_charged_slab_tail_bytes() const {
   const MemoryUsage usage = keyspace_->get_memory_usage();
   const uint64_t unserved_bytes =
-      usage.get_total_bytes() - usage.served_bytes + keyspace_->get_free_block_bytes();
+      usage.get_total_bytes() - keyspace_->get_data_bytes() + keyspace_->get_free_block_bytes();
   return subtract_saturating(get_slab_tail_bytes(),
                              kMaxUnchargedSlabTailBytes + unserved_bytes / 100);
 }

@@ -53,10 +53,10 @@ class MemoryBudget {
   static constexpr uint64_t kMaxUnchargedSlabTailBytes = 16 * kMiB;
 
   uint64_t get_data_bytes() const {
-    const uint64_t served_bytes = keyspace_->get_served_counters().memory_bytes;
+    const uint64_t data_bytes = keyspace_->get_data_bytes();
     return get_slab_tail_bytes() <= kMaxUnchargedSlabTailBytes
-               ? served_bytes
-               : served_bytes + compute_charged_slab_tail_bytes();
+               ? data_bytes
+               : data_bytes + compute_charged_slab_tail_bytes();
   }
   uint64_t get_slab_tail_bytes() const {
     return keyspace_->get_fragmented_bytes() - keyspace_->get_free_block_bytes();

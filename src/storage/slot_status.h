@@ -30,4 +30,10 @@ struct SlotStatus {
 // that never expire. An area exists while it holds keys. The zero value names the served keyspace.
 using StagingId = Identifier<struct StagingIdTag>;
 
+// A staging area with this bit in its ID holds retained keys: those of slots that the shard has
+// given up and may not delete yet. They occupy serving memory, and not the import budget.
+inline constexpr uint64_t kRetainedStagingBit = uint64_t{1} << 63;
+
+constexpr bool is_retained(StagingId id) { return (id.value & kRetainedStagingBit) != 0; }
+
 }  // namespace slotkv

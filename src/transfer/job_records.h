@@ -5,6 +5,7 @@
 #include <optional>
 #include <string>
 
+#include "placement/copy_origin.h"
 #include "placement/slot_group.h"
 #include "storage/keyspace.h"
 #include "topology/message_dependency.h"
@@ -18,6 +19,9 @@ using JobNumber = Ordinal<struct JobNumberTag>;
 using MigrationId = Identifier<struct MigrationIdTag>;
 
 inline StagingId get_staging_id(JobNumber number) { return StagingId{number.value}; }
+inline StagingId get_retained_id(JobNumber number) {
+  return StagingId{number.value | kRetainedStagingBit};
+}
 
 enum class MigrationOutcome : uint8_t { kSuccess, kFailed, kCancelled };
 
@@ -77,6 +81,7 @@ enum class SourceState : uint8_t {
 
 struct OutgoingMigration {
   static constexpr size_t kVersion1FieldCount = 12;
+  static constexpr size_t kVersion3FieldCount = 13;
 
   JobNumber number;
   MigrationId id;
@@ -90,7 +95,8 @@ struct OutgoingMigration {
   SlotEpoch epoch;         // Of all the slots after the handoff.
   uint64_t attempt = 0;    // The pair (recovery epoch, starts of the copy in it), packed as a term.
   MigrationDecision decision;
-  SlotRecords slot_records;  // Their only copy, from the handoff until the target activates.
+  SlotRecords slot_records;        // Their only copy, from the handoff until the target activates.
+  bool has_retained_keys = false;  // Handed off, with the keys in get_retained_id(number).
 
   bool can_roll_back() const { return state < SourceState::kDecided; }
   bool is_decided() const { return state == SourceState::kDecided; }
@@ -137,6 +143,19 @@ struct IncomingMigration {
   bool is_valid() const {
     return state <= TargetState::kPrepared && requested_step <= RequestedStep::kRollBack;
   }
+};
+
+// Keys in get_retained_id(number) that no migration will delete. A recovery plan can serve them
+// again, and otherwise they stay until an operator drops them.
+struct RetainedCopy {
+  JobNumber number;
+  MigrationId id;  // Zero unless the copy comes from a migration.
+  SlotSet slots;
+  SlotEpoch epoch;
+  CopyOrigin origin = CopyOrigin::kHandedOff;
+  SlotRecords slot_records;
+
+  bool is_valid() const { return origin <= CopyOrigin::kActivated; }
 };
 
 struct EndedMigration {

@@ -29,6 +29,7 @@ JobTable::JobTable(Keyspace& keyspace)
       imports(keyspace, "transfer/import/"),
       ended_migrations(keyspace, "transfer/ended_migration/"),
       ended_imports(keyspace, "transfer/ended_import/"),
+      retained_copies(keyspace, "transfer/retained/"),
       keyspace_(keyspace) {}
 
 void JobTable::reload_record(std::string_view name) {
@@ -37,6 +38,7 @@ void JobTable::reload_record(std::string_view name) {
   imports.reload_record(name);
   ended_migrations.reload_record(name);
   ended_imports.reload_record(name);
+  retained_copies.reload_record(name);
 }
 
 JobNumber JobTable::allocate_number() {

@@ -39,6 +39,7 @@ class JobTable {
   RecordTable<ImportJob> imports;
   RecordTable<EndedMigration> ended_migrations;
   RecordTable<EndedImport> ended_imports;
+  RecordTable<RetainedCopy> retained_copies;
 
  private:
   Keyspace& keyspace_;

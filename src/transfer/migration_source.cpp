@@ -4,6 +4,7 @@
 #include "transfer/group_records.h"
 #include "transfer/import_fingerprints.h"
 #include "transfer/import_origins.h"
+#include "util/features.h"
 #include "util/log.h"
 #include "util/recovery_epoch.h"
 #include "util/serialization.h"
@@ -187,9 +188,15 @@ void MigrationSource::decide_job(const OutgoingMigration& job, MigrationOutcome 
                                  std::string reason) {
   SLOTKV_CHECK(!job.is_decided());
   SlotRecords slot_records;
+  // Only a handoff that version 0.3.0 has approved can reach a shard without this feature.
+  const bool retains_keys = outcome == MigrationOutcome::kSuccess &&
+                            kRetainedSlotsFeature.is_enabled(context_.environment.format_version);
   if (outcome == MigrationOutcome::kSuccess) {
     SLOTKV_CHECK(job.is_frozen());
     for (const Slot slot : job.slots.list_slots()) {
+      if (retains_keys) {
+        context_.keyspace.retain_slot(slot, {}, get_retained_id(job.number));
+      }
       context_.keyspace.set_slot_status(slot, {SlotState::kAbsent, job.epoch, job.peer_shard_id});
     }
     const TransferEnvironment& environment = context_.environment;
@@ -209,6 +216,7 @@ void MigrationSource::decide_job(const OutgoingMigration& job, MigrationOutcome 
     record.update_time = context_.environment.shard_time;
     record.decision = {outcome, std::move(reason), record.update_time};
     record.slot_records = std::move(slot_records);
+    record.has_retained_keys = retains_keys;
   });
   replace_session(job);
 }
@@ -368,7 +376,6 @@ void MigrationSource::run_approved_timers(const OutgoingMigration& job) {
 
 void MigrationSource::run_decided_timers(const OutgoingMigration& job) {
   Session& session = get_session(job);
-  // A shard is removed only while it has no job, so its removal is a confirmation.
   if (context_.cluster_map.is_shard_removed(job.peer_shard_id)) {
     return end_job(job);
   }
@@ -384,7 +391,15 @@ void MigrationSource::run_decided_timers(const OutgoingMigration& job) {
   }
 }
 
-void MigrationSource::end_job(const OutgoingMigration& job) {
+void MigrationSource::end_job(const OutgoingMigration& job, bool is_activation_confirmed) {
+  if (job.has_retained_keys && is_activation_confirmed) {
+    context_.keyspace.drop_staging(get_retained_id(job.number));
+  } else if (job.has_retained_keys) {
+    context_.jobs.retained_copies.store_record(
+        {job.number, job.id, job.slots, job.epoch, CopyOrigin::kHandedOff, job.slot_records});
+    log_warning("retaining the keys of slots {}: their target has confirmed no activation",
+                format_slot_set(job.slots));
+  }
   log_info("migration of slots {} to shard {} ended: {}", format_slot_set(job.slots),
            format_identifier(job.peer_shard_id),
            job.decision.is_handoff() ? "success" : job.decision.reason);
@@ -502,7 +517,7 @@ void MigrationSource::handle_message(const TransferSender&,
                                      const DecisionConfirmation& confirmation) {
   const OutgoingMigration* job = context_.jobs.outgoing.find_by_id(confirmation.id);
   if (job && job->is_decided()) {
-    end_job(*job);
+    end_job(*job, confirmation.is_activated);
   }
 }
 

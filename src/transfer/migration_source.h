@@ -101,7 +101,8 @@ class MigrationSource {
   void run_undecided_timers(const OutgoingMigration& job);
   void run_approved_timers(const OutgoingMigration& job);
   void run_decided_timers(const OutgoingMigration& job);
-  void end_job(const OutgoingMigration& job);
+  // The only function that deletes the keys of a handoff, and only if `is_activation_confirmed`.
+  void end_job(const OutgoingMigration& job, bool is_activation_confirmed = false);
 
   TransferContext& context_;
   std::map<JobNumber, Session> sessions_;

@@ -392,7 +392,9 @@ void MigrationTarget::handle_message(const TransferSender& sender, const Decisio
     }
     end_job(*job, notice.decision);
   }
-  context_.messenger.send_to_primary(sender.shard_id, DecisionConfirmation{notice.id});
+  const EndedMigration* ended = context_.jobs.ended_migrations.find_by_id(notice.id);
+  context_.messenger.send_to_primary(
+      sender.shard_id, DecisionConfirmation{notice.id, ended && ended->decision.is_handoff()});
 }
 
 void MigrationTarget::handle_message(const TransferSender&, const PullRefusal& refusal) {
@@ -506,7 +508,8 @@ void MigrationTarget::activate_slots(const IncomingMigration& job) {
   context_.needs_fingerprint_compaction = true;
   store_dependencies(context_, get_session(job).slot_records.message_dependencies);
   merge_import_origins(context_.keyspace, get_session(job).slot_records.import_origins);
-  context_.messenger.send_to_primary(job.peer_shard_id, DecisionConfirmation{job.id});
+  context_.messenger.send_to_primary(job.peer_shard_id,
+                                     DecisionConfirmation{job.id, /*is_activated=*/true});
   end_job(job, {.outcome = MigrationOutcome::kSuccess, .time = environment.shard_time});
 }
 

@@ -56,6 +56,7 @@ void RecordTable<Record>::remove_from_index(JobNumber number) {
 
 template class RecordTable<OutgoingMigration>;
 template class RecordTable<IncomingMigration>;
+template class RecordTable<RetainedCopy>;
 template class RecordTable<EndedMigration>;
 template class RecordTable<ImportJob>;
 template class RecordTable<EndedImport>;

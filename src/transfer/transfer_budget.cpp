@@ -52,9 +52,8 @@ Error TransferBudget::describe_shortage(uint64_t requested_bytes) const {
 
 Status TransferBudget::check_serving_headroom(uint64_t requested_bytes) const {
   const uint64_t serving_bytes = environment_.memory_limits.get_serving_bytes();
-  const uint64_t available_bytes =
-      subtract_saturating(serving_bytes - serving_bytes / 10,
-                          keyspace_.get_memory_usage().served_bytes + reserved_serving_bytes_);
+  const uint64_t available_bytes = subtract_saturating(
+      serving_bytes - serving_bytes / 10, keyspace_.get_data_bytes() + reserved_serving_bytes_);
   if (requested_bytes > available_bytes) {
     return make_error(
         "requested_bytes={} exceeds available_bytes={} of serving memory (maxmemory={}, "
@@ -67,7 +66,7 @@ Status TransferBudget::check_serving_headroom(uint64_t requested_bytes) const {
 
 Status TransferBudget::check_serving_reservations() const {
   const uint64_t serving_bytes = environment_.memory_limits.get_serving_bytes();
-  const uint64_t served_bytes = keyspace_.get_memory_usage().served_bytes;
+  const uint64_t served_bytes = keyspace_.get_data_bytes();
   if (served_bytes + reserved_serving_bytes_ > serving_bytes - serving_bytes / 20) {
     return make_error(
         "served_bytes={} and arriving_bytes={} exceed 95% of serving memory of {} bytes",

@@ -86,7 +86,10 @@ struct MigrationRefusal {
 
 // Target to source: the decision is carried out, so the source may forget it.
 struct DecisionConfirmation {
+  static constexpr size_t kVersion3FieldCount = 1;
+
   MigrationId id;
+  bool is_activated = false;  // Only this lets the source delete its retained keys.
 };
 
 // Target to source. Asks for an offer, for IMPORT COMMIT or SETSLOT IMPORTING.

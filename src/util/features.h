@@ -34,6 +34,7 @@ struct Feature {
 inline constexpr Feature kTransfersFeature{"migrations and imports", kFormatVersion4};
 inline constexpr Feature kTopologyChangesFeature{"new and removed shards", kFormatVersion4};
 inline constexpr Feature kRecoveryPlansFeature{"recovery plans", kFormatVersion4};
+inline constexpr Feature kRetainedSlotsFeature{"retained slots", kFormatVersion4};
 inline constexpr Feature kCommittedFeedFeature{"resumable feeds", kFormatVersion4};
 inline constexpr Feature kStreamsFeature{"streams", kFormatVersion4};
 

@@ -83,6 +83,7 @@ void add_memory_section(const NodeServices& node, InfoText& info) {
   info.add_number("mem_replication_backlog", node.log.get_memory_bytes());
   info.add_number("mem_clients_normal", client_bytes);
   info.add_number("mem_cluster_slot_import", usage.staged_bytes);
+  info.add_number("mem_retained_slots", usage.retained_bytes);
   info.add_number("allocator_allocated", process.heap_bytes);
   info.add_number("allocator_frag_bytes", node.keyspace.get_fragmented_bytes());
   info.add_number("mem_undo_records", node.keyspace.get_undo_record_bytes());

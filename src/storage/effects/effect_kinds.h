@@ -44,6 +44,9 @@ enum class EffectKind : uint8_t {
   kAddExpiringFields = 27,  // Like kAddElements, with a deadline after each element.
   // From format version 3. Raises the capacity of a large string to `index` bytes.
   kReserveString = 28,
+  // From format version 4. Moves the keys of `slot` from the staging area `index`, or from the
+  // served keyspace if that is zero, to the retained area `staging_id`.
+  kRetainSlot = 32,
 };
 
 // The first byte of an effect has six bits for its kind.
@@ -112,6 +115,7 @@ inline constexpr auto kEffectSpecs = [] {
   add_kind(Target::kStructure, kSetSlotStatus, kSlot | kStatus);
   add_kind(Target::kStructure, kPublishStagedSlot, kSlot | kPolicy, kRequiresStaging);
   add_kind(Target::kStructure, kDropStagedSlot, kSlot, kRequiresStaging);
+  add_kind(Target::kStructure, kRetainSlot, kSlot | kIndex, kRequiresStaging);
   add_kind(Target::kStructure, kDropStaging, 0, kRequiresStaging);
   add_kind(Target::kStructure, kDropSlotTables, kSlot);
   add_kind(Target::kStructure, kDeleteAllKeys, 0);

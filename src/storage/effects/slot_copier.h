@@ -110,6 +110,7 @@ class SlotCopier {
   void prepare_publication(const Effect& effect);
   void forward_to_slot_receiver(const Effect& effect);
   void forward_to_state_receiver(const Effect& effect);
+  void move_progress(TableId source_id, TableId destination_id);
   // Forgets the progress of the values in the tables that satisfy `is_dropped`.
   void drop_progress(const std::function<bool(TableId)>& is_dropped);
   void mark_broken(std::string reason);

@@ -166,6 +166,7 @@ void SlotCopier::prepare_publication(const Effect& effect) {
 void SlotCopier::forward_to_slot_receiver(const Effect& effect) {
   const bool replaces_slot =
       effect.kind == EffectKind::kPublishStagedSlot || effect.kind == EffectKind::kDropSlotTables ||
+      (effect.kind == EffectKind::kRetainSlot && effect.index == 0) ||
       (effect.kind == EffectKind::kSetSlotStatus && !can_hold_keys(effect.status.state));
   if (effect.kind == EffectKind::kDeleteAllKeys) {
     forward_to_state_receiver(effect);
@@ -176,7 +177,8 @@ void SlotCopier::forward_to_slot_receiver(const Effect& effect) {
   }
 }
 
-// The receiver holds a subset of each table, so it can repeat any effect that only drops tables.
+// The receiver holds a subset of each table, so it can repeat any effect that only drops or moves
+// tables.
 void SlotCopier::forward_to_state_receiver(const Effect& effect) {
   bool is_forwarded = phase_ > Phase::kSlotStatuses;
   switch (effect.kind) {
@@ -189,6 +191,9 @@ void SlotCopier::forward_to_state_receiver(const Effect& effect) {
       if (!can_hold_keys(effect.status.state)) {
         drop_progress([&](TableId id) { return id == TableId{effect.slot}; });
       }
+      break;
+    case EffectKind::kRetainSlot:
+      move_progress({effect.slot, StagingId{effect.index}}, {effect.slot, effect.staging_id});
       break;
     case EffectKind::kDeleteAllKeys:
       drop_progress([](TableId id) { return !id.staging_id; });
@@ -207,6 +212,19 @@ void SlotCopier::forward_to_state_receiver(const Effect& effect) {
   }
   if (is_forwarded) {
     encode_effect(effect, backlog_);
+  }
+}
+
+void SlotCopier::move_progress(TableId source_id, TableId destination_id) {
+  for (ProgressMap* values : {&partial_values_, &moved_values_}) {
+    const std::tuple first_key(source_id, std::string_view());
+    for (auto value = values->lower_bound(first_key);
+         value != values->end() && std::get<TableId>(value->first) == source_id;
+         value = values->lower_bound(first_key)) {
+      ProgressMap::node_type node = values->extract(value);
+      std::get<TableId>(node.key()) = destination_id;
+      values->insert(std::move(node));
+    }
   }
 }
 

@@ -24,6 +24,22 @@ void set_slot_status(KeyspaceState& state, Slot slot, const SlotStatus& status) 
   state.tables.set_slot_status(slot, status);
 }
 
+void move_table(TableStore& tables, TableId source_id, TableId destination_id) {
+  tables.attach_table(destination_id, tables.detach_table(source_id));
+}
+
+bool retain_slot(KeyspaceState& state, const Effect& effect) {
+  const TableId source_id{effect.slot, StagingId{effect.index}};
+  const TableId retained_id{effect.slot, effect.staging_id};
+  if (state.tables.find_table(retained_id) != nullptr) {
+    return false;
+  }
+  move_table(state.tables, source_id, retained_id);
+  state.undo_log.record_action(
+      [&state, source_id, retained_id] { move_table(state.tables, retained_id, source_id); });
+  return true;
+}
+
 void drop_staging(KeyspaceState& state, StagingId staging_id) {
   for (const Slot slot : state.tables.list_staged_slots(staging_id)) {
     drop_table(state, {slot, staging_id});
@@ -207,6 +223,9 @@ MutationOutcome apply_structural_effect(KeyspaceState& state, const Effect& effe
       publish_staged_slot(state, effect, conflicts);
       state.wait_queues.signal_slot(effect.slot);
       break;
+    case EffectKind::kRetainSlot:
+      return retain_slot(state, effect) ? MutationOutcome::kApplied
+                                        : MutationOutcome::kInapplicable;
     case EffectKind::kDropStagedSlot:
       drop_table(state, {effect.slot, effect.staging_id});
       break;

@@ -119,7 +119,9 @@ class UndoLog {
     GarbageQueue garbage;
   };
 
-  DroppedData& get_dropped_data(StagingId origin) { return origin ? staged_ : served_; }
+  DroppedData& get_dropped_data(StagingId origin) {
+    return origin && !is_retained(origin) ? staged_ : served_;
+  }
   // Like discard_object, but frees an inline entry at once, while it is still in the cache.
   void release_object(StagingId origin, Entry* entry);
   template <typename Object>

@@ -80,7 +80,8 @@ KeyCounters TableStore::get_staging_counters(StagingId staging_id) const {
 
 void TableStore::update_staging_counters(StagingId staging_id, KeyCounters removed,
                                          KeyCounters added) {
-  staged_bytes_ += added.memory_bytes - removed.memory_bytes;
+  (is_retained(staging_id) ? retained_bytes_ : staged_bytes_) +=
+      added.memory_bytes - removed.memory_bytes;
   KeyCounters& counters = staging_counters_[staging_id];
   counters -= removed;
   counters += added;

@@ -57,7 +57,8 @@ class TableStore {
 
   const KeyCounters& get_served_counters() const { return served_counters_; }
   KeyCounters get_staging_counters(StagingId staging_id) const;
-  uint64_t get_staged_bytes() const { return staged_bytes_; }
+  uint64_t get_staged_bytes() const { return staged_bytes_; }  // Excludes retained areas.
+  uint64_t get_retained_bytes() const { return retained_bytes_; }
   const SlotSummaryTree& get_summary_tree() const { return summary_tree_; }
   SlotSummary summarize_slot(Slot slot) const;
 
@@ -184,6 +185,7 @@ class TableStore {
 
   std::vector<EntryTable*> served_tables_{kSlotCount};
   KeyCounters served_counters_;
+  uint64_t retained_bytes_ = 0;
   mutable SlotSummaryTree summary_tree_;
   mutable UnixTime latest_marked_deadline_ = UnixTime::min();
   mutable std::list<ExpiryForecast> forecasts_;

@@ -155,11 +155,14 @@ void expect_equal_contents(Keyspace& keyspace, const KeyspaceModel& model, Rando
   }
   EXPECT_EQ(reader.count_keys(), served_keys.size());
   uint64_t staged_bytes = 0;
+  uint64_t retained_bytes = 0;
   for (const auto& [staging_id, key_count] : staged_key_counts) {
     EXPECT_EQ(keyspace.get_staging_counters(staging_id).key_count, key_count);
-    staged_bytes += keyspace.get_staging_counters(staging_id).memory_bytes;
+    (is_retained(staging_id) ? retained_bytes : staged_bytes) +=
+        keyspace.get_staging_counters(staging_id).memory_bytes;
   }
   EXPECT_EQ(keyspace.get_memory_usage().staged_bytes, staged_bytes);
+  EXPECT_EQ(keyspace.get_memory_usage().retained_bytes, retained_bytes);
   EXPECT_EQ(keyspace.get_records(), model.records);
 }
 

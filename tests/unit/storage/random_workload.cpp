@@ -241,12 +241,14 @@ void RandomWorkload::run_structural_operation() {
   const Slot slot = get_slot(random_.draw_below(kSlotTagCount));
   const std::string record_name(random_.draw_below(4), 'r');
   const uint64_t choice = random_.draw_below(16);
-  if (choice < 3) {
+  if (choice == 15) {
+    retain_slot(slot);
+  } else if (choice < 3) {
     set_slot_state(slot, static_cast<SlotState>(random_.draw_below(4)));
   } else if (choice < 10 && model_.statuses[slot].state == SlotState::kStable) {
     publish_slot(slot);
   } else if (choice == 10) {
-    const StagingId staging_id = draw_staging_id();
+    const StagingId staging_id = draw_unserved_id();
     keyspace_.drop_staging(staging_id);
     std::erase_if(model_.values,
                   [&](const auto& item) { return item.first.staging_id == staging_id; });
@@ -270,8 +272,29 @@ void RandomWorkload::set_slot_state(Slot slot, SlotState state) {
   }
 }
 
+void RandomWorkload::retain_slot(Slot slot) {
+  if (keyspace_.get_slot_counters(slot, kRetainedId).key_count > 0) {
+    return;
+  }
+  const StagingId source_id = random_.draw_boolean(0.3) ? draw_staging_id() : StagingId{};
+  if (!source_id) {
+    // The model has already erased the expired keys and fields, which a retained table would keep.
+    set_slot_state(slot, SlotState::kStable);
+    while (keyspace_.reclaim_expired_keys(model_.now, 100)) {
+    }
+  }
+  keyspace_.retain_slot(slot, source_id, kRetainedId);
+  for (const auto& [key, value] : std::exchange(model_.values, {})) {
+    const bool is_moved = key.staging_id == source_id && compute_slot(key.name) == slot;
+    model_.values[{is_moved ? kRetainedId : key.staging_id, key.name}] = value;
+  }
+  if (!source_id) {
+    set_slot_state(slot, SlotState::kAbsent);
+  }
+}
+
 void RandomWorkload::publish_slot(Slot slot) {
-  const StagingId staging_id = draw_staging_id();
+  const StagingId staging_id = draw_unserved_id();
   const auto policy = static_cast<MergePolicy>(random_.draw_below(2));
   keyspace_.publish_staged_slot(staging_id, slot, policy, model_.now);
   for (const auto old_values = model_.values; const auto& [key, value] : old_values) {

@@ -26,6 +26,13 @@ class RandomWorkload {
   StagingId draw_staging_id() { return {1 + random_.draw_below(2)}; }
 
  private:
+  static constexpr StagingId kRetainedId{kRetainedStagingBit | 1};
+
+  StagingId draw_unserved_id() {
+    return random_.draw_boolean(0.3) ? kRetainedId : draw_staging_id();
+  }
+  void retain_slot(Slot slot);
+
   // One key, and a copy of its model value that the operation updates.
   struct Operand {
     KeyWriter& writer;

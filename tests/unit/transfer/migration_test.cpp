@@ -578,7 +578,7 @@ TEST_F(MigrationTest, RetiredShardAcceptsNoSlots) {
             "the target shard is being removed from the cluster");
 }
 
-TEST_F(MigrationTest, RemovalOfTargetConfirmsHandoff) {
+TEST_F(MigrationTest, RemovalOfTargetEndsHandoff) {
   cluster.packet_filter = make_drop_filter<DecisionConfirmation>();
   ASSERT_EQ(start_migration(0, 0), "OK");
   cluster.run_for(1s);
