@@ -157,6 +157,14 @@ struct EventFlagsCodec {
   }
 };
 
+struct SlotSetCodec {
+  static constexpr std::string_view kValueName = "SLOTS";
+  static std::string format_value(const SlotSet& slots) { return format_slot_set(slots); }
+  static Result<SlotSet> parse_value(std::string_view text) {
+    return text.empty() ? SlotSet{} : parse_slot_set(text);
+  }
+};
+
 enum class Mutability : uint8_t { kStartup, kRuntime };
 
 // `get_field` returns a reference into a const or mutable NodeSettings. `update_dependents` runs
@@ -283,6 +291,9 @@ std::vector<SettingSpec> build_settings_table() {
       define_setting<DurationCodec>("migration-freeze-timeout-ms", kRuntime,
           FIELD(transfer.freeze_timeout),
           "A source resumes writes, and tries again later, unless its target prepares in this time"),
+      define_setting<SlotSetCodec>("debug-paused-handoff-slots", kRuntime,
+          FIELD(transfer.paused_handoff_slots),
+          "For tests only: a migration with one of these slots stays frozen before its handoff"),
       define_setting<SizeCodec<kKiB, 32 * kMiB>>("migration-window-size", kRuntime,
           FIELD(transfer.max_window_bytes),
           "Limit on the migration data that one target has not acknowledged"),

@@ -144,11 +144,11 @@ Admission route_while_not_serving(const AdmissionState& state,
              : route_from_unavailable_node(state, requirements, progress);
 }
 
-// A primary's redirect during a handoff would only come back. So it waits longer if the handoff
-// ends by itself, which a broken link or a failover can delay.
+// A primary's redirect during a handoff would only come back. So it waits longer, because a broken
+// link or a failover can delay the handoff.
 Duration get_move_timeout(const AdmissionState& state, const std::optional<SlotMove>& move) {
   const NodeSettings& settings = state.settings;
-  return move && !move->awaits_operator && state.serving_state == ServingState::kPrimary
+  return move && state.serving_state == ServingState::kPrimary
              ? std::max(settings.slot_move_timeout, settings.unavailable_timeout)
              : settings.slot_move_timeout;
 }

@@ -114,7 +114,7 @@ void ImportSupervisor::check_awaited_migration(const ImportJob& job,
                          staged_bytes, migration.offered_bytes, budget.get_staging_limit(),
                          budget_bytes));
   }
-  // A manual migration can wait for its operator indefinitely, and a queued one for an idle import.
+  // A queued migration can wait indefinitely for an idle import.
   ImportSession& session = sessions_.get_session(job);
   const bool has_usage_changed = std::exchange(session.observed_used_bytes,
                                                budget.get_used_bytes()) != budget.get_used_bytes();
@@ -127,26 +127,22 @@ void ImportSupervisor::check_awaited_migration(const ImportJob& job,
                     }));
   const bool has_progress =
       !may_await_budget || has_usage_changed || preparer_.delays_migration(migration) ||
-      context_.jobs.incoming.find_record(std::mem_fn(&IncomingMigration::is_in_progress));
+      context_.jobs.incoming.find_record(std::mem_fn(&IncomingMigration::has_reservation));
   const Duration timeout = context_.config.import_idle_timeout;
-  if (has_progress && !migration.is_manual) {
+  if (has_progress) {
     session.last_progress_time = context_.environment.now;
   }
   if (context_.poll_deadline(session.last_progress_time + timeout) && can_roll_back(job)) {
     context_.request_wakeup(context_.environment.now);
-    roll_back_job(
-        job,
-        migration.is_manual
-            ? format_text("a manual migration of its slots did not end within {} ms", timeout / 1ms)
-            : format_text("its slots got no share of import_budget_bytes={} within {} ms",
-                          budget_bytes, timeout / 1ms));
+    roll_back_job(job, format_text("its slots got no share of import_budget_bytes={} within {} ms",
+                                   budget_bytes, timeout / 1ms));
   }
 }
 
 void ImportSupervisor::resolve_budget_deadlock() {
   const JobTable& jobs = context_.jobs;
   if (context_.budget.is_freeing_memory() ||
-      jobs.incoming.find_record(std::mem_fn(&IncomingMigration::is_in_progress))) {
+      jobs.incoming.find_record(std::mem_fn(&IncomingMigration::has_reservation))) {
     return;  // Space is about to become available.
   }
   const ImportJob* youngest = nullptr;

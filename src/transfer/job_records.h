@@ -68,15 +68,19 @@ struct SlotRecords {
   MessageDependencies message_dependencies;
 };
 
+// Occupies the position of a field that format version 3 and earlier used for stepped migrations.
+struct RetiredField {
+  uint8_t value = 0;
+};
+
+// Earlier format versions also stored 0, before the first attempt, and 3, which is like kFrozen.
 enum class SourceState : uint8_t {
-  kAnnounced,  // SETSLOT IMPORTING has run on the target. Waits for SETSLOT MIGRATING.
-  kCopying,
-  kFrozen,    // Writes have stopped and the last chunk is sent.
-  kPrepared,  // Frozen, and the target has prepared. Waits for SETSLOT NODE.
-  kDecided,   // Waits for the target's confirmation.
+  kCopying = 1,
+  kFrozen = 2,   // Writes have stopped and the last chunk is sent.
+  kDecided = 4,  // Waits for the target's confirmation.
   // From format version 3, precedes a handoff's kDecided. Frozen, and cannot roll back. So no log
   // holds the deletion of keys whose copy a later primary may tell the target to drop.
-  kApproved,
+  kApproved = 5,
 };
 
 struct OutgoingMigration {
@@ -89,34 +93,28 @@ struct OutgoingMigration {
   ShardId peer_shard_id;
   UnixTime create_time;
   UnixTime update_time;
-  SourceState state = SourceState::kAnnounced;
+  SourceState state = SourceState::kCopying;
   MigrationId request_id;  // Nonzero if the target asked for the slots.
-  bool is_manual = false;  // Stops in kPrepared.
-  SlotEpoch epoch;         // Of all the slots after the handoff.
-  uint64_t attempt = 0;    // The pair (recovery epoch, starts of the copy in it), packed as a term.
+  RetiredField retired;
+  SlotEpoch epoch;       // Of all the slots after the handoff.
+  uint64_t attempt = 0;  // The pair (recovery epoch, starts of the copy in it), packed as a term.
   MigrationDecision decision;
   SlotRecords slot_records;        // Their only copy, from the handoff until the target activates.
   bool has_retained_keys = false;  // Handed off, with the keys in get_retained_id(number).
 
   bool can_roll_back() const { return state < SourceState::kDecided; }
   bool is_decided() const { return state == SourceState::kDecided; }
-  bool is_frozen() const {
-    return state == SourceState::kFrozen || state == SourceState::kPrepared ||
-           state == SourceState::kApproved;
-  }
+  bool is_frozen() const { return state >= SourceState::kFrozen && !is_decided(); }
   bool is_valid() const { return state <= SourceState::kApproved; }
 };
 
+// Earlier format versions also stored 1, before the first attempt.
 enum class TargetState : uint8_t {
-  kRequested,  // Asks the source to offer the slots.
-  kAnnounced,  // Waits for SETSLOT MIGRATING on the source.
-  kQueued,     // Waits for the import budget.
-  kReceiving,
-  kPrepared,  // Holds the frozen slots' exact contents. Only the source can end this state.
+  kRequested = 0,  // Asks the source to offer the slots.
+  kQueued = 2,     // Waits for the import budget.
+  kReceiving = 3,
+  kPrepared = 4,  // Holds the frozen slots' exact contents. Only the source can end this state.
 };
-
-// A SETSLOT step that ran on the target, and that the source has to carry out.
-enum class RequestedStep : uint8_t { kNone, kCommit, kRollBack };
 
 struct IncomingMigration {
   JobNumber number;
@@ -126,9 +124,9 @@ struct IncomingMigration {
   UnixTime create_time;
   UnixTime update_time;
   TargetState state = TargetState::kRequested;
-  RequestedStep requested_step = RequestedStep::kNone;
+  RetiredField first_retired;
   std::optional<JobNumber> import_number;  // The import that ends together with this migration.
-  bool is_manual = false;
+  RetiredField second_retired;
   SlotEpoch epoch;
   uint64_t attempt = 0;
   uint64_t offered_bytes = 0;
@@ -136,13 +134,8 @@ struct IncomingMigration {
   uint64_t chunk_count = 0;     // Staged in this attempt.
   uint64_t digest = 0;          // Of those chunks.
 
-  // Whether the job holds a reservation that it will release without an operator's step.
-  bool is_in_progress() const {
-    return state == TargetState::kReceiving || (state == TargetState::kPrepared && !is_manual);
-  }
-  bool is_valid() const {
-    return state <= TargetState::kPrepared && requested_step <= RequestedStep::kRollBack;
-  }
+  bool has_reservation() const { return state >= TargetState::kReceiving; }
+  bool is_valid() const { return state <= TargetState::kPrepared; }
 };
 
 // Keys in get_retained_id(number) that no migration will delete. A recovery plan can serve them

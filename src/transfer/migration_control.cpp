@@ -9,9 +9,10 @@
 namespace slotkv {
 namespace {
 
-// How long a step waits for news that it does not depend on: gossip, or the confirmation of an
-// abort.
-constexpr Duration kPropagationTimeout = 1s;
+// How long CLUSTER SETSLOT NODE waits for gossip to report a new owner.
+constexpr Duration kGossipTimeout = 3s;
+// How long CLUSTER SETSLOT STABLE waits for the target to confirm a rollback.
+constexpr Duration kRollbackConfirmationTimeout = 1s;
 
 // Indexed by MigrationOutcome, SourceState and TargetState.
 constexpr std::array kOutcomeNames = {"success", "failed", "cancelled"};
@@ -72,7 +73,7 @@ Status MigrationControl::start_migrations(std::span<const MigrationRequest> requ
   }
   SLOTKV_RETURN_IF_ERROR(source_.check_can_migrate(all_slots, requests.size()));
   for (const MigrationRequest& request : requests) {
-    source_.start_attempt(source_.create_job(request.slots, request.target, /*is_manual=*/false));
+    source_.start_job(request.slots, request.target);
   }
   return {};
 }
@@ -97,6 +98,9 @@ std::vector<MigrationSummary> MigrationControl::list_migrations() const {
     summaries.push_back(summarize_job(job, /*is_outgoing=*/true, shard_id,
                                       kSourceStateNames[static_cast<size_t>(job.state)]));
     summaries.back().pending_bytes = source_.get_pending_bytes(job);
+    if (source_.is_handoff_paused(job)) {
+      summaries.back().message = "paused by debug-paused-handoff-slots";
+    }
     // A handoff is reported as a success only once the target serves.
     if (job.is_decided() && !job.decision.is_handoff()) {
       add_decision(summaries.back(), job.decision);
@@ -141,91 +145,53 @@ bool MigrationControl::remove_slot_group(std::string_view name) {
   return !extract_slot_groups(context_.keyspace, slots).empty();
 }
 
-bool MigrationControl::is_leaving_manually(Slot slot) const {
-  const OutgoingMigration* job = context_.jobs.find_outgoing(make_slot_set(slot));
-  return job != nullptr && job->is_manual;
-}
-
-Result<StepProgress> MigrationControl::set_slot_importing(Slot slot, ShardId source,
-                                                          WaitTime waited) {
-  if (const IncomingMigration* job = context_.jobs.find_incoming(make_slot_set(slot))) {
-    if (job->peer_shard_id != source) {
-      return describe_other_migration(slot);
-    }
-    // Waiting for the source's offer lets SETSLOT STABLE on the source roll back both sides.
-    return job->state == TargetState::kRequested ? StepProgress::kPending : StepProgress::kDone;
-  }
+Result<StepProgress> MigrationControl::set_slot_importing(Slot slot, ShardId source, WaitTime) {
   const ShardId owner = context_.find_owner(slot);
   if (owner == context_.environment.shard_id) {
     return make_error("I'm already the owner of hash slot {}", slot.value);
   }
-  if (waited) {
-    return describe_ended_migration(slot);
-  }
   if (owner != source) {
     return make_error("The source node is not the owner of hash slot {}", slot.value);
   }
-  target_.request_slots(make_slot_set(slot), source, std::nullopt);
-  return StepProgress::kPending;
+  SLOTKV_RETURN_IF_ERROR(context_.check_accepts_slots());
+  return StepProgress::kDone;
 }
 
 Result<StepProgress> MigrationControl::set_slot_migrating(Slot slot, ShardId target,
                                                           WaitTime waited) {
-  const SlotSet slots = make_slot_set(slot);
-  const OutgoingMigration* job = context_.jobs.find_outgoing(slots);
-  if (!job && waited) {
-    if (context_.find_owner(slot) == target) {
-      return StepProgress::kDone;
+  const MigrationRequest request{make_slot_set(slot), target};
+  if (const OutgoingMigration* job = context_.jobs.find_outgoing(request.slots)) {
+    if (job->peer_shard_id != target) {
+      return describe_other_migration(slot);
     }
-    return describe_ended_migration(slot);
+    return StepProgress::kPending;
   }
-  if (!job) {
-    SLOTKV_RETURN_IF_ERROR(source_.check_not_reserved(slots));
-    if (!serves_all_slots(slots)) {
-      return make_error("I'm not the owner of hash slot {}", slot.value);
-    }
-    if (target == context_.environment.shard_id) {
-      return Error{"Target node is myself"};
-    }
-    SLOTKV_RETURN_IF_ERROR(source_.check_can_migrate(slots));
-    job = &source_.create_job(slots, target, /*is_manual=*/true);
+  if (waited) {
+    return context_.find_owner(slot) == target ? await_activation(slot, waited)
+                                               : describe_ended_migration(slot);
   }
-  if (job->peer_shard_id != target || (!job->is_manual && !waited)) {
-    return describe_other_migration(slot);
+  if (context_.keyspace.get_slot_state(slot) == SlotState::kAbsent) {
+    return make_error("I'm not the owner of hash slot {}", slot.value);
   }
-  if (job->state == SourceState::kAnnounced) {
-    source_.start_attempt(*job);
-  }
-  return job->state == SourceState::kPrepared ? StepProgress::kDone : StepProgress::kPending;
+  SLOTKV_RETURN_IF_ERROR(start_migrations({&request, 1}));
+  return StepProgress::kPending;
 }
 
 Result<StepProgress> MigrationControl::set_slot_owner(Slot slot, ShardId owner, WaitTime waited) {
   const ShardId local_shard_id = context_.environment.shard_id;
   const ShardId current_owner = context_.find_owner(slot);
   if (current_owner == owner) {
-    const OutgoingMigration* job = find_unconfirmed_decision(slot);
-    return job && job->decision.is_handoff() ? StepProgress::kPending : StepProgress::kDone;
+    return await_activation(slot, waited);
   }
-  SLOTKV_RETURN_IF_ERROR(source_.check_whole_groups(make_slot_set(slot)));
   if (const OutgoingMigration* job = context_.jobs.find_outgoing(make_slot_set(slot))) {
     if (job->peer_shard_id != owner) {
       return describe_other_migration(slot);
     }
-    if (job->state == SourceState::kAnnounced) {
-      return describe_missing_copy(slot);
-    }
-    source_.allow_handoff(*job);
     return StepProgress::kPending;
   }
-  if (const IncomingMigration* job = context_.jobs.find_incoming(make_slot_set(slot))) {
-    if (owner != local_shard_id) {
-      return describe_other_migration(slot);
-    }
-    if (job->state <= TargetState::kAnnounced) {
-      return describe_missing_copy(slot);
-    }
-    target_.request_step(*job, RequestedStep::kCommit);
-    return StepProgress::kPending;
+  if (const IncomingMigration* job = context_.jobs.find_incoming(make_slot_set(slot));
+      job != nullptr && owner == local_shard_id) {
+    return await_source(*job, slot, waited);
   }
   // A source hands off only to a prepared target, which keeps its job until it owns the slot. So
   // only a forced recovery leaves a slot assigned to this shard without either.
@@ -251,7 +217,7 @@ Result<StepProgress> MigrationControl::set_slot_owner(Slot slot, ShardId owner, 
     return waited ? describe_ended_migration(slot) : describe_missing_copy(slot);
   }
   // Tools also send this step to uninvolved shards, which learn the new owner by gossip.
-  if (waited < kPropagationTimeout) {
+  if (waited < kGossipTimeout) {
     return StepProgress::kPending;
   }
   return describe_missing_copy(slot);
@@ -269,18 +235,17 @@ Result<StepProgress> MigrationControl::set_slot_stable(Slot slot, WaitTime waite
     return StepProgress::kPending;
   }
   if (const IncomingMigration* job = context_.jobs.find_incoming(slots)) {
-    if (job->state == TargetState::kRequested) {
-      target_.abort_job(*job, reason);
-      return StepProgress::kDone;
+    if (waited) {
+      return await_source(*job, slot, waited);
     }
-    target_.request_step(*job, RequestedStep::kRollBack);
+    target_.cancel_job(*job, reason + " on the target");
     return StepProgress::kPending;
   }
   if (const OutgoingMigration* job = find_unconfirmed_decision(slot)) {
     if (job->decision.is_handoff() && !waited) {
       return handed_off;
     }
-    return waited < kPropagationTimeout ? StepProgress::kPending : StepProgress::kDone;
+    return waited < kRollbackConfirmationTimeout ? StepProgress::kPending : StepProgress::kDone;
   }
   // The source may have decided before the target's request reached it.
   if (const std::optional<MigrationSummary> latest = find_latest_migration(slot);
@@ -304,6 +269,35 @@ bool MigrationControl::serves_all_slots(const SlotSet& slots) const {
     const SlotState state = context_.keyspace.get_slot_status(slot).state;
     return state == SlotState::kStable || state == SlotState::kMigrating;
   });
+}
+
+Result<StepProgress> MigrationControl::await_activation(Slot slot, WaitTime waited) const {
+  const OutgoingMigration* job = context_.jobs.outgoing.find_record([&](const auto& candidate) {
+    return candidate.is_decided() && candidate.decision.is_handoff() &&
+           candidate.slots.contains(slot);
+  });
+  if (job == nullptr) {
+    return StepProgress::kDone;
+  }
+  const Duration timeout = context_.config.migration_timeout;
+  if (waited > timeout && context_.environment.shard_time - job->update_time > timeout) {
+    return make_error(
+        "Slot {} is handed off, but the target shard has not confirmed that for {} ms. It serves "
+        "the slot once it responds",
+        slot.value, timeout / 1ms);
+  }
+  return StepProgress::kPending;
+}
+
+Result<StepProgress> MigrationControl::await_source(const IncomingMigration& job, Slot slot,
+                                                    WaitTime waited) const {
+  const Duration timeout = context_.config.migration_timeout;
+  if (job.state == TargetState::kPrepared && waited > timeout &&
+      context_.environment.shard_time - job.update_time > timeout) {
+    return make_error("The source shard has not decided the migration of slot {} for {} ms",
+                      slot.value, timeout / 1ms);
+  }
+  return StepProgress::kPending;
 }
 
 const OutgoingMigration* MigrationControl::find_unconfirmed_decision(Slot slot) const {

@@ -46,11 +46,9 @@ class MigrationControl {
   // Returns whether this shard had the group.
   bool remove_slot_group(std::string_view name);
 
-  // Whether `slot` is leaving in a job that only a CLUSTER SETSLOT step can end.
-  bool is_leaving_manually(Slot slot) const;
-
-  // The steps of CLUSTER SETSLOT. `waited` is absent in a command's first call, and is the time
-  // since then in each repetition.
+  // The forms of CLUSTER SETSLOT. MIGRATING runs a whole migration of `slot`, and STABLE cancels
+  // one. IMPORTING only validates, and NODE only checks the owner. `waited` is absent in a
+  // command's first call, and is the time since then in each repetition.
   using WaitTime = std::optional<Duration>;
   Result<StepProgress> set_slot_importing(Slot slot, ShardId source, WaitTime waited);
   Result<StepProgress> set_slot_migrating(Slot slot, ShardId target, WaitTime waited);
@@ -62,6 +60,9 @@ class MigrationControl {
   // than this shard, may have lost the handoff. It deletes its keys once this shard serves `slot`.
   bool may_source_have_keys(Slot slot) const;
   bool serves_all_slots(const SlotSet& slots) const;
+  // These two wait for the other shard's part of a handoff, for at most the migration timeout.
+  Result<StepProgress> await_activation(Slot slot, WaitTime waited) const;
+  Result<StepProgress> await_source(const IncomingMigration& job, Slot slot, WaitTime waited) const;
   const OutgoingMigration* find_unconfirmed_decision(Slot slot) const;
   std::optional<MigrationSummary> find_latest_migration(Slot slot) const;
   // Explains why the latest migration of `slot` ended before a step was done.

@@ -14,8 +14,6 @@ namespace slotkv {
 namespace {
 
 constexpr uint64_t kMaxAttemptCount = 16;
-// A manual job stops the writes of its slot for at most this long under one primary.
-constexpr Duration kManualHandoffTimeout = 30s;
 constexpr Duration kCommitPollInterval = 1ms;
 
 // The value is the recovery epoch in which the target was last seen prepared, unless that is zero.
@@ -95,8 +93,7 @@ Status MigrationSource::check_not_reserved(const SlotSet& slots) const {
   return {};
 }
 
-const OutgoingMigration& MigrationSource::create_job(SlotSet slots, ShardId target, bool is_manual,
-                                                     MigrationId request_id) {
+void MigrationSource::start_job(SlotSet slots, ShardId target, MigrationId request_id) {
   SlotEpoch highest_epoch;
   for (const Slot slot : slots.list_slots()) {
     const SlotStatus& status = context_.keyspace.get_slot_status(slot);
@@ -107,15 +104,14 @@ const OutgoingMigration& MigrationSource::create_job(SlotSet slots, ShardId targ
   // one.
   const uint64_t epoch_step =
       1 + get_first_term(get_epoch_sequence(get_recovery_epoch(context_.environment.primary_term)));
-  return context_.jobs.outgoing.store_record({.number = context_.jobs.allocate_number(),
-                                              .id = {context_.random() | 1},
-                                              .slots = std::move(slots),
-                                              .peer_shard_id = target,
-                                              .create_time = context_.environment.shard_time,
-                                              .update_time = context_.environment.shard_time,
-                                              .request_id = request_id,
-                                              .is_manual = is_manual,
-                                              .epoch = highest_epoch + epoch_step});
+  start_attempt(context_.jobs.outgoing.store_record({.number = context_.jobs.allocate_number(),
+                                                     .id = {context_.random() | 1},
+                                                     .slots = std::move(slots),
+                                                     .peer_shard_id = target,
+                                                     .create_time = context_.environment.shard_time,
+                                                     .update_time = context_.environment.shard_time,
+                                                     .request_id = request_id,
+                                                     .epoch = highest_epoch + epoch_step}));
 }
 
 void MigrationSource::restart_copy(const OutgoingMigration& job, const std::string& reason) {
@@ -141,34 +137,6 @@ void MigrationSource::start_attempt(const OutgoingMigration& job) {
   replace_session(job);
 }
 
-void MigrationSource::allow_handoff(const OutgoingMigration& job) {
-  if (job.state == SourceState::kPrepared) {
-    Status status = check_preparation_current(context_, job);
-    if (status) {
-      status = check_target_prepared(job);
-    }
-    if (status) {
-      return approve_handoff(job);
-    }
-    restart_copy(job, status.get_error().message);
-  }
-  if (job.is_manual) {
-    context_.jobs.outgoing.modify_record(
-        job, [](OutgoingMigration& record) { record.is_manual = false; });
-  }
-}
-
-Status MigrationSource::check_target_prepared(const OutgoingMigration& job) {
-  const Session& session = get_session(job);
-  // A target with one voter sends no progress, so only gossip reports its recovery.
-  const ShardRecord* target = context_.cluster_map.find_shard(job.peer_shard_id);
-  const RecoveryEpoch mapped_epoch = get_recovery_epoch(target != nullptr ? target->term : 0);
-  if (session.prepared_target_epoch < std::max(session.target_epoch, mapped_epoch)) {
-    return Error{"the target shard has had a forced recovery"};
-  }
-  return {};
-}
-
 void MigrationSource::approve_handoff(const OutgoingMigration& job) {
   if (const Status status = check_slots_undisputed(context_, job); !status) {
     return decide_job(job, MigrationOutcome::kFailed, status.get_error().message);
@@ -176,11 +144,7 @@ void MigrationSource::approve_handoff(const OutgoingMigration& job) {
   if (const Status status = check_fingerprints_fit_handoff(context_.keyspace); !status) {
     return decide_job(job, MigrationOutcome::kFailed, status.get_error().message);
   }
-  context_.jobs.outgoing.modify_record(job, [&](OutgoingMigration& record) {
-    record.state = SourceState::kApproved;
-    record.update_time = context_.environment.shard_time;
-    record.is_manual = false;
-  });
+  set_state(job, SourceState::kApproved);
   replace_session(job);
 }
 
@@ -270,16 +234,17 @@ MigrationSource::Session& MigrationSource::get_session(const OutgoingMigration& 
   if (const auto position = sessions_.find(job.number); position != sessions_.end()) {
     return position->second;
   }
-  if (job.state == SourceState::kCopying || job.state == SourceState::kFrozen) {
+  if (job.can_roll_back() && job.attempt == 0) {
+    decide_job(job, MigrationOutcome::kCancelled,
+               "CLUSTER SETSLOT MIGRATING did not follow IMPORTING before the upgrade");
+  } else if (job.can_roll_back()) {
     restart_copy(job, "the source shard has a new primary");
   }
   return replace_session(job);
 }
 
 MigrationSource::Session& MigrationSource::replace_session(const OutgoingMigration& job) {
-  return sessions_[job.number] =
-             Session{.last_contact_time = context_.environment.now,
-                     .freeze_deadline = context_.environment.now + kManualHandoffTimeout};
+  return sessions_[job.number] = Session{.last_contact_time = context_.environment.now};
 }
 
 void MigrationSource::set_state(const OutgoingMigration& job, SourceState state) {
@@ -314,7 +279,8 @@ void MigrationSource::run_timers() {
     }
     if (job.can_roll_back()) {
       run_undecided_timers(job);
-    } else if (job.state == SourceState::kApproved) {
+    }
+    if (job.state == SourceState::kApproved) {
       run_approved_timers(job);
     }
     if (job.is_decided()) {
@@ -332,32 +298,34 @@ void MigrationSource::run_undecided_timers(const OutgoingMigration& job) {
   if (const Status status = context_.check_transfers_enabled(); !status) {
     return decide_job(job, MigrationOutcome::kFailed, status.get_error().message);
   }
-  const bool awaits_operator =
-      job.state == SourceState::kAnnounced || job.state == SourceState::kPrepared;
-  if (!awaits_operator && context_.poll_deadline(session.last_contact_time + timeout)) {
+  if (context_.poll_deadline(session.last_contact_time + timeout)) {
     return decide_job(job, MigrationOutcome::kFailed, describe_timeout(context_, job));
   }
-  if (job.state == SourceState::kPrepared && context_.poll_deadline(session.freeze_deadline)) {
-    return decide_job(job, MigrationOutcome::kFailed,
-                      format_text("CLUSTER SETSLOT NODE did not follow within {} ms",
-                                  kManualHandoffTimeout / 1ms));
+  if (session.is_target_prepared && !is_handoff_paused(job)) {
+    return approve_handoff(job);
   }
-  if (job.state == SourceState::kFrozen && context_.poll_deadline(session.freeze_deadline)) {
+  if (job.state == SourceState::kFrozen && !session.is_target_prepared &&
+      context_.poll_deadline(session.freeze_deadline)) {
     resume_writes(job, session);
   }
   if (session.retry_timer.poll_timer(context_) &&
-      (awaits_operator || is_shard_discoverable(context_.keyspace, job.peer_shard_id))) {
+      is_shard_discoverable(context_.keyspace, job.peer_shard_id)) {
     context_.messenger.send_to_members(
         job.peer_shard_id,
         MigrationOffer{.id = job.id,
                        .request_id = job.request_id,
                        .slots = job.slots,
                        .epoch = job.epoch,
-                       .is_manual = job.is_manual,
                        .attempt = job.attempt,
                        .memory_bytes = sum_slot_counters(context_.keyspace, job.slots).memory_bytes,
                        .chunk_count = session.window.get_sent_count()});
   }
+}
+
+bool MigrationSource::is_handoff_paused(const OutgoingMigration& job) const {
+  const auto position = sessions_.find(job.number);
+  return position != sessions_.end() && position->second.is_target_prepared &&
+         job.slots.overlaps(context_.config.paused_handoff_slots);
 }
 
 void MigrationSource::run_approved_timers(const OutgoingMigration& job) {
@@ -436,28 +404,17 @@ void MigrationSource::handle_message(const TransferSender& sender,
   if (!job->can_roll_back()) {
     return;
   }
-  if (progress.requested_step == RequestedStep::kRollBack) {
-    return decide_job(*job, MigrationOutcome::kCancelled,
-                      "cancelled by CLUSTER SETSLOT STABLE on the target");
-  }
   if (const Status status = check_target(sender); !status) {
     return decide_job(*job, MigrationOutcome::kFailed, status.get_error().message);
-  }
-  // kAnnounced has no timeout, and the slot is unavailable while the target is prepared.
-  if (job->state == SourceState::kAnnounced && progress.attempt > job->attempt) {
-    return decide_job(*job, MigrationOutcome::kFailed,
-                      "a forced recovery has lost CLUSTER SETSLOT MIGRATING");
   }
   Session& session = get_session(*job);
   const RecoveryEpoch target_epoch = get_recovery_epoch(sender.term);
   if (target_epoch < session.target_epoch) {
     return;
   }
+  session.is_target_prepared &= target_epoch == session.target_epoch;
   session.target_epoch = target_epoch;
   handle_acknowledgement(*job, progress);
-  if (progress.requested_step == RequestedStep::kCommit && job->can_roll_back()) {
-    allow_handoff(*job);
-  }
 }
 
 Status MigrationSource::check_target(const TransferSender& target) const {
@@ -496,20 +453,16 @@ void MigrationSource::handle_acknowledgement(const OutgoingMigration& job,
         epoch != RecoveryEpoch{}) {
       context_.keyspace.set_record(make_epoch_record_name(job), encode_value(epoch.value));
     }
-    if (job.is_manual) {
-      set_state(job, SourceState::kPrepared);
-      const RecoveryEpoch target_epoch = session.target_epoch;
-      replace_session(job).prepared_target_epoch = target_epoch;
-    } else {
-      approve_handoff(job);
-    }
+    session.is_target_prepared = true;
   }
 }
 
 void MigrationSource::handle_message(const TransferSender&, const MigrationRefusal& refusal) {
   const OutgoingMigration* job = context_.jobs.outgoing.find_by_id(refusal.id);
   if (job && job->can_roll_back()) {
-    decide_job(*job, MigrationOutcome::kFailed, refusal.reason);
+    decide_job(*job,
+               refusal.is_cancellation ? MigrationOutcome::kCancelled : MigrationOutcome::kFailed,
+               refusal.reason);
   }
 }
 
@@ -523,9 +476,6 @@ void MigrationSource::handle_message(const TransferSender&,
 
 Status MigrationSource::check_pull_request(const PullRequest& request) const {
   SLOTKV_RETURN_IF_ERROR(check_whole_groups(request.slots));
-  if (request.is_manual) {
-    return check_not_reserved(request.slots);
-  }
   // Both still hold at the handoff, since no import publishes slots that are migrating.
   SLOTKV_RETURN_IF_ERROR(
       check_import_not_committed(context_.keyspace, request.import_id, request.slots));
@@ -547,16 +497,11 @@ void MigrationSource::handle_message(const TransferSender& sender, const PullReq
         sender.shard_id, PullRefusal{request.request_id, status.get_error().message});
   }
   if (const Status status = check_can_migrate(request.slots); !status) {
-    const OutgoingMigration* conflict = context_.jobs.find_outgoing(request.slots);
-    const bool is_temporary = conflict && !conflict->is_manual && !request.is_manual;
+    const bool is_temporary = context_.jobs.find_outgoing(request.slots) != nullptr;
     return context_.messenger.send_to_primary(
         sender.shard_id, PullRefusal{request.request_id, status.get_error().message, is_temporary});
   }
-  const OutgoingMigration& job =
-      create_job(request.slots, sender.shard_id, request.is_manual, request.request_id);
-  if (!request.is_manual) {
-    start_attempt(job);
-  }
+  start_job(request.slots, sender.shard_id, request.request_id);
 }
 
 }  // namespace slotkv

@@ -24,13 +24,8 @@ class MigrationSource {
   Status check_whole_groups(const SlotSet& slots) const;
   // A target serves the slots that it receives, so only an import may pull reserved ones.
   Status check_not_reserved(const SlotSet& slots) const;
-  // Creates a job in kAnnounced for owned `slots` that have passed check_can_migrate.
-  const OutgoingMigration& create_job(SlotSet slots, ShardId target, bool is_manual,
-                                      MigrationId request_id = {});
-  // Starts the copy from the beginning.
-  void start_attempt(const OutgoingMigration& job);
-  // Lets a manual job hand its slots off as soon as the target has prepared.
-  void allow_handoff(const OutgoingMigration& job);
+  // Starts to copy owned `slots` that have passed check_can_migrate.
+  void start_job(SlotSet slots, ShardId target, MigrationId request_id = {});
   // Hands the slots off or resumes serving them. `job` must be undecided.
   void decide_job(const OutgoingMigration& job, MigrationOutcome outcome, std::string reason);
   // See TransferManager.
@@ -39,6 +34,8 @@ class MigrationSource {
 
   // The data that is read or forwarded, but not acknowledged.
   uint64_t get_pending_bytes(const OutgoingMigration& job) const;
+  // See TransferConfig::paused_handoff_slots.
+  bool is_handoff_paused(const OutgoingMigration& job) const;
 
   // Forgets all volatile state, when the node's role or term changes.
   void reset_sessions() { sessions_.clear(); }
@@ -59,20 +56,22 @@ class MigrationSource {
   struct Session {
     MonotonicTime last_contact_time;
     TransferRetryTimer retry_timer;
-    bool is_accepted = false;  // The target has reserved its budget.
+    bool is_accepted = false;         // The target has reserved its budget.
+    bool is_target_prepared = false;  // It has acknowledged the latest seal.
     bool is_target_busy = false;
     uint64_t target_bytes_per_second = kUnlimitedRate;
-    RecoveryEpoch target_epoch;           // The latest in the target's progress messages.
-    RecoveryEpoch prepared_target_epoch;  // In which the target has acknowledged the latest seal.
+    RecoveryEpoch target_epoch;  // The latest in the target's progress messages.
     std::unique_ptr<SlotCopier> copier;
     ChunkWindow window;
     // Once this many chunks are acknowledged, the target is at most one round trip behind.
     std::optional<uint64_t> catch_up_chunk_count;
-    MonotonicTime freeze_deadline;  // Ends kFrozen or kPrepared.
+    MonotonicTime freeze_deadline;  // Ends kFrozen.
     unsigned freeze_timeout_count = 0;
     std::optional<uint64_t> approval_index;  // The log has the entry of kApproved by this index.
   };
 
+  // Starts the copy from the beginning.
+  void start_attempt(const OutgoingMigration& job);
   void restart_copy(const OutgoingMigration& job, const std::string& reason);
   // Restarts the copy if an earlier primary was running it.
   Session& get_session(const OutgoingMigration& job);
@@ -84,8 +83,6 @@ class MigrationSource {
   Status check_pull_request(const PullRequest& request) const;
   // Fails if the shard of `target` cannot take over the slots of `job`.
   Status check_target(const TransferSender& target) const;
-  // Fails if a forced recovery of the target may have lost the copy that it has prepared.
-  Status check_target_prepared(const OutgoingMigration& job);
   void set_state(const OutgoingMigration& job, SourceState state);
   void change_slot_states(const SlotSet& slots, SlotState from, SlotState to);
 

@@ -24,7 +24,7 @@ class HandoffLimiter {
     for (const OutgoingMigration& job : context.jobs.outgoing.get_records()) {
       if (job.is_decided() && job.decision.is_handoff()) {
         ++unconfirmed_counts_[job.peer_shard_id];
-      } else if (job.is_frozen() && !job.is_manual) {
+      } else if (job.is_frozen()) {
         add_frozen_job();
       }
     }

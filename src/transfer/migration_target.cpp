@@ -22,22 +22,20 @@ MigrationProgress make_progress(const TransferContext& context, const IncomingMi
   return {job.id,
           job.attempt,
           job.state,
-          job.requested_step,
+          RetiredField{},
           job.chunk_count,
           has_missing_chunks,
           context.pacer.is_busy() || context.environment.has_lagging_member,
           bytes_per_second == kUnlimitedRate ? 0 : bytes_per_second};
 }
 
-PullRequest make_pull_request(const TransferContext& context, const IncomingMigration& job) {
-  PullRequest request{job.id, job.slots, job.is_manual};
-  if (job.import_number) {
-    const ImportJob& import_job = *context.jobs.imports.find_by_number(*job.import_number);
-    request.import_id = import_job.id;
-    request.expected_origins_digest = import_job.expected_origins_digest;
-    if (import_job.origin) {
-      request.import_origin = {import_job.origin->name, import_job.origin->sequence};
-    }
+PullRequest make_pull_request(const IncomingMigration& job, const ImportJob& import_job) {
+  PullRequest request{.request_id = job.id,
+                      .slots = job.slots,
+                      .import_id = import_job.id,
+                      .expected_origins_digest = import_job.expected_origins_digest};
+  if (import_job.origin) {
+    request.import_origin = {import_job.origin->name, import_job.origin->sequence};
   }
   return request;
 }
@@ -61,23 +59,12 @@ void store_dependencies(TransferContext& context, MessageDependencies added) {
   }
 }
 
-bool is_import_request(const IncomingMigration& job) {
-  return job.state == TargetState::kRequested && job.import_number;
-}
-
 // The commit of such an import frees budget that the younger job `number` may be waiting for.
 bool is_awaited_by_import_before(const JobTable& jobs, const IncomingMigration& migration,
                                  JobNumber number) {
   return jobs.imports.find_record([&](const ImportJob& job) {
     return job.is_committing && job.number < number && job.slots.overlaps(migration.slots);
   }) != nullptr;
-}
-
-bool is_leased(const IncomingMigration& job) {
-  if (job.state == TargetState::kAnnounced) {
-    return job.requested_step == RequestedStep::kRollBack;
-  }
-  return job.state != TargetState::kPrepared;
 }
 
 }  // namespace
@@ -107,27 +94,27 @@ void MigrationTarget::renew_lease(const IncomingMigration& job) {
   session.retry_timer.restart_timer(context_.environment.now, 2 * kTransferHeartbeatInterval);
 }
 
-void MigrationTarget::request_slots(SlotSet slots, ShardId source,
-                                    std::optional<JobNumber> import_number) {
+void MigrationTarget::request_slots(SlotSet slots, ShardId source, JobNumber import_number) {
   create_job({.id = {context_.random() | 1},
               .slots = std::move(slots),
               .peer_shard_id = source,
-              .import_number = import_number,
-              .is_manual = !import_number});
+              .import_number = import_number});
 }
 
-void MigrationTarget::request_step(const IncomingMigration& job, RequestedStep step) {
-  // A rollback overrides a commit, so two waiting commands do not alternate.
-  if (step > job.requested_step) {
-    update_job(job, [&](IncomingMigration& record) { record.requested_step = step; });
-    get_session(job).retry_timer = {};
-  }
-}
-
-void MigrationTarget::abort_job(const IncomingMigration& job, const std::string& reason) {
+void MigrationTarget::abort_job(const IncomingMigration& job, const std::string& reason,
+                                MigrationOutcome outcome) {
   SLOTKV_CHECK(job.state != TargetState::kPrepared);
-  context_.messenger.send_to_primary(job.peer_shard_id, MigrationRefusal{job.id, reason});
-  end_job(job, {MigrationOutcome::kFailed, reason, context_.environment.shard_time});
+  context_.messenger.send_to_primary(
+      job.peer_shard_id, MigrationRefusal{job.id, reason, outcome == MigrationOutcome::kCancelled});
+  end_job(job, {outcome, reason, context_.environment.shard_time});
+}
+
+void MigrationTarget::cancel_job(const IncomingMigration& job, const std::string& reason) {
+  if (job.state != TargetState::kPrepared) {
+    return abort_job(job, reason, MigrationOutcome::kCancelled);
+  }
+  context_.messenger.send_on_all_paths(job.peer_shard_id,
+                                       MigrationRefusal{job.id, reason, /*is_cancellation=*/true});
 }
 
 void MigrationTarget::handle_message(const TransferSender& sender, const MigrationOffer& offer) {
@@ -174,7 +161,7 @@ const IncomingMigration* MigrationTarget::accept_offer(ShardId source,
   if (!job) {
     // The source defers an import's request until this migration has ended.
     context_.jobs.incoming.visit_records([&](const IncomingMigration& other) {
-      if (is_import_request(other) && other.slots.overlaps(offer.slots)) {
+      if (other.state == TargetState::kRequested && other.slots.overlaps(offer.slots)) {
         withdraw_request(other);
       }
     });
@@ -187,8 +174,7 @@ const IncomingMigration* MigrationTarget::accept_offer(ShardId source,
   }
   update_job(*job, [&](IncomingMigration& record) {
     record.id = offer.id;
-    record.state = TargetState::kAnnounced;
-    record.is_manual = offer.is_manual;
+    record.state = TargetState::kQueued;
     record.epoch = offer.epoch;
   });
   return job;
@@ -219,7 +205,7 @@ StepProgress MigrationTarget::admit_queued_jobs() {
   const IncomingMigration* blocked_job = nullptr;  // The oldest.
   bool has_running_job = false;
   context_.jobs.incoming.visit_records([&](const IncomingMigration& job) {
-    has_running_job |= job.is_in_progress();
+    has_running_job |= job.has_reservation();
     if (job.state != TargetState::kQueued || progress == StepProgress::kPending ||
         (blocked_job && !is_awaited_by_import_before(context_.jobs, job, blocked_job->number))) {
       return;
@@ -437,18 +423,19 @@ void MigrationTarget::run_job_timers(const IncomingMigration& job) {
     }
     return context_.request_wakeup(context_.environment.now + std::min(remaining, 100ms));
   }
-  if (is_import_request(job) && context_.find_common_owner(job.slots) != job.peer_shard_id) {
+  if (job.state == TargetState::kRequested &&
+      context_.find_common_owner(job.slots) != job.peer_shard_id) {
     return withdraw_request(job);
   }
   if (context_.cluster_map.is_shard_removed(job.peer_shard_id)) {
     return resolve_job_without_source(job);
   }
-  if (job.state == TargetState::kRequested &&
-      context_.find_common_owner(job.slots) != job.peer_shard_id) {
-    return abort_job(job, "the source shard no longer owns the slot");
+  if (job.state < TargetState::kQueued && !job.import_number) {
+    return cancel_job(job, "CLUSTER SETSLOT MIGRATING did not follow IMPORTING before the upgrade");
   }
   const Duration timeout = context_.config.migration_timeout;
-  if (is_leased(job) && context_.poll_deadline(session.last_contact_time + timeout)) {
+  if (job.state != TargetState::kPrepared &&
+      context_.poll_deadline(session.last_contact_time + timeout)) {
     return abort_job(job, format_text("the source shard did not respond for {} ms", timeout / 1ms));
   }
   if (const Status status = stage_deferred_chunks(job); !status) {
@@ -462,7 +449,8 @@ void MigrationTarget::run_job_timers(const IncomingMigration& job) {
     return;
   }
   if (job.state == TargetState::kRequested) {
-    context_.messenger.send_to_members(job.peer_shard_id, make_pull_request(context_, job));
+    const ImportJob& import_job = *context_.jobs.imports.find_by_number(*job.import_number);
+    context_.messenger.send_to_members(job.peer_shard_id, make_pull_request(job, import_job));
   } else {
     context_.messenger.send_to_members(job.peer_shard_id, make_progress(context_, job));
   }

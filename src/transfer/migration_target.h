@@ -17,12 +17,14 @@ class MigrationTarget {
   MigrationTarget(TransferContext& context, PublicationPreparer& preparer)
       : context_(context), preparer_(preparer) {}
 
-  // Asks `source` for `slots`, which no incoming migration may include. With an `import_number`,
-  // that import ends together with the migration. Without one, the migration is manual.
-  void request_slots(SlotSet slots, ShardId source, std::optional<JobNumber> import_number);
-  void request_step(const IncomingMigration& job, RequestedStep step);
+  // Asks `source` for `slots`, which no incoming migration may include. The import `import_number`
+  // ends together with the migration.
+  void request_slots(SlotSet slots, ShardId source, JobNumber import_number);
   // Rolls back without the source's decision, and erases `job`, which must not be prepared.
-  void abort_job(const IncomingMigration& job, const std::string& reason);
+  void abort_job(const IncomingMigration& job, const std::string& reason,
+                 MigrationOutcome outcome = MigrationOutcome::kFailed);
+  // Aborts `job`. If it is prepared, only asks the source once, which may still hand off.
+  void cancel_job(const IncomingMigration& job, const std::string& reason);
   // Whether, in this term, a source with a forced recovery has aborted a prepared copy of `slot`.
   bool is_aborted_by_recovered_source(Slot slot) const { return aborted_slots_.contains(slot); }
 

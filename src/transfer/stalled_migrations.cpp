@@ -8,15 +8,8 @@ constexpr Milliseconds kMaxHandoffTime = 5s;
 constexpr Milliseconds kMaxStartTime = 30s;
 constexpr uint64_t kMinCopiedBytesPerSecond = kMiB;
 
-constexpr std::string_view kAwaitsOperator =
-    "is left MIGRATING or IMPORTING; end it with CLUSTER SETSLOT NODE or STABLE";
-
 // Both return nothing for a job that makes progress. It has been in its state for `age`.
 std::string_view find_stall_cause(const OutgoingMigration& job, Milliseconds age) {
-  if (job.state == SourceState::kAnnounced ||
-      (job.is_manual && job.state == SourceState::kPrepared)) {
-    return kAwaitsOperator;
-  }
   return (job.is_frozen() || job.is_decided()) && age > kMaxHandoffTime
              ? "waits for the target to finish the handoff"
              : "";
@@ -29,8 +22,6 @@ std::string_view find_stall_cause(const IncomingMigration& job, Milliseconds age
   switch (job.state) {
     case TargetState::kRequested:
       return age > kMaxStartTime ? "waits for the source's offer" : "";
-    case TargetState::kAnnounced:
-      return kAwaitsOperator;
     case TargetState::kQueued:
       return copy_time > kMaxStartTime && receiving_bytes == 0 ? "waits for import-budget" : "";
     case TargetState::kReceiving:
@@ -40,9 +31,6 @@ std::string_view find_stall_cause(const IncomingMigration& job, Milliseconds age
                  : "";
     case TargetState::kPrepared:
       break;
-  }
-  if (job.is_manual) {
-    return kAwaitsOperator;
   }
   return age > kMaxHandoffTime ? "waits for the source's decision" : "";
 }
@@ -65,7 +53,7 @@ std::vector<std::string> describe_stalled_migrations(const JobTable& jobs, UnixT
   }
   uint64_t receiving_bytes = 0;
   for (const IncomingMigration& job : jobs.incoming.get_records()) {
-    receiving_bytes += job.is_in_progress() ? job.offered_bytes : 0;
+    receiving_bytes += job.has_reservation() ? job.offered_bytes : 0;
   }
   const UnixTime last_end_time = jobs.ended_migrations.is_empty()
                                      ? UnixTime{}

@@ -9,7 +9,7 @@ void TransferBudget::recompute_reservations() {
   for (const IncomingMigration& job : jobs_.incoming.get_records()) {
     const uint64_t staged_bytes = get_staged_bytes(keyspace_, job.number);
     unused_reserved_bytes_ += subtract_saturating(job.reserved_bytes, staged_bytes);
-    if (job.state >= TargetState::kReceiving) {
+    if (job.has_reservation()) {
       reserved_serving_bytes_ += std::max(job.offered_bytes, staged_bytes);
     }
   }

@@ -4,6 +4,7 @@
 
 #include "util/byte_size.h"
 #include "util/clock.h"
+#include "util/slot_set.h"
 
 namespace slotkv {
 
@@ -17,6 +18,9 @@ struct TransferConfig {
   // A source resumes writes if its target has not prepared within this time, and tries again later
   // with twice the time.
   Duration freeze_timeout = 250ms;
+  // For tests: a job with one of these slots stays frozen once its target has prepared. See
+  // journal/setslot.md.
+  SlotSet paused_handoff_slots;
   // The migration data that one target has not acknowledged yet.
   size_t max_window_bytes = 4 * kMiB;
   // The migration data, and the import input, that one loop iteration processes.

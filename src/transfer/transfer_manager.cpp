@@ -19,14 +19,13 @@ template <typename Visitor>
 void visit_moves(const JobTable& jobs, Visitor visitor) {
   for (const OutgoingMigration& job : jobs.outgoing.get_records()) {
     if (job.is_frozen()) {
-      visitor(job.slots, SlotMove{MovePhase::kMigrating, job.peer_shard_id, job.is_manual});
+      visitor(job.slots, SlotMove{MovePhase::kMigrating, job.peer_shard_id});
     }
   }
   for (const IncomingMigration& job : jobs.incoming.get_records()) {
     const bool is_prepared = job.state == TargetState::kPrepared;
-    visitor(job.slots,
-            SlotMove{is_prepared ? MovePhase::kPrepared : MovePhase::kImporting, job.peer_shard_id,
-                     job.is_manual && job.requested_step == RequestedStep::kNone});
+    visitor(job.slots, SlotMove{is_prepared ? MovePhase::kPrepared : MovePhase::kImporting,
+                                job.peer_shard_id});
   }
 }
 

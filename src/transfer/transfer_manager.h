@@ -26,7 +26,6 @@ enum class MovePhase : uint8_t {
 struct SlotMove {
   MovePhase phase = MovePhase::kMigrating;
   ShardId peer_shard_id;
-  bool awaits_operator = false;  // Only a further CLUSTER SETSLOT step ends the move.
 };
 
 struct MovingSlot {

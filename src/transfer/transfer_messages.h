@@ -20,12 +20,12 @@ struct MigrationOffer {
   MigrationId request_id;
   SlotSet slots;
   SlotEpoch epoch;
-  bool is_manual = false;
-  uint64_t attempt = 0;  // Zero until the copy starts.
+  RetiredField retired;
+  uint64_t attempt = 0;
   uint64_t memory_bytes = 0;
   uint64_t chunk_count = 0;  // Sent in this attempt.
 
-  bool is_valid() const { return id && !slots.is_empty(); }
+  bool is_valid() const { return id && !slots.is_empty() && attempt > 0; }
 };
 
 // Marks the chunk after which the target holds the exact contents of the frozen slots.
@@ -64,8 +64,8 @@ struct DecisionNotice {
 struct MigrationProgress {
   MigrationId id;
   uint64_t attempt = 0;
-  TargetState state = TargetState::kAnnounced;
-  RequestedStep requested_step = RequestedStep::kNone;
+  TargetState state = TargetState::kQueued;
+  RetiredField retired;
   uint64_t chunk_count = 0;
   bool has_missing_chunks = false;
   bool is_target_busy = false;  // See TransferPacer.
@@ -73,15 +73,16 @@ struct MigrationProgress {
   static constexpr size_t kVersion1FieldCount = 7;
   uint64_t max_bytes_per_second = 0;  // Zero if the target sets no limit.
 
-  bool is_valid() const {
-    return state <= TargetState::kPrepared && requested_step <= RequestedStep::kRollBack;
-  }
+  bool is_valid() const { return state <= TargetState::kPrepared; }
 };
 
 // Target to source. Unlike a confirmation, it says nothing about a decision.
 struct MigrationRefusal {
+  static constexpr size_t kVersion3FieldCount = 2;
+
   MigrationId id;
   std::string reason;
+  bool is_cancellation = false;
 };
 
 // Target to source: the decision is carried out, so the source may forget it.
@@ -92,19 +93,19 @@ struct DecisionConfirmation {
   bool is_activated = false;  // Only this lets the source delete its retained keys.
 };
 
-// Target to source. Asks for an offer, for IMPORT COMMIT or SETSLOT IMPORTING.
+// Target to source. Asks for an offer, for IMPORT COMMIT.
 struct PullRequest {
   static constexpr size_t kVersion1FieldCount = 3;
   static constexpr size_t kVersion2FieldCount = 4;
 
   MigrationId request_id;
   SlotSet slots;
-  bool is_manual = false;
-  std::string import_id;                      // Empty for a manual request.
+  RetiredField retired;
+  std::string import_id;
   std::optional<ImportOrigin> import_origin;  // Without its value.
   std::optional<uint64_t> expected_origins_digest;
 
-  bool is_valid() const { return request_id && !slots.is_empty(); }
+  bool is_valid() const { return request_id && !slots.is_empty() && !import_id.empty(); }
 };
 
 // Source to target.

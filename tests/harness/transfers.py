@@ -10,6 +10,7 @@ from harness.keys import execute_in_batches
 from harness.node import Node
 from harness.waiting import wait_until
 
+PAUSED_SLOTS_SETTING = "debug-paused-handoff-slots"
 TRANSFER_GAUGES = (
     "import_jobs",
     "import_sources",
@@ -55,9 +56,33 @@ def run_setslot(shard: Shard, slot: int, action: str, named_shard: Shard | None 
 
 
 def set_slot_migrating(source: Shard, target: Shard, slot: int) -> None:
-    """Steps a migration until `slot` is migrating, where it stays."""
-    run_setslot(target, slot, "IMPORTING", source)
-    run_setslot(source, slot, "MIGRATING", target)
+    """Migrates `slot` until it is frozen and prepared, where it stays until resume_handoffs."""
+    primary = source.wait_for_primary()
+    paused_slots = primary.execute("CONFIG", "GET", PAUSED_SLOTS_SETTING)[1]
+    set_paused_slots(source, f"{paused_slots},{slot}".lstrip(","))
+    start_migration(source, target, [slot])
+
+    def is_paused() -> bool:
+        newest_job = convert_to_dict(primary.execute("CLUSTER", "GETSLOTMIGRATIONS")[0])
+        return PAUSED_SLOTS_SETTING in newest_job["message"]
+
+    wait_until(is_paused, f"the handoff of slot {slot} is paused")
+
+
+def set_paused_slots(shard: Shard, slots: str) -> None:
+    for node in shard.nodes:
+        if node.is_running():
+            node.execute("CONFIG", "SET", PAUSED_SLOTS_SETTING, slots)
+
+
+def resume_handoffs(source: Shard) -> None:
+    set_paused_slots(source, "")
+
+
+def finish_handoff(source: Shard, target: Shard, slot: int) -> None:
+    """Resumes the job of set_slot_migrating, and waits until `target` serves `slot`."""
+    resume_handoffs(source)
+    run_setslot(source, slot, "NODE", target)
 
 
 def get_nonzero_gauges(node: Node) -> dict[str, int]:

@@ -23,7 +23,7 @@ from harness.keys import execute_in_batches
 from harness.operations import get_shard_values, run_operation
 from harness.programs import get_program
 from harness.reference_servers import REFERENCE_NAMES
-from harness.transfers import ImportSource, migrate_slots, set_slot_migrating
+from harness.transfers import ImportSource, migrate_slots, resume_handoffs, set_slot_migrating
 
 
 def run_backup(cluster, output_directory, *flags, check=True):
@@ -146,11 +146,10 @@ def test_backup_has_slot_that_is_handed_off_and_not_activated(start_cluster, loa
     set_slot_migrating(source, target, 0)
     cluster.network.cut_links(source.nodes, target.nodes)
     primary = source.wait_for_primary()
-    with primary.connect() as client:
-        client.send_commands([["CLUSTER", "SETSLOT", 0, "NODE", target.nodes[0].get_id()]])
-        wait_until(lambda: primary.execute("DBSIZE") == 0, "the source has handed the slot off")
+    resume_handoffs(source)
+    wait_until(lambda: primary.execute("DBSIZE") == 0, "the source has handed the slot off")
 
-        run_backup(cluster, tmp_path, "--timeout", 30)
+    run_backup(cluster, tmp_path, "--timeout", 30)
 
     assert target.wait_for_primary().execute("DBSIZE") == 0
     assert json.loads((tmp_path / "manifest.json").read_text())["slot_groups"] == {"tour": "0"}

@@ -5,8 +5,8 @@ import pytest
 from harness import assert_shard_contents, make_key, make_strings, write_strings
 from harness.transfers import (
     ImportSource,
+    finish_handoff,
     migrate_slots,
-    run_setslot,
     set_slot_migrating,
     wait_until_transfers_released,
 )
@@ -23,7 +23,7 @@ def test_handoff_migration_and_pull_finish_through_replicas(start_cluster, cut_s
     for index in cut_senders:
         cluster.network.cut_links([primaries[index]], [primaries[1 - index]])
 
-    run_setslot(source, 0, "NODE", target)
+    finish_handoff(source, target, 0)
     migrate_slots(source, target, range(1, 2))
     import_source = ImportSource(primaries[1].connect(), range(2, 3))
     imported = {make_key(2, "imported"): "seat"}

@@ -16,7 +16,7 @@ from harness import (
 )
 from harness.operations import get_node_state
 from harness.ports import HOST
-from harness.transfers import run_setslot, set_slot_migrating
+from harness.transfers import finish_handoff, set_slot_migrating
 
 KEY = make_key(16383)
 
@@ -224,7 +224,7 @@ def test_recovered_shard_gives_up_a_slot_whose_handoff_it_lost(cluster, knows_jo
     survivor.kill()
     if not knows_job:
         set_slot_migrating(source, target, 16383)
-    run_setslot(source, 16383, "NODE", target)
+    finish_handoff(source, target, 16383)
     cluster.execute("SET", KEY, "new")
     for node in source.nodes:
         if node is not survivor:

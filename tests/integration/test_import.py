@@ -20,6 +20,7 @@ from harness import (
 from harness.operations import run_operation
 from harness.transfers import (
     ImportSource,
+    finish_handoff,
     get_import_status,
     migrate_slots,
     run_setslot,
@@ -185,7 +186,7 @@ def test_commit_waits_for_an_overlapping_migration(cluster):
 
     source.client.send_commands([["IMPORT", "COMMIT", "job", 10]])
     assert not has_reply(source.client, timeout=0.3)
-    run_setslot(owner, 0, "NODE", target)
+    finish_handoff(owner, target, 0)
 
     assert source.client.read_reply() == "OK"
     assert_shard_contents(target, values | {KEY: "live"})
@@ -244,8 +245,6 @@ def test_reserved_slot_moves_only_with_the_import_that_fills_it(start_cluster, h
     if has_open_import:
         source = ImportSource(owner.wait_for_primary().connect(), SLOTS)
 
-    with pytest.raises(ReplyError, match="Slot 0 is reserved"):
-        run_setslot(target, 0, "IMPORTING", owner)
     with pytest.raises(ReplyError, match="Slot 0 is reserved"):
         run_setslot(owner, 0, "MIGRATING", target)
     with pytest.raises(ReplyError, match="Slot 0 is reserved"):

@@ -14,7 +14,12 @@ from harness import (
     wait_until,
     write_strings,
 )
-from harness.transfers import ImportSource, migrate_slots, run_setslot, set_slot_migrating
+from harness.transfers import (
+    ImportSource,
+    finish_handoff,
+    migrate_slots,
+    set_slot_migrating,
+)
 
 pytestmark = pytest.mark.sanitize
 
@@ -61,7 +66,7 @@ def test_keys_are_listed_only_by_the_owner_at_each_step_of_a_migration(cluster):
     assert_listed_keys(source, moving_values | other_values)
     assert_listed_keys(target, [])
 
-    run_setslot(source, 0, "NODE", target)
+    finish_handoff(source, target, 0)
     assert_listed_keys(source, other_values)
     assert_listed_keys(target, moving_values)
 
@@ -99,7 +104,7 @@ def test_hold_that_expires_during_a_migration_is_not_revived(cluster):
     set_slot_migrating(source, target, 0)
     wait_until(lambda: cluster.execute("GET", key) is None, "the hold has expired")
 
-    run_setslot(source, 0, "NODE", target)
+    finish_handoff(source, target, 0)
 
     assert cluster.execute("GET", key) is None
     assert_listed_keys(source, [])

@@ -54,7 +54,8 @@ def test_metrics_are_well_formed_documented_and_cover_the_alert_rules(start_moni
 
 
 def test_metrics_count_requests_and_slot_states(start_monitored):
-    source, target = (shard.wait_for_primary() for shard in start_monitored(2).shards)
+    cluster = start_monitored(2)
+    source, target = (shard.wait_for_primary() for shard in cluster.shards)
     with source.connect() as client:
         client.execute("CONFIG", "RESETSTAT")
         for _ in range(3):
@@ -76,8 +77,7 @@ def test_metrics_count_requests_and_slot_states(start_monitored):
         assert metrics[f"{name}_count"] >= 3
         assert 0 < metrics[f"{name}_sum"] < metrics["slotkv_uptime_seconds"]
 
-    target.execute("CLUSTER", "SETSLOT", 0, "IMPORTING", source.get_id())
-    source.execute("CLUSTER", "SETSLOT", 0, "MIGRATING", target.get_id())
+    set_slot_migrating(*cluster.shards, 0)
     assert fetch_metrics(source)['slotkv_slots{state="migrating"}'] == 1
     assert fetch_metrics(target)['slotkv_slots{state="importing"}'] == 1
     assert fetch_metrics(target)["slotkv_import_memory_bytes"] > 0
@@ -183,11 +183,12 @@ def test_check_and_metrics_report_problems_of_serving_nodes(start_monitored):
 
     wait_until(lambda: fetch_metrics(replica)["slotkv_disk_errors_total"], "a write has failed")
     assert fetch_metrics(replica)['slotkv_health_problems{kind="log_writes"}'] == 1
-    assert fetch_metrics(primary)['slotkv_health_problems{kind="transfer"}'] == 1
+    series = 'slotkv_health_problems{kind="transfer"}'
+    wait_until(lambda: fetch_metrics(primary)[series] == 1, "the handoff is late")
     result = run_operation(cluster, "check", "--timeout", 0, check=False)
     assert result.returncode == 1
     assert re.search(f"{replica.address}: log writes fail: .*No space left", result.stdout)
-    assert re.search(f"{primary.address}: the migration of slots 1 .* MIGRATING", result.stdout)
+    assert re.search(f"{primary.address}: the migration of slots 1 .* handoff", result.stdout)
     assert not get_status(cluster)["is_healthy"]
 
     replica.clear_disk_fault("disk_full")

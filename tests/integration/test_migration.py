@@ -1,4 +1,4 @@
-"""CLUSTER MIGRATESLOTS, the SETSLOT steps, and the replies for moving slots."""
+"""CLUSTER MIGRATESLOTS, CLUSTER SETSLOT, and the replies for moving slots."""
 
 from collections import Counter
 from concurrent.futures import ThreadPoolExecutor
@@ -18,6 +18,7 @@ from harness import (
     write_strings,
 )
 from harness.transfers import (
+    finish_handoff,
     get_migration_states,
     get_nonzero_gauges,
     migrate_slots,
@@ -110,13 +111,12 @@ def test_importing_slot_redirects_to_the_source_even_after_asking(cluster):
     client = target_primary.connect()
     moved = make_redirect(KEY, source_primary)
 
-    for step in ((target, 0, "IMPORTING", source), (source, 0, "MIGRATING", target)):
-        run_setslot(*step)
+    set_slot_migrating(source, target, 0)
 
-        assert f"[0-<-{source_primary.get_id()}]" in client.execute("CLUSTER", "NODES")
-        assert target_primary.get_info("import")["importing_slots"] == 1
-        assert client.execute_pipeline([["ASKING"], ["SET", KEY, "sold"]]) == ["OK", moved]
-        assert client.execute_transaction(["GET", KEY]) == moved
+    assert f"[0-<-{source_primary.get_id()}]" in client.execute("CLUSTER", "NODES")
+    assert target_primary.get_info("import")["importing_slots"] == 1
+    assert client.execute_pipeline([["ASKING"], ["SET", KEY, "sold"]]) == ["OK", moved]
+    assert client.execute_transaction(["GET", KEY]) == moved
 
 
 def test_request_for_a_migrating_slot_waits_and_is_routed_again(start_cluster):
@@ -130,18 +130,17 @@ def test_request_for_a_migrating_slot_waits_and_is_routed_again(start_cluster):
 
     run_setslot(source, 0, "STABLE")
     assert client.read_reply() == 1
-    run_setslot(source, 1, "NODE", target)
+    finish_handoff(source, target, 1)
     assert client.read_reply() == make_redirect(make_key(1), target.wait_for_primary())
     assert client.read_reply() == "PONG"
 
 
-@pytest.mark.parametrize("shard_index", [0, 1], ids=["source", "target"])
-def test_setslot_node_commits_on_either_side_and_is_idempotent(cluster, shard_index):
+def test_setslot_migrating_moves_the_slot_and_node_confirms_it(cluster):
     source, target = cluster.shards
     cluster.execute("SET", KEY, "1")
-    set_slot_migrating(source, target, 0)
 
-    run_setslot(cluster.shards[shard_index], 0, "NODE", target)
+    run_setslot(target, 0, "IMPORTING", source)
+    run_setslot(source, 0, "MIGRATING", target)
 
     assert target.wait_for_primary().execute("INCR", KEY) == 2
     for shard in cluster.shards:

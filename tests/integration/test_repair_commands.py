@@ -9,6 +9,7 @@ from harness.operations import assert_healthy, get_node_state, interrupt_command
 from harness.transfers import (
     get_migration_states,
     migrate_slots,
+    resume_handoffs,
     set_slot_migrating,
     start_migration,
     wait_for_migrations,
@@ -74,10 +75,9 @@ def wait_until_maps_agree(nodes):
 def commit_unheard_handoff(source, target):
     """Hands SLOT off to the prepared `target`, which must be cut off from `source`."""
     primary = source.wait_for_primary()
-    with primary.connect() as client:
-        client.send_commands([["CLUSTER", "SETSLOT", SLOT, "NODE", target.nodes[0].get_id()]])
-        target_ports = [node.port for node in target.nodes]
-        wait_until(lambda: find_mapped_owner(primary) in target_ports, "the handoff commits")
+    resume_handoffs(source)
+    target_ports = [node.port for node in target.nodes]
+    wait_until(lambda: find_mapped_owner(primary) in target_ports, "the handoff commits")
 
 
 def test_recover_refuses_a_replaced_node(cluster):

@@ -49,6 +49,12 @@ def test_report_shows_transfers_and_a_stopped_node(cluster, cleanup):
     assert [row[2] for row in rows if "8192" in row] == ["2/3", "3/3"]
 
     set_slot_migrating(source, target, 7)
+    wait_until(
+        lambda: (
+            "0 of 2 shards healthy" in run_program("slotkv", *make_top_arguments(cluster)).stdout
+        ),
+        "the handoff is late",
+    )
     client = cleanup.enter_context(target.wait_for_primary().connect())
     client.execute("IMPORT", "BEGIN", "catalog", "SLOTSRANGE", 9000, 9009)
 

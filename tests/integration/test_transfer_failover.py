@@ -7,6 +7,7 @@ from harness.transfers import (
     ImportSource,
     get_import_status,
     get_migration_states,
+    resume_handoffs,
     run_setslot,
     set_slot_migrating,
     start_migration,
@@ -94,13 +95,15 @@ def test_failover_after_the_importing_step(cluster, fail_primary):
 
 
 @pytest.mark.parametrize("decision", ["NODE", "STABLE"])
-def test_failover_after_the_migrating_step(cluster, fail_primary, decision):
+def test_failover_while_the_target_is_prepared(cluster, fail_primary, decision):
     source, target = cluster.shards
     values = write_live_keys(cluster, [0])
     set_slot_migrating(source, target, 0)
 
     fail_primary()
 
+    if decision == "NODE":
+        resume_handoffs(source)
     run_setslot(target, 0, decision, target if decision == "NODE" else None)
     assert_only_owner(cluster, target if decision == "NODE" else source, values)
 
@@ -109,9 +112,9 @@ def test_failover_before_the_target_learns_of_the_handoff(cluster, fail_primary)
     source, target = cluster.shards
     values = write_live_keys(cluster, [0])
     set_slot_migrating(source, target, 0)
-    operator, reader = (source.wait_for_primary().connect() for _ in range(2))
+    reader = source.wait_for_primary().connect()
     cluster.network.isolate_nodes(*source.nodes)
-    operator.send_commands([["CLUSTER", "SETSLOT", 0, "NODE", target.wait_for_primary().get_id()]])
+    resume_handoffs(source)
     wait_until(lambda: reader.execute("DBSIZE") == 0, "the source has committed the handoff")
 
     fail_primary()

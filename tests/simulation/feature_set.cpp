@@ -80,8 +80,6 @@ constexpr auto kConflicts = std::to_array<std::pair<Feature, Feature>>({
     {kSingleFault, kDegradeNetwork},
     {kSingleFault, kForcedRecovery},
     {kSingleFault, kRebootBesideDeadPeer},
-    // CLUSTER SETSLOT MIGRATING stops a slot's writes until the operator's next command.
-    {kSingleFault, kManualMove},
     // A flush deletes their keys.
     {kFlush, kImport},
     {kFlush, kScan},

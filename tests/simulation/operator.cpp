@@ -1,7 +1,5 @@
 #include "simulation/operator.h"
 
-#include "transfer/transfer_manager.h"
-
 namespace slotkv::simulation {
 namespace {
 
@@ -12,27 +10,14 @@ std::string format_node_id(const Machine& machine) {
 }  // namespace
 
 Operator::Operator(Cluster& cluster, Duration end_time, const std::vector<KeyGroup>& groups,
-                   bool moves_slots_manually)
+                   bool sends_setslot)
     : Actor(cluster, end_time),
       groups_(groups),
       actions_{{&Operator::migrate_group, 1 + random_.draw_below(10)},
                {&Operator::cancel_migrations, random_.draw_below(2)},
-               {&Operator::step_manual_move, moves_slots_manually ? 10U : 0U},
+               {&Operator::send_setslot, sends_setslot ? 10U : 0U},
                {&Operator::start_failover, random_.draw_below(3)},
                {&Operator::start_checkpoint, random_.draw_below(3)}} {}
-
-void Operator::cancel_manual_moves() {
-  for (const Shard& shard : cluster_.get_shards()) {
-    if (Machine* primary = Cluster::find_primary(shard)) {
-      for (const MovingSlot& moving : primary->get_services().transfers.list_moving_slots()) {
-        if (manual_slots_.contains(moving.slot)) {
-          send_admin_command(primary,
-                             {"CLUSTER", "SETSLOT", std::to_string(moving.slot.value), "STABLE"});
-        }
-      }
-    }
-  }
-}
 
 void Operator::run_step() {
   schedule_step(random_.draw_boolean(0.3) ? 10ms : 300ms);
@@ -63,8 +48,9 @@ void Operator::cancel_migrations() {
                      {"CLUSTER", "CANCELSLOTMIGRATIONS"});
 }
 
-// Takes the next step of moving the first slot of the first group to the following shard.
-void Operator::step_manual_move() {
+// Sends any form of CLUSTER SETSLOT for a move of the first slot of the first group to the
+// following shard.
+void Operator::send_setslot() {
   const Slot slot = groups_.front().slots.front();
   Machine* source = cluster_.find_owner(slot);
   if (source == nullptr) {
@@ -76,15 +62,15 @@ void Operator::step_manual_move() {
   if (target == nullptr || target == source) {
     return;
   }
-  manual_slots_.insert(slot);
   const std::string slot_text = std::to_string(slot.value);
   Machine* either = random_.draw_boolean(0.5) ? source : target;
-  if (random_.draw_boolean(0.1)) {
+  const uint64_t choice = random_.draw_below(10);
+  if (choice < 2) {
     send_admin_command(either, {"CLUSTER", "SETSLOT", slot_text, "STABLE"});
-  } else if (!target->get_services().transfers.find_move(slot)) {
+  } else if (choice < 3) {
     send_admin_command(target,
                        {"CLUSTER", "SETSLOT", slot_text, "IMPORTING", format_node_id(*source)});
-  } else if (!source->get_services().transfers.find_move(slot)) {
+  } else if (choice < 7) {
     send_admin_command(source,
                        {"CLUSTER", "SETSLOT", slot_text, "MIGRATING", format_node_id(*target)});
   } else {

@@ -341,7 +341,6 @@ class Scenario {
     Status status;
     const auto has_converged = [&] {
       injector_->heal_cluster();
-      operator_->cancel_manual_moves();
       status = check_final_state();
       return static_cast<bool>(status);
     };

@@ -157,21 +157,10 @@ void execute_cluster_getgroups(ServerContext& context, ReplyWriter& reply) {
 }
 
 // MIGRATE host port key|"" database timeout [option ...] [KEYS key ...]
-// A tool that moves keys one by one has already stopped the slot's writes with SETSLOT MIGRATING,
-// and exits at this error. So that job is rolled back first.
-void execute_migrate(ServerContext& context, ReplyWriter& reply) {
-  const Arguments arguments = context.arguments;
-  const bool has_key_list = arguments[3].empty() && arguments.size() > 7;
-  const Slot slot = compute_slot(has_key_list ? arguments.back() : arguments[3]);
-  MigrationControl& migrations = context.node.transfers.get_migrations();
-  // An error reply would undo the rollback, so it follows in a later batch.
-  if (migrations.is_leaving_manually(slot) && migrations.set_slot_stable(slot, std::nullopt)) {
-    context.should_retry = true;
-    return;
-  }
+void execute_migrate(ServerContext&, ReplyWriter& reply) {
   reply.write_error(
-      "ERR MIGRATE is not supported. Move whole slots with CLUSTER MIGRATESLOTS, 'slotkv cluster "
-      "rebalance', or valkey-cli's --cluster-use-atomic-slot-migration.");
+      "ERR MIGRATE is not supported. Move whole slots with CLUSTER MIGRATESLOTS, CLUSTER SETSLOT "
+      "MIGRATING or 'slotkv cluster rebalance'.");
 }
 
 // clang-format off
@@ -189,11 +178,11 @@ constexpr auto kCommands = std::to_array<CommandSpec>({
     {"cluster|removegroup", 3, execute_cluster_removegroup, {}, kChangesTransferJobs,
      "Removes a slot group of this shard. Its slots and keys stay."},
     {"cluster|setslot", -4, execute_cluster_setslot, {}, kChangesTransferJobs,
-     "Runs one step of a slot's migration."},
+     "Migrates a slot, cancels its migration, or checks its owner."},
     {"migrate", -6, execute_migrate, {},
      {.is_admin = true, .forbids_transaction = true, .requires_primary = true,
       .has_secret_arguments = true},
-     "Not supported. Rolls back a CLUSTER SETSLOT migration of the key's slot."},
+     "Not supported: keys move only with their whole slot."},
 });
 // clang-format on
 

@@ -5,6 +5,7 @@
 #include <filesystem>
 #include <fstream>
 
+#include "unit/node/paused_handoff.h"
 #include "unit/node/shard_fixture.h"
 
 namespace slotkv::simulation {
@@ -162,7 +163,10 @@ TEST_P(ReleasedDiskFormatTest, OpensWhole) {
   run_checked(source_client, {"IMPORT", "COMMIT", "open", "3"});
   EXPECT_EQ(source_client.run_command({"LRANGE", make_key(kImportSlot), "0", "-1"}), "[1, 2, 3]");
 
-  EXPECT_THAT(source_client.run_command({"DEL", make_key(kMigratingSlot)}), StartsWith("-ASK "));
+  // The stored job, which had waited for SETSLOT NODE, ends by itself: it finishes or rolls back.
+  const TransferManager& transfers = Cluster::find_primary(shard)->get_services().transfers;
+  ASSERT_TRUE(world.run_until([&] { return !transfers.has_unfinished_jobs(); }, 5s));
+  source_client.run_command(make_setslot(kMigratingSlot, "MIGRATING", target));
   run_checked(source_client, make_setslot(kMigratingSlot, "NODE", target));
   expect_values(source_client, kCheckpointSlot);
   expect_values(source_client, kLogSlot);
@@ -185,7 +189,7 @@ TEST_F(DiskFormatTest, DISABLED_WritesDataDirectories) {
     run_checked(client, {"IMPORT", "BEGIN", job_id, "SLOTSRANGE", import_slot, import_slot});
     run_checked(client, make_staged_push(job_id, 1));
   }
-  run_checked(client, make_setslot(kMigratingSlot, "MIGRATING", foreign_primary));
+  pause_at_handoff(cluster, make_slot(kMigratingSlot), primary, foreign_primary);
   BlockingClient target_client = cluster.connect_to(foreign_primary);
   run_checked(target_client, {"SET", make_key(kForeignSlot), "flushed"});
   for (Machine* machine : list_running_machines()) {
@@ -196,7 +200,6 @@ TEST_F(DiskFormatTest, DISABLED_WritesDataDirectories) {
   write_values(kLogSlot);
   run_checked(target_client, {"FLUSHALL"});
   run_checked(client, make_setslot(kMigratedSlot, "MIGRATING", foreign_primary));
-  run_checked(client, make_setslot(kMigratedSlot, "NODE", foreign_primary));
   run_checked(client, make_staged_push("open", 2));
   run_checked(client, {"IMPORT", "ABORT", "ended"});
   world.run_for(1s);

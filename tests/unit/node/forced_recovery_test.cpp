@@ -3,6 +3,7 @@
 #include "topology/cluster_map.h"
 #include "topology/gossip_messages.h"
 #include "transfer/transfer_messages.h"
+#include "unit/node/paused_handoff.h"
 #include "unit/node/shard_fixture.h"
 #include "util/serialization.h"
 
@@ -83,8 +84,9 @@ class RecoveredShardTest : public testing::Test {
   void abandon_handoff() {
     const std::string target_id = format_node_id(neighbor);
     ASSERT_EQ(run_command(first, {"SET", key, "sold"}), "OK");
-    ASSERT_EQ(run_command(first, {"CLUSTER", "SETSLOT", "1", "MIGRATING", target_id}), "OK");
+    pause_at_handoff(cluster, Slot{1}, first, neighbor);
     network.isolate_machine(first);
+    resume_handoffs(first);
     ASSERT_THAT(run_command(first, {"CLUSTER", "SETSLOT", "1", "NODE", target_id}),
                 StartsWith("-"));
     ASSERT_EQ(run_command(*Cluster::find_primary(shard), {"CLUSTER", "SETSLOT", "1", "STABLE"}),
@@ -385,7 +387,7 @@ TEST_F(AbandonedHandoffTest, RecoveryOnAnEmptiedMemberCommitsNoAbandonedHandoff)
 TEST_F(AbandonedHandoffTest, SurvivorThatMissedARollbackHandsOffNoDroppedCopy) {
   const std::string target_id = format_node_id(neighbor);
   ASSERT_EQ(run_command(first, {"SET", key, "sold"}), "OK");
-  ASSERT_EQ(run_command(first, {"CLUSTER", "SETSLOT", "1", "MIGRATING", target_id}), "OK");
+  pause_at_handoff(cluster, Slot{1}, first, neighbor);
   world.run_for(1s);
   third.kill_process();
   ASSERT_EQ(run_command(first, {"CLUSTER", "SETSLOT", "1", "STABLE"}), "OK");
@@ -393,6 +395,7 @@ TEST_F(AbandonedHandoffTest, SurvivorThatMissedARollbackHandsOffNoDroppedCopy) {
   recover_from_third();
   Machine& primary = *Cluster::find_primary(shard);
 
+  resume_handoffs(primary);
   EXPECT_NE(run_command(primary, {"CLUSTER", "SETSLOT", "1", "NODE", target_id}), "OK");
 
   EXPECT_EQ(run_command(primary, {"GET", key}), "sold");

@@ -1,6 +1,7 @@
 #include <gtest/gtest-spi.h>
 
 #include "topology/gossip_messages.h"
+#include "unit/node/paused_handoff.h"
 #include "unit/node/shard_fixture.h"
 #include "util/serialization.h"
 
@@ -12,14 +13,13 @@ class PreparedSlotSurveyTest : public ShardTest {
  protected:
   void SetUp() override {
     ASSERT_EQ(client.run_command({"MSET", key, "sold", other_key, "sold"}), "OK");
-    ASSERT_EQ(client.run_command(
-                  {"CLUSTER", "SETSLOT", "2", "MIGRATING", format_node_id(foreign_primary)}),
-              "OK");
+    pause_at_handoff(cluster, Slot{2}, primary, foreign_primary);
     world.run_for(1s);
   }
 
   // `primary` must be cut off. Its successor rolls the handoff back, and then both replicas stop.
   void abandon_handoff() {
+    resume_handoffs(primary);
     ASSERT_THAT(
         client.run_command({"CLUSTER", "SETSLOT", "2", "NODE", format_node_id(foreign_primary)}),
         StartsWith("-"));

@@ -1,4 +1,5 @@
 #include "storage/keyspace.h"
+#include "unit/node/paused_handoff.h"
 #include "unit/node/shard_fixture.h"
 
 namespace slotkv::simulation {
@@ -102,15 +103,10 @@ TEST_F(HealthMonitorTest, ReportsOnlyTheWrongClock) {
   }
 }
 
-TEST_F(HealthMonitorTest, ReportsAMigrationThatWaitsForAnOperator) {
-  ASSERT_EQ(cluster.connect_to(foreign_primary)
-                .run_command({"CLUSTER", "SETSLOT", "1", "IMPORTING", format_node_id(primary)}),
-            "OK");
-  const auto has_job = ElementsAre(testing::AllOf(HasSubstr("slots 1 "), HasSubstr("SETSLOT")));
-  EXPECT_THAT(list_problems(foreign_primary), has_job);
-  ASSERT_EQ(
-      client.run_command({"CLUSTER", "SETSLOT", "1", "MIGRATING", format_node_id(foreign_primary)}),
-      "OK");
+TEST_F(HealthMonitorTest, ReportsBothSidesOfAStalledHandoff) {
+  pause_at_handoff(cluster, Slot{1}, primary, foreign_primary);
+  world.run_for(6s);
+  const auto has_job = ElementsAre(HasSubstr("slots 1 "));
   EXPECT_THAT(list_problems(primary), has_job);
   EXPECT_THAT(list_problems(foreign_primary), has_job);
 

@@ -1,4 +1,5 @@
 #include "topology/cluster_map.h"
+#include "unit/node/paused_handoff.h"
 #include "unit/node/shard_fixture.h"
 
 namespace slotkv::simulation {
@@ -92,12 +93,7 @@ class MigratingSlotTest : public ShardTest {
  protected:
   void SetUp() override {
     ASSERT_EQ(client.run_command({"SET", key, "a"}), "OK");
-    ASSERT_EQ(target_client.run_command(
-                  {"CLUSTER", "SETSLOT", "1", "IMPORTING", format_node_id(primary)}),
-              "OK");
-    ASSERT_EQ(client.run_command(
-                  {"CLUSTER", "SETSLOT", "1", "MIGRATING", format_node_id(foreign_primary)}),
-              "OK");
+    pause_at_handoff(cluster, Slot{1}, primary, foreign_primary);
   }
 
   BlockingClient target_client = cluster.connect_to(foreign_primary);
@@ -122,12 +118,13 @@ TEST_F(MigratingSlotTest, PipelinedWritesShareOneTimeout) {
     EXPECT_EQ(client.receive_text(), ask_error);
     EXPECT_EQ(client.receive_text(), std::to_string(count));
   }
-  EXPECT_GE(world.get_elapsed() - start_time, 100ms);
-  EXPECT_LT(world.get_elapsed() - start_time, 200ms);
+  EXPECT_GE(world.get_elapsed() - start_time, 1s);
+  EXPECT_LT(world.get_elapsed() - start_time, 1100ms);
 }
 
 TEST_F(MigratingSlotTest, WaitingWriteFollowsTheHandoff) {
   client.send_command({"SET", key, "b"});
+  resume_handoffs(primary);
   EXPECT_EQ(target_client.run_command(
                 {"CLUSTER", "SETSLOT", "1", "NODE", format_node_id(foreign_primary)}),
             "OK");

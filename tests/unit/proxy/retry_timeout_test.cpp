@@ -1,19 +1,10 @@
+#include "unit/node/paused_handoff.h"
 #include "unit/proxy/proxy_fixture.h"
 
 namespace slotkv::simulation {
 namespace {
 
-class ProxyRetryTimeoutTest : public ProxyTest {
- protected:
-  void start_manual_migration() {
-    ASSERT_EQ(cluster.connect_to(foreign_primary)
-                  .run_command({"CLUSTER", "SETSLOT", "1", "IMPORTING", format_node_id(primary)}),
-              "OK");
-    ASSERT_EQ(client.run_command(
-                  {"CLUSTER", "SETSLOT", "1", "MIGRATING", format_node_id(foreign_primary)}),
-              "OK");
-  }
-};
+using ProxyRetryTimeoutTest = ProxyTest;
 
 TEST_F(ProxyRetryTimeoutTest, EndsARequestWhoseCircuitsAreAllAborted) {
   ASSERT_EQ(application.run_command({"SET", key, "1"}), "OK");
@@ -28,7 +19,7 @@ TEST_F(ProxyRetryTimeoutTest, EndsARequestWhoseCircuitsAreAllAborted) {
 }
 
 TEST_F(ProxyRetryTimeoutTest, RunsOnceForAPipelineThatAServingShardRefuses) {
-  start_manual_migration();
+  pause_at_handoff(cluster, Slot{1}, primary, foreign_primary);
   const Duration start_time = world.get_elapsed();
   for (int index = 0; index < 30; ++index) {
     application.send_command({"INCR", key});
@@ -100,7 +91,7 @@ TEST_F(ProxyRetryTimeoutTest, SlowlyReadPipelineSurvivesManyMigrations) {
 }
 
 TEST_F(ProxyRetryTimeoutTest, RefusedSlotDoesNotMarkItsShardAsDown) {
-  start_manual_migration();
+  pause_at_handoff(cluster, Slot{1}, primary, foreign_primary);
   ASSERT_THAT(application.run_command({"INCR", key}), StartsWith("-CLUSTERDOWN"));
   proxy.reset_link(primary);
   world.run_for(1ms);

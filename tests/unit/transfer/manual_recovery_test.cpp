@@ -7,7 +7,7 @@
 namespace slotkv::transfer_test {
 namespace {
 
-// One side of a manual migration is recovered on a member that lacks its latest steps.
+// One side of a migration is recovered on a member that lacks its latest steps.
 class ManualRecoveryTest : public MigrationFixture {
  protected:
   ManualRecoveryTest() : MigrationFixture(/*shard_count=*/2) {}
@@ -26,17 +26,24 @@ class ManualRecoveryTest : public MigrationFixture {
   }
 
   void lose_prepared_copy() {
-    ASSERT_EQ(set_importing(), "OK");
+    cluster.config.paused_handoff_slots = make_slots(0, 0);
+    ASSERT_EQ(TestCluster::start_migration(source, make_slots(0, 0), target), "OK");
+    ASSERT_TRUE(cluster.run_until([&] { return target.get_transfers().has_unfinished_jobs(); }));
     const RecordMap survivor_records = target.get_keyspace().get_records();
-    ASSERT_EQ(set_migrating(), "OK");
+    ASSERT_TRUE(run_until_prepared());
     cluster.run_for(1s);
     target.get_keyspace().drop_staging(StagingId{1});
     recover_shard(target, survivor_records);
   }
 
+  std::string resume_handoff(TestShard& shard) {
+    cluster.config.paused_handoff_slots = {};
+    return set_owner(shard);
+  }
+
   // The cluster map keeps the handoff, and the source aborts the job that it no longer knows.
   void lose_handoff() {
-    ASSERT_EQ(set_migrating(), "OK");
+    prepare_slot();
     cluster.get_cluster_map().merge_assignment({kSlot, kSlot}, {{2}, target.get_id()});
     recover_shard(source, {});
     ASSERT_TRUE(cluster.run_until([&] { return !target.get_transfers().has_unfinished_jobs(); }));
@@ -75,7 +82,6 @@ TEST_F(ManualRecoveryTest, NewPrimaryOfARecoveredTargetAllowsNoAdoption) {
 
 TEST_F(ManualRecoveryTest, TargetAdoptsALostSlotOnlyAfterItsSurvey) {
   ASSERT_EQ(set_migrating(), "OK");
-  ASSERT_EQ(set_owner(source), "OK");
   ASSERT_TRUE(cluster.run_until_idle());
   target.delete_key(key);
   target.get_keyspace().set_slot_status(kSlot, {});
@@ -102,17 +108,6 @@ TEST_F(ManualRecoveryTest, TargetWithoutAJobAdoptsNoSlotThatItsRecoveredSourceHo
   EXPECT_NONFATAL_FAILURE(EXPECT_NE(set_owner(target), "OK"), "set_owner");
 }
 
-// Expected to fail: see docs/known-issues.md.
-TEST_F(ManualRecoveryTest, TargetWithAnAnnouncedJobAdoptsALostSlot) {
-  lose_prepared_copy();
-  cluster.packet_filter = make_drop_filter<MigrationProgress>();
-  set_owner(source);
-  cluster.packet_filter = {};
-  cluster.run_for(1s);
-
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(set_owner(target), "OK"), "is not migrating");
-}
-
 TEST_F(ManualRecoveryTest, TargetAdoptsTheSlotOfARemovedSource) {
   lose_handoff();
   cluster.get_cluster_map().merge_shard_removal(source.get_id());
@@ -120,32 +115,22 @@ TEST_F(ManualRecoveryTest, TargetAdoptsTheSlotOfARemovedSource) {
   EXPECT_EQ(set_owner(target), "OK");
 }
 
-TEST_F(ManualRecoveryTest, NodeStepOnARecoveredTargetRepeatsTheCopy) {
+TEST_F(ManualRecoveryTest, SourceKeepsTheSlotWhoseCopyARecoveredTargetHasLost) {
   lose_prepared_copy();
   cluster.run_for(1s);
 
-  EXPECT_EQ(set_owner(target), "OK");
-  EXPECT_EQ(target.find_string(key), "sold");
+  EXPECT_NE(resume_handoff(target), "OK");
+  ASSERT_TRUE(cluster.run_until_idle());
+  EXPECT_EQ(source.find_string(key), "sold");
 }
 
-TEST_F(ManualRecoveryTest, NodeStepOnANewSourcePrimaryRepeatsTheCopy) {
+TEST_F(ManualRecoveryTest, NewSourcePrimaryRepeatsTheCopyThatARecoveredTargetHasLost) {
   lose_prepared_copy();
   source.fail_over();
   cluster.run_for(1s);
 
-  EXPECT_EQ(set_owner(source), "OK");
+  EXPECT_EQ(resume_handoff(source), "OK");
   EXPECT_EQ(target.find_string(key), "sold");
-}
-
-TEST_F(ManualRecoveryTest, SourceKeepsTheSlotIfOnlyGossipReportsTheRecovery) {
-  lose_prepared_copy();
-  cluster.packet_filter = make_drop_filter<MigrationProgress>();
-  ShardRecord record = *cluster.get_cluster_map().find_shard(target.get_id());
-  record.term = get_first_term(RecoveryEpoch{1});
-  cluster.get_cluster_map().merge_shard(record);
-
-  EXPECT_NE(set_owner(source), "OK");
-  EXPECT_EQ(source.find_string(key), "sold");
 }
 
 // Expected to fail: see docs/known-issues.md.
@@ -153,27 +138,25 @@ TEST_F(ManualRecoveryTest, SourceKeepsTheSlotIfNothingReportsTheRecovery) {
   lose_prepared_copy();
   cluster.packet_filter = make_drop_filter<MigrationProgress>();
 
-  set_owner(source);
+  resume_handoff(source);
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(source.find_string(key), "sold"), "sold");
 }
 
-TEST_F(ManualRecoveryTest, SourceThatHasLostTheMigratingStepRollsBack) {
-  ASSERT_EQ(set_importing(), "OK");
-  const RecordMap survivor_records = source.get_keyspace().get_records();
+TEST_F(ManualRecoveryTest, SourceThatHasLostTheWholeJobKeepsTheSlot) {
   const SlotStatus survivor_status = source.get_keyspace().get_slot_status(kSlot);
-  ASSERT_EQ(set_migrating(), "OK");
+  prepare_slot();
   source.get_keyspace().set_slot_status(kSlot, survivor_status);
-  recover_shard(source, survivor_records);
+  recover_shard(source, {});
 
   EXPECT_TRUE(cluster.run_until_idle());
   EXPECT_EQ(source.find_string(key), "sold");
 }
 
 TEST_F(ManualRecoveryTest, RefusalOfAnActivatedJobHasAReason) {
-  ASSERT_EQ(set_migrating(), "OK");
+  prepare_slot();
   const RecordMap survivor_records = source.get_keyspace().get_records();
   const SlotStatus survivor_status = source.get_keyspace().get_slot_status(kSlot);
-  ASSERT_EQ(set_owner(source), "OK");
+  ASSERT_EQ(resume_handoff(source), "OK");
   source.get_keyspace().set_slot_status(kSlot, survivor_status);
   recover_shard(source, survivor_records);
 

@@ -26,13 +26,6 @@ class MigrationTest : public MigrationFixture {
     return describe_result(source.get_migrations().start_migrations({&request, 1}));
   }
 
-  bool run_until_prepared() {
-    return cluster.run_until([&] {
-      const std::optional<SlotMove> move = target.get_replica_transfers().find_move(kSlot);
-      return move && move->phase == MovePhase::kPrepared;
-    });
-  }
-
   static MigrationSummary get_latest_migration(TestShard& shard) {
     return shard.get_migrations().list_migrations().at(0);
   }
@@ -71,19 +64,6 @@ TEST_F(StalledChunkTest, PartsOfALargeChunkKeepTheJobAlive) {
   cluster.packet_filter = {};
   ASSERT_TRUE(cluster.run_until_idle());
   EXPECT_EQ(get_latest_migration(source).state, "success");
-}
-
-TEST_F(StalledChunkTest, PartsOfALargeChunkKeepNoRequestForAMovedSlotAlive) {
-  const Slot slot{1};
-  ASSERT_TRUE(target.get_migrations().set_slot_importing(slot, source.get_id(), std::nullopt));
-  cluster.get_cluster_map().merge_assignment({slot, slot}, {{2}, cluster.get_shard(2).get_id()});
-  for (Duration elapsed{}; elapsed < 2 * cluster.config.migration_timeout; elapsed += 1s) {
-    target.get_transfers().handle_partial_message(source_endpoint);
-    cluster.run_for(1s);
-  }
-  EXPECT_THAT(
-      describe_result(target.get_migrations().set_slot_importing(slot, source.get_id(), 1s)),
-      HasSubstr("no longer owns"));
 }
 
 TEST_F(StalledChunkTest, BacklogOfTemporaryBitmapsFitsTheBudget) {
@@ -620,87 +600,6 @@ TEST_F(RemovedSourceTest, HandoffInTheMapActivatesPreparedTarget) {
   cluster.get_cluster_map().merge_assignment({Slot{0}, Slot{0}}, {{2}, target.get_id()});
   ASSERT_TRUE(cluster.run_until_idle());
   EXPECT_EQ(target.get_slot_state(0), SlotState::kStable);
-}
-
-class ManualMigrationTest : public MigrationTest, public testing::WithParamInterface<size_t> {
- protected:
-  std::string set_stable(TestShard& shard) {
-    return cluster.run_waiting_command(
-        [&](auto waited) { return shard.get_migrations().set_slot_stable(kSlot, waited); });
-  }
-
-  // The side that receives the NODE and STABLE steps.
-  TestShard& commanded = cluster.get_shard(GetParam());
-};
-
-INSTANTIATE_TEST_SUITE_P(SourceAndTarget, ManualMigrationTest, testing::Values(0, 1));
-
-TEST_P(ManualMigrationTest, StaysInEachStateAcrossTimeoutsAndFailovers) {
-  const auto wait_and_fail_over = [&] {
-    cluster.run_for(15s);
-    source.fail_over();
-    target.fail_over();
-    cluster.run_for(15s);
-  };
-  fill_slot(0, 10);
-  ASSERT_EQ(set_importing(), "OK");
-  wait_and_fail_over();
-  EXPECT_EQ(source.get_slot_state(0), SlotState::kStable);
-  EXPECT_EQ(target.get_transfers().find_move(kSlot).value().phase, MovePhase::kImporting);
-
-  ASSERT_EQ(set_migrating(), "OK");
-  wait_and_fail_over();
-  EXPECT_EQ(source.get_replica_transfers().list_moving_slots().at(0).move.phase,
-            MovePhase::kMigrating);
-  EXPECT_EQ(target.get_transfers().find_move(kSlot).value().phase, MovePhase::kPrepared);
-
-  ASSERT_EQ(set_owner(commanded), "OK");
-  EXPECT_EQ(count_keys(target), 10);
-  for (size_t index = 0; index < cluster.count_shards(); ++index) {
-    EXPECT_EQ(set_owner(cluster.get_shard(index)), "OK");
-  }
-  EXPECT_TRUE(cluster.run_until_idle());
-}
-
-TEST_P(ManualMigrationTest, AbandonedJobRollsBackAndResumesWrites) {
-  fill_slot(0, 10);
-  ASSERT_EQ(set_importing(), "OK");
-  ASSERT_EQ(set_migrating(), "OK");
-  cluster.run_for(1s);
-  commanded.fail_over();
-  cluster.run_for(31s);
-  EXPECT_EQ(source.get_slot_state(0), SlotState::kStable);
-  EXPECT_FALSE(target.get_transfers().find_move(kSlot));
-  EXPECT_THAT(set_owner(commanded), HasSubstr("Slot 0 is not migrating"));
-  EXPECT_EQ(count_keys(source), 10);
-}
-
-TEST_P(ManualMigrationTest, StableRollsBackBothSidesBeforeItAnswers) {
-  fill_slot(0, 10);
-  for (const bool is_copied : {false, true}) {
-    ASSERT_EQ(set_importing(), "OK");
-    if (is_copied) {
-      ASSERT_EQ(set_migrating(), "OK");
-    }
-    ASSERT_EQ(set_stable(commanded), "OK");
-    EXPECT_EQ(source.get_slot_state(0), SlotState::kStable);
-    EXPECT_FALSE(target.get_transfers().find_move(kSlot));
-  }
-  ASSERT_TRUE(cluster.run_until_idle());
-  EXPECT_EQ(count_keys(source), 10);
-}
-
-TEST_P(ManualMigrationTest, NodeStepFailsBeforeMigratingStep) {
-  EXPECT_THAT(set_owner(commanded), HasSubstr("Slot 0 is not migrating"));
-  ASSERT_EQ(set_importing(), "OK");
-  EXPECT_THAT(set_owner(commanded), HasSubstr("Slot 0 is not migrating"));
-}
-
-TEST_P(ManualMigrationTest, StableFailsAfterHandoff) {
-  ASSERT_EQ(set_importing(), "OK");
-  ASSERT_EQ(set_migrating(), "OK");
-  ASSERT_TRUE(source.get_migrations().set_slot_owner(kSlot, target.get_id(), std::nullopt));
-  EXPECT_EQ(set_stable(commanded), "Slot 0 was already handed off");
 }
 
 }  // namespace

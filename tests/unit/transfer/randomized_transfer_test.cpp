@@ -97,7 +97,7 @@ class RandomizedRun {
       std::ignore = draw_shard().get_migrations().start_migrations({&request, 1});
     }
     if (random_.draw_boolean(0.1)) {
-      run_random_manual_step();
+      run_random_setslot();
     }
     if (random_.draw_boolean(0.001)) {
       std::ignore = draw_shard().get_migrations().cancel_migrations();
@@ -134,7 +134,7 @@ class RandomizedRun {
     shard.add_commit_callback([this, key, written] { model_[key] = written; });
   }
 
-  void run_random_manual_step() {
+  void run_random_setslot() {
     MigrationControl& control = draw_shard().get_migrations();
     const Slot slot = make_slot(random_.draw_below(kUsedSlotCount));
     const ShardId peer = draw_shard().get_id();

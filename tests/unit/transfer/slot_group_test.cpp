@@ -44,12 +44,6 @@ TEST_F(SlotGroupTest, RefusesEveryMoveOfAPart) {
   EXPECT_THAT(describe_result(migrations.start_migrations(separate_jobs)), is_split_refusal);
   EXPECT_THAT(describe_result(migrations.set_slot_migrating(slot, target.get_id(), {})),
               is_split_refusal);
-  EXPECT_THAT(describe_result(migrations.set_slot_owner(slot, target.get_id(), {})),
-              is_split_refusal);
-  EXPECT_THAT(cluster.run_waiting_command([&](auto waited) {
-    return target.get_migrations().set_slot_importing(slot, source.get_id(), waited);
-  }),
-              is_split_refusal);
   EXPECT_THAT(cluster.run_import(target, "pull", make_slots(1, 2)), is_split_refusal);
   EXPECT_EQ(cluster.run_import(source, "local", make_slots(1, 2)), "OK");
   ASSERT_TRUE(cluster.run_until_idle());
