@@ -23,7 +23,15 @@ TEST(ContentionMonitorTest, OrdinaryDelaysAndAFewPausesExtendNoTimeout) {
 TEST(ContentionMonitorTest, RepeatedDelaysExtendTimeoutsUntilTheyLeaveTheWindow) {
   ContentionMonitor monitor;
   EXPECT_EQ(record_delays(monitor, 4, 20ms), 600ms);
-  EXPECT_EQ(record_delays(monitor, 60, 0ms), 600ms);
+  EXPECT_EQ(record_delays(monitor, 60, 9ms), 600ms);
+  EXPECT_EQ(record_delays(monitor, 1, 9ms), 50ms);
+}
+
+TEST(ContentionMonitorTest, TwentyOrdinaryDelaysEndTheExtension) {
+  ContentionMonitor monitor;
+  record_delays(monitor, 3, 50ms);
+  EXPECT_EQ(record_delays(monitor, 1, 1h), 2s);
+  EXPECT_EQ(record_delays(monitor, 19, 0ms), 2s);
   EXPECT_EQ(record_delays(monitor, 1, 0ms), 0ms);
 }
 
