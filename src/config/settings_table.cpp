@@ -305,7 +305,7 @@ std::vector<SettingSpec> build_settings_table() {
           "Migration and import data that one event loop iteration processes"),
 
       define_setting<DurationCodec>("slot-move-timeout-ms", kRuntime, FIELD(slot_move_timeout),
-          "How long a request waits for a moving slot before it is redirected; on a primary in an automatic handoff, at least unavailable-timeout-ms"),
+          "How long a request waits for a moving slot before it is redirected; on a primary in a handoff, at least unavailable-timeout-ms"),
       define_setting<DurationCodec>("unavailable-timeout-ms", kRuntime, FIELD(unavailable_timeout),
           "How long a request waits for a primary, a barrier or a handoff before it is refused"),
       define_setting<DurationCodec>("unknown-outcome-timeout-ms", kRuntime,

@@ -102,7 +102,12 @@ def test_reshard_stops_at_a_slot_group_and_names_it(cli, cluster):
 
     result = run_reshard(cli, cluster, 5)
 
-    assert "slot group 'tour' moves only as a whole" in result.stdout + result.stderr
+    error = "slot group 'tour' moves only as a whole"
+    assert error in source.wait_for_primary().read_log()
+    if "redis6" in cli.parts:  # This version prints no error.
+        assert result.returncode == 1
+    else:
+        assert error in result.stdout + result.stderr
     wait_until_transfers_released(cluster)
     assert_shard_contents(source, grouped_values)
     assert_shard_contents(target, moved_values)

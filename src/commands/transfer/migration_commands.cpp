@@ -5,6 +5,7 @@
 #include "transfer/group_records.h"
 #include "transfer/migration_control.h"
 #include "transfer/transfer_manager.h"
+#include "util/log.h"
 #include "util/slot_filter.h"
 
 namespace slotkv {
@@ -116,6 +117,8 @@ void execute_cluster_setslot(ServerContext& context, ReplyWriter& reply) {
   SLOTKV_ASSIGN_OR_REPLY(const Slot slot, parse_slot_argument(context.arguments[2]), reply);
   const Result<StepProgress> progress = run_setslot_step(context, slot);
   if (!progress) {
+    // The resharding commands of redis-cli 6.2 exit without printing the error.
+    log_warning("CLUSTER SETSLOT {} failed: {}", slot.value, progress.get_error().message);
     return write_migration_status(progress.get_error(), reply);
   }
   reply_or_retry(*progress, context, reply);

@@ -146,15 +146,23 @@ INSTANTIATE_TEST_SUITE_P(Releases, ReleasedDiskFormatTest,
 
 TEST_P(ReleasedDiskFormatTest, OpensWhole) {
   ASSERT_NO_FATAL_FAILURE(restart_from(std::filesystem::path(SLOTKV_TEST_DATA) / GetParam()));
+  Machine& target = *Cluster::find_primary(cluster.get_shards()[1]);
+  BlockingClient source_client = cluster.connect_to(*Cluster::find_primary(shard));
+  BlockingClient target_client = cluster.connect_to(target);
+  // The stored job waited for SETSLOT NODE. It needs no operator now, and finishes or rolls back.
+  const TransferManager& transfers = Cluster::find_primary(shard)->get_services().transfers;
+  ASSERT_TRUE(world.run_until([&] { return transfers.list_departures().empty(); }, 2s));
+  world.run_for(100ms);
+  if (source_client.run_command({"DBSIZE"}) == std::to_string(3 * kKeysPerSlot)) {
+    run_checked(source_client, make_setslot(kMigratingSlot, "MIGRATING", target));
+  }
+  run_checked(source_client, make_setslot(kMigratingSlot, "NODE", target));
   for (Machine* machine : {&primary, &replica, &other_replica}) {
     EXPECT_GT(machine->get_services().log.get_checkpoint_index().value, 0);
     BlockingClient reader = cluster.connect_to(*machine);
     run_checked(reader, {"READONLY"});
-    EXPECT_EQ(reader.run_command({"DBSIZE"}), std::to_string(3 * kKeysPerSlot));
+    EXPECT_EQ(reader.run_command({"DBSIZE"}), std::to_string(2 * kKeysPerSlot));
   }
-  Machine& target = *Cluster::find_primary(cluster.get_shards()[1]);
-  BlockingClient source_client = cluster.connect_to(*Cluster::find_primary(shard));
-  BlockingClient target_client = cluster.connect_to(target);
 
   EXPECT_EQ(source_client.run_command(make_staged_push("ended", 2)),
             "-ERR import 'ended' was aborted: aborted by IMPORT ABORT");
@@ -163,11 +171,6 @@ TEST_P(ReleasedDiskFormatTest, OpensWhole) {
   run_checked(source_client, {"IMPORT", "COMMIT", "open", "3"});
   EXPECT_EQ(source_client.run_command({"LRANGE", make_key(kImportSlot), "0", "-1"}), "[1, 2, 3]");
 
-  // The stored job, which had waited for SETSLOT NODE, ends by itself: it finishes or rolls back.
-  const TransferManager& transfers = Cluster::find_primary(shard)->get_services().transfers;
-  ASSERT_TRUE(world.run_until([&] { return !transfers.has_unfinished_jobs(); }, 5s));
-  source_client.run_command(make_setslot(kMigratingSlot, "MIGRATING", target));
-  run_checked(source_client, make_setslot(kMigratingSlot, "NODE", target));
   expect_values(source_client, kCheckpointSlot);
   expect_values(source_client, kLogSlot);
   expect_values(target_client, kMigratingSlot);

@@ -53,21 +53,17 @@ TEST_F(PreparedSlotSurveyTest, SoleSurvivorServesAllOtherSlots) {
   EXPECT_THAT(reader.run_command({"GET", other_key}), StartsWith("-CLUSTERDOWN"));
 }
 
-TEST_F(PreparedSlotSurveyTest, OperatorCanRollTheMigrationBack) {
+TEST_F(PreparedSlotSurveyTest, RecoveredSourceServesTheSlotWithoutAnOperator) {
   for (Machine* machine : {&primary, &replica, &other_replica}) {
     machine->lose_power();
   }
   primary.start_process();
   replica.start_process();
-  BlockingClient admin = recover_shard();
+  recover_shard();
   BlockingClient reader =
       cluster.connect_to(primary.has_role(ServingRole::kPrimary) ? replica : primary);
   ASSERT_EQ(reader.run_command({"READONLY"}), "OK");
   EXPECT_EQ(reader.run_command({"GET", key}), "sold");
-  EXPECT_THAT(reader.run_command({"GET", other_key}), StartsWith("-CLUSTERDOWN"));
-
-  ASSERT_EQ(admin.run_command({"CLUSTER", "SETSLOT", "2", "STABLE"}), "OK");
-
   EXPECT_EQ(reader.run_command({"GET", other_key}), "sold");
 }
 

@@ -19,6 +19,7 @@ TEST_F(ProxyRetryTimeoutTest, EndsARequestWhoseCircuitsAreAllAborted) {
 }
 
 TEST_F(ProxyRetryTimeoutTest, RunsOnceForAPipelineThatAServingShardRefuses) {
+  primary.get_services().settings.unavailable_timeout = 100ms;  // Until each redirect.
   pause_at_handoff(cluster, Slot{1}, primary, foreign_primary);
   const Duration start_time = world.get_elapsed();
   for (int index = 0; index < 30; ++index) {
