@@ -21,8 +21,7 @@ effect at promotion. The long pause covers its two gaps.
 The undo must work from any machine, and restore settings that the operator had chosen. Adding a
 constant to both settings stores their earlier values on the node itself.
 
-Primaries are fenced before the first commit, so a killed CLI leaves no published slot writable on
-them. Replicas are fenced after the last commit, so that an unreachable one does not extend the outage.
+[import-cutover.md](import-cutover.md) explains when the nodes are fenced.
 
 ## Wrong guess
 

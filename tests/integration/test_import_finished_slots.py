@@ -578,7 +578,7 @@ def test_server_and_its_append_only_file_are_one_source(
         name, "--appendonly", "yes", "--appendfsync", "always", "--repl-diskless-sync", "yes"
     )
     source.execute("MSET", HOLD_KEY, "cart", COUNTER_KEY, 10)
-    flags = ["--follow"] if first_mode == "follow" else []
+    flags = ["--follow", "--allow-volatile-fence"] if first_mode == "follow" else []
     run_import(cluster, source.directory if first_mode == "file" else source.url, *flags)
     sell_seat(cluster)
 

@@ -82,8 +82,8 @@ def test_acknowledged_writes_survive_the_cutover(
     contents = read_cluster_contents(cluster)
     assert_equal_contents(contents, read_contents(*servers))
     for writer in writers:
-        writer.server.kill()
-        writer.join()
+        writer.join(timeout=60)
+        assert not writer.is_alive(), "the source has not refused the writer's last transaction"
         numbers = [str(number + 1) for number in range(writer.acknowledged_count)]
         assert contents[writer.orders_key][1] == numbers
         assert contents[writer.counter_key][1] == numbers[-1]

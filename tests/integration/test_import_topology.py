@@ -140,6 +140,26 @@ def test_certificate_without_an_ip_address_is_verified_by_name(
     assert [cluster.execute("GET", key) for key in "ab"] == ["2", "1"]
 
 
+def test_replica_is_reached_only_by_its_announced_name(cluster, start_reference, cleanup, tmp_path):
+    files = create_certificate(tmp_path, "source", subject_name="DNS:localhost")
+    flags = [text for name, path in files.items() for text in (f"--{name}", path)]
+    flags += [*CLUSTER_FLAGS, "--tls-cluster", "yes", "--tls-replication", "yes"]
+    flags += ["--tls-auth-clients", "no", "--cluster-announce-hostname", "localhost"]
+    tls_ports = cleanup.enter_context(reserve_port_range(2))
+    primary, replica = (start_reference("valkey", *flags, "--tls-port", port) for port in tls_ports)
+    form_reference_cluster([primary])
+    replica.execute("CLUSTER", "MEET", HOST, tls_ports[0])
+    primary_id = primary.execute("CLUSTER", "MYID")
+    wait_until(lambda: replica.execute("CLUSTER", "REPLICATE", primary_id), "the nodes meet")
+    wait_until(lambda: "state=online" in primary.execute("INFO"), "the replica is connected")
+    wait_until(lambda: primary.execute("CLUSTER", "NODES").count("localhost") == 2, "it is listed")
+    flags = ["--follow", "--from-tls-ca-cert-file", files["tls-ca-cert-file"]]
+
+    output = run_import(cluster, f"rediss://localhost:{tls_ports[0]}", *flags).stdout
+
+    assert f"Fenced nodes: localhost:{tls_ports[0]}, localhost:{tls_ports[1]}." in output
+
+
 @pytest.mark.parametrize("name", ["redis", "valkey"])
 def test_followed_source_shuts_down_without_its_timeout(
     cluster, start_reference, start_following, name

@@ -18,6 +18,9 @@ bool fits_in_request(Arguments arguments) {
          arguments.size() <= RequestLimits{}.max_argument_count / 2;
 }
 
+// Such a command changes only its destination.
+bool copies_collection(std::string_view name) { return name.ends_with("store") || name == "copy"; }
+
 bool removes_unnamed_elements(std::string_view name, Arguments arguments) {
   return name.starts_with("zremrange") || is_one_of(name, {"ltrim", "lrem"}) ||
          (arguments.size() > 2 &&
@@ -130,6 +133,8 @@ Status ReplicationSpooler::handle_write(const std::string& name, Arguments argum
     track_field_deadlines(name);
     SLOTKV_ASSIGN_OR_RETURN(const bool is_imported, register_write(keys_[0].get_name()));
     return is_imported ? context_.spool.append_command(keys_[0].get_slot(), arguments) : Status{};
+  } else if (copies_collection(name)) {
+    return mark_dirty(keys_[name == "copy" ? 1 : 0].get_name());
   } else {
     for (const SlotKey& key : keys_) {
       SLOTKV_RETURN_IF_ERROR(mark_dirty(key.get_name()));
@@ -206,7 +211,7 @@ bool ReplicationSpooler::fits_in_log_entry(std::string_view name, Arguments argu
   }
   const uint64_t slot_bytes =
       context_.spool.estimate_staged_bytes(keys_[0].get_slot(), overhead_bytes);
-  if (name.ends_with("store") || name == "copy") {
+  if (copies_collection(name)) {
     return slot_bytes <= kMaxCopiedBytes;
   }
   const uint64_t named_bytes = count_request_bytes(arguments) + arguments.size() * overhead_bytes;

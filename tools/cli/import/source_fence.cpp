@@ -152,14 +152,16 @@ Status check_real_replica_count(SourceNode& node, std::string_view info) {
   if (good_count == 0) {
     return {};
   }
-  const int64_t real_count = good_count - count_online_imports(info);
+  // If the node forbids CONFIG, this assumes the lowest requirement and the default lag.
   const Result<int64_t> setting = fetch_setting(node, kFenceSettings.front());
+  const Result<int64_t> max_lag_seconds = fetch_setting(node, kFenceSettings.back());
   const int64_t required_count = setting ? *setting : 1;
+  const int64_t real_count = count_good_replicas(info, max_lag_seconds ? *max_lag_seconds : 10);
   if (real_count < required_count && required_count <= good_count) {
     return make_error(
         "the source has {} good replicas and min-replicas-to-write {}, so it accepts writes only "
         "because it counts this import as a replica. Repair its replicas, or lower that setting",
-        std::max<int64_t>(real_count, 0), required_count);
+        real_count, required_count);
   }
   return {};
 }

@@ -145,7 +145,7 @@ Status SourceMembers::verify_member(const Endpoint& endpoint,
   } else if (member.is_followed) {
     primary_info_ = topology.info;
   }
-  add_connected_replicas(endpoint, topology.info);
+  add_connected_replicas(endpoint, topology);
   return {};
 }
 
@@ -201,9 +201,9 @@ void SourceMembers::add_cluster_nodes(const std::vector<SourceClusterNode>& node
   }
 }
 
-// In a cluster, CLUSTER NODES lists a new replica only after gossip.
-void SourceMembers::add_connected_replicas(const Endpoint& upstream, std::string_view info) {
-  for (const Endpoint& endpoint : parse_connected_replicas(info)) {
+void SourceMembers::add_connected_replicas(const Endpoint& upstream,
+                                           const SourceTopology& topology) {
+  for (const Endpoint& endpoint : list_unlisted_replicas(topology)) {
     members_.try_emplace(endpoint, Member{.upstream = upstream});
   }
 }
@@ -224,7 +224,7 @@ void SourceMembers::discover_replicas() {
     // verify_topology and the follower of the stream report a member that has failed.
     if (const Result<Inspection>& inspection = inspections[index];
         inspection && check_membership(members_[endpoints[index]], inspection->topology)) {
-      add_connected_replicas(endpoints[index], inspection->topology.info);
+      add_connected_replicas(endpoints[index], inspection->topology);
     }
   }
 }

@@ -61,7 +61,7 @@ class SourceMembers {
   bool has_left_primary(std::string_view info) const;
   bool is_followed_primary(std::string_view id) const;
   void add_cluster_nodes(const std::vector<SourceClusterNode>& nodes);
-  void add_connected_replicas(const Endpoint& upstream, std::string_view info);
+  void add_connected_replicas(const Endpoint& upstream, const SourceTopology& topology);
   Status add_sentinel_servers();
   std::vector<Endpoint> list_fenced_members() const;
   Status fence_endpoints(const std::vector<Endpoint>& endpoints);

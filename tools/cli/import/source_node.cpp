@@ -194,6 +194,7 @@ Result<std::vector<SourceClusterNode>> SourceNode::fetch_cluster_nodes() {
     const Result<Endpoint> endpoint = parse_endpoint(address.substr(0, address.find('@')));
     const bool has_address =
         endpoint && !endpoint->host.empty() && flags.find("noaddr") == std::string::npos;
+    node.ip_endpoint = has_address ? *endpoint : Endpoint{};
     if (!has_address) {
       node.endpoint = is_own_line ? endpoint_ : Endpoint{id};  // Port 0 accepts no connection.
     } else if (!host_name.empty() && !options_.alternative_tls_name.empty()) {

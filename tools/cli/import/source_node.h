@@ -27,6 +27,7 @@ struct SourceClusterNode {
   std::string primary_id;      // Empty for a primary.
   std::string migrating_slot;  // One that it moves key by key, if it is the node that was asked.
   SlotSet slots;
+  Endpoint ip_endpoint;     // `endpoint` may have a host name instead.
   bool is_replica = false;  // `primary_id` is empty until the replica itself reports it.
 };
 

@@ -62,19 +62,23 @@ std::map<std::string, std::string> parse_named_values(std::string_view text, cha
   return values;
 }
 
-std::set<Endpoint> parse_connected_replicas(std::string_view info) {
+std::set<Endpoint> list_unlisted_replicas(const SourceTopology& topology) {
   std::set<Endpoint> endpoints;
-  for (auto& link : parse_replication_links(info)) {
+  for (auto& link : parse_replication_links(topology.info)) {
     if (const std::optional<Endpoint> endpoint = make_endpoint(link["ip"], link["port"])) {
       endpoints.insert(*endpoint);
     }
   }
+  for (const SourceClusterNode& node : topology.nodes) {
+    endpoints.erase(node.ip_endpoint);
+  }
   return endpoints;
 }
 
-int64_t count_online_imports(std::string_view info) {
-  return std::ranges::count_if(parse_replication_links(info), [](auto link) {
-    return link["port"] == "0" && link["state"] == "online";
+int64_t count_good_replicas(std::string_view info, int64_t max_lag_seconds) {
+  return std::ranges::count_if(parse_replication_links(info), [&](auto link) {
+    return link["port"] != "0" && link["state"] == "online" &&
+           parse_int64(link["lag"]) <= max_lag_seconds;
   });
 }
 

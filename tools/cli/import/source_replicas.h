@@ -12,10 +12,12 @@ namespace slotkv::cli {
 // Parses pairs of the form NAME=VALUE, as in INFO and CLIENT LIST.
 std::map<std::string, std::string> parse_named_values(std::string_view text, char separator);
 
-// Each `info` is a reply to INFO.
-std::set<Endpoint> parse_connected_replicas(std::string_view info);
-// Counts the replication links that announce no port, as those of this program.
-int64_t count_online_imports(std::string_view info);
+// Returns the replicas that are connected to the node of `topology`, except those among its cluster
+// nodes. CLUSTER NODES lists a new replica only after gossip.
+std::set<Endpoint> list_unlisted_replicas(const SourceTopology& topology);
+// Counts the replicas that count for min-replicas-to-write, other than imports. Each `info` is a
+// reply to INFO.
+int64_t count_good_replicas(std::string_view info, int64_t max_lag_seconds);
 // Returns the server that a replica is configured to replicate.
 std::optional<Endpoint> parse_upstream(std::string_view info);
 // Behind address translation, a replica's announced address can be that of an unrelated server.

@@ -41,7 +41,7 @@ Status parse_user_information(std::string_view text, SourceUrl& url) {
 
 }  // namespace
 
-std::string expand_source_address(std::string text) {
+std::string expand_source_address(const std::string& text) {
   std::error_code ignored_error;
   const bool is_address = text.find('/') == kNotFound && parse_endpoint(text) &&
                           !std::filesystem::exists(text, ignored_error);

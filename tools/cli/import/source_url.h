@@ -20,7 +20,7 @@ struct SourceUrl {
 inline bool is_url(std::string_view text) { return text.find("://") != std::string_view::npos; }
 
 // Returns the URL for `text` if that is HOST:PORT and no file, and otherwise `text`.
-std::string expand_source_address(std::string text);
+std::string expand_source_address(const std::string& text);
 
 // Parses "redis://[[USER]:PASSWORD@]HOST[:PORT][/DATABASE]". The scheme may also be valkey, and
 // with a final "s" it selects TLS. Errors never quote `text`.

@@ -70,7 +70,7 @@ class SourceUnfencer {
         add_node(member.endpoint);
       }
     }
-    for (const Endpoint& replica : parse_connected_replicas(topology.info)) {
+    for (const Endpoint& replica : list_unlisted_replicas(topology)) {
       add_node(replica);
     }
     if (upstream && topology.nodes.empty()) {
