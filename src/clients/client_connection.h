@@ -31,6 +31,7 @@ enum class WaitEvent : uint8_t {
   kLogCapacity,  // One while the log accepts proposals.
   kImportCapacity,
   kCopierCapacity,  // One unless a copier is behind.
+  kUnpause,         // One unless clients are paused.
   kReplication,     // The log index that `replica_count` replicas hold.
   kFreeOutput,      // The bytes that are left below the output limit.
   kOwnOutput,       // Has no level. The connection's next send wakes it.

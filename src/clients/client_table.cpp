@@ -168,10 +168,11 @@ void ClientTable::resume_sending(ClientId id) {
 void ClientTable::record_hangup(ClientId id) {
   ClientConnection& connection = get_connection(id);
   connection.has_hung_up = true;
-  // A blocking command must take no element for a client that has left during its wait.
+  // A blocking or paused command must not run for a client that has left during its wait.
   Session& session = connection.session;
-  session.is_closing |= session.blocked || (connection.wait.reason == WaitReason::kRouting &&
-                                            session.last_command->flags.is_blocking);
+  session.is_closing |=
+      session.blocked || connection.wait.reason == WaitReason::kPause ||
+      (connection.wait.reason == WaitReason::kRouting && session.last_command->flags.is_blocking);
   if (connection.wait.reason == WaitReason::kHandler) {
     wake_connection(connection);  // Its wait now has a limit.
   }
@@ -242,6 +243,9 @@ std::vector<ClientId> ClientTable::flush_connections() {
   while (unauthenticated_.get_first_deadline() <= now_) {
     evict_unauthenticated(get_connection(unauthenticated_.get_first_client_id()));
   }
+  if (now_ >= get_idle_check_time()) [[unlikely]] {
+    close_idle_connections();
+  }
   std::vector<ClientId> closed_sources;
   update_connections(closed_sources);
   if (memory_.advance_reader()) {
@@ -255,9 +259,26 @@ std::vector<ClientId> ClientTable::flush_connections() {
   return closed_sources;
 }
 
+void ClientTable::close_idle_connections() {
+  last_idle_check_time_ = now_;
+  const std::chrono::seconds timeout(settings_.clients.idle_timeout_seconds);
+  for (const auto& [id, connection] : connections_) {
+    const Session& session = connection->session;
+    const bool is_exempt = session.is_link || session.is_proxied || session.subscriber ||
+                           session.backup || connection->is_import_source;
+    const bool has_request = connection->has_backlog() || !connection->held_replies.empty() ||
+                             connection->forwarded_bytes > 0;
+    const MonotonicTime activity_time = std::max(
+        {session.last_request_time, connection->last_input_time, connection->last_send_time});
+    if (!is_exempt && !has_request && now_ - activity_time >= timeout) {
+      abort_connection(id);
+    }
+  }
+}
+
 MonotonicTime ClientTable::get_next_wakeup() const {
   return ready_.empty() ? std::min({memory_.get_next_wakeup(), import_flow_.get_next_wakeup(),
-                                    unauthenticated_.get_first_deadline()})
+                                    unauthenticated_.get_first_deadline(), get_idle_check_time()})
                         : now_;
 }
 

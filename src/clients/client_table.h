@@ -109,6 +109,11 @@ class ClientTable final : private ConnectionControl {
  private:
   static constexpr size_t kEarlySendBytes = 48 * kKiB;
 
+  MonotonicTime get_idle_check_time() const {
+    return settings_.clients.idle_timeout_seconds > 0 ? last_idle_check_time_ + 1s
+                                                      : MonotonicTime::max();
+  }
+  void close_idle_connections();
   void evict_subscriber(ClientConnection& connection);
   ClientConnection& add_connection(ClientId id, std::string remote_address);
   void record_input(ClientConnection& connection, size_t byte_count);
@@ -130,6 +135,7 @@ class ClientTable final : private ConnectionControl {
   NodeStatistics& statistics_;
   ClientIo& io_;
   MonotonicTime now_;
+  MonotonicTime last_idle_check_time_;
 
   size_t open_count_ = 0;  // Without the circuits.
   size_t circuit_count_ = 0;

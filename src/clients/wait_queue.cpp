@@ -47,7 +47,7 @@ void WaitQueue::park_connection(ClientConnection& connection, WaitReason reason,
       now - wait.start_time >= kMaxWaitAfterEndOfInput) {
     connection.session.is_closing = true;
   }
-  if (reason == WaitReason::kKey) {
+  if (reason == WaitReason::kKey || reason == WaitReason::kPause) {
     wait.timed_offset = 0;  // A later wait for a route gets a whole timeout.
     connection.session.is_closing |= connection.has_hung_up;
   }
@@ -76,6 +76,9 @@ WaitCondition WaitQueue::select_condition(const ClientConnection& connection) co
   }
   if (wait.reason == WaitReason::kKey) {
     return {.event = WaitEvent::kKey, .threshold = 1};
+  }
+  if (wait.reason == WaitReason::kPause) {
+    return {.event = WaitEvent::kUnpause, .threshold = 1};
   }
   if (wait.reason == WaitReason::kImportRate) {
     return {.event = WaitEvent::kImportCapacity, .threshold = 1};
@@ -106,6 +109,9 @@ MonotonicTime WaitQueue::select_retry_time(ClientConnection& connection) const {
   }
   if (wait.reason == WaitReason::kKey) {
     return connection.session.blocked->deadline;
+  }
+  if (wait.reason == WaitReason::kPause) {
+    return node_.client_pause.end_time;
   }
   if (wait.reason == WaitReason::kImportRate) {
     const std::optional<MonotonicTime> resume_time = node_.transfers.find_import_resume_time();
@@ -147,6 +153,8 @@ uint64_t WaitQueue::get_level(const WaitCondition& condition) const {
       return log.has_proposal_capacity() ? 1 : 0;
     case WaitEvent::kCopierCapacity:
       return node_.keyspace.is_copier_backlogged() ? 0 : 1;
+    case WaitEvent::kUnpause:
+      return node_.now.monotonic >= node_.client_pause.end_time ? 1 : 0;
     case WaitEvent::kImportCapacity:
       return node_.transfers.find_import_resume_time() ? 0 : 1;
     case WaitEvent::kReplication:

@@ -12,6 +12,13 @@ namespace slotkv {
 
 enum class UnblockReason : uint8_t { kTimeout, kError };
 
+// Returns the maximum for a `timeout` of zero, or for one that could overflow the clock.
+inline MonotonicTime compute_wait_deadline(MonotonicTime start_time,
+                                           std::chrono::milliseconds timeout) {
+  return timeout.count() == 0 || timeout > std::chrono::years(100) ? MonotonicTime::max()
+                                                                   : start_time + timeout;
+}
+
 // A blocking command from its first wait until its reply, on a node or in a proxy. The request
 // itself stays in the connection's input.
 struct BlockedRequest {

@@ -28,11 +28,14 @@ std::vector<CommandSpec> collect_family_commands() {
       {"generic", get_expiry_commands()},
       {"generic", get_keyspace_commands()},
       {"generic", get_serialization_commands()},
+      {"generic", get_sort_commands()},
+      {"generic", get_object_commands()},
       {"transactions", get_assertion_commands()},
 
       // server/
       {"connection", get_connection_commands()},
       {"connection", get_client_commands()},
+      {"connection", get_pause_commands()},
       {"server", get_acl_commands()},
       {"server", get_latency_commands()},
       {"server", get_introspection_commands()},

@@ -33,11 +33,14 @@ std::span<const CommandSpec> get_key_commands();
 std::span<const CommandSpec> get_expiry_commands();
 std::span<const CommandSpec> get_keyspace_commands();
 std::span<const CommandSpec> get_serialization_commands();
+std::span<const CommandSpec> get_sort_commands();
+std::span<const CommandSpec> get_object_commands();
 std::span<const CommandSpec> get_assertion_commands();
 
 // server/
 std::span<const CommandSpec> get_connection_commands();
 std::span<const CommandSpec> get_client_commands();
+std::span<const CommandSpec> get_pause_commands();
 std::span<const CommandSpec> get_acl_commands();
 std::span<const CommandSpec> get_latency_commands();
 std::span<const CommandSpec> get_introspection_commands();

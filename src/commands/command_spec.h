@@ -71,6 +71,7 @@ struct KeyPositions {
   // If not zero, this argument counts the keys that follow it, and `last` is unused. A `first`
   // before it is one more key. If the count is invalid, the handler gets no keys and must fail.
   int16_t count_index = 0;
+  bool has_store_option = false;  // The last STORE option of SORT names one more key.
   // Argument `first` is a cursor, which routes the command as a key only if it has a hash tag.
   bool is_cursor = false;
 };

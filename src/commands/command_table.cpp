@@ -93,6 +93,20 @@ class CommandTable {
   return table;
 }
 
+// Returns the destination of SORT, or nothing.
+[[gnu::noinline]] Arguments find_store_key(Arguments arguments) {
+  Arguments destination;
+  for (size_t index = 2; index + 1 < arguments.size(); ++index) {
+    const std::string option = to_lower_case(arguments[index]);
+    if (option == "store") {
+      destination = arguments.subspan(++index, 1);
+    } else if (option == "by" || option == "get") {
+      ++index;
+    }
+  }
+  return destination;
+}
+
 const CommandSpec* find_subcommand(const CommandNameIndex::Bucket& container,
                                    std::string_view name) {
   for (const CommandSpec& row : container.subcommands) {
@@ -126,6 +140,9 @@ void visit_keys(const KeyPositions& positions, Arguments arguments, Visitor visi
   }
   for (size_t index = first; index <= last; index += step) {
     visit_key(arguments[index]);
+  }
+  if (positions.has_store_option) [[unlikely]] {
+    std::ranges::for_each(find_store_key(arguments), visit_key);
   }
 }
 

@@ -70,6 +70,12 @@ struct CachedReply {
   ByteBuffer encoded;
 };
 
+// See CLIENT PAUSE.
+struct ClientPause {
+  MonotonicTime end_time = MonotonicTime::min();
+  bool includes_reads = false;
+};
+
 // The parts of a node that commands use.
 struct NodeServices {
   NodeSettings& settings;
@@ -85,6 +91,7 @@ struct NodeServices {
   ShardControl& shard;
   ClockReading now;
   ServingState serving_state = ServingState::kUnconfigured;  // Of the present batch.
+  ClientPause client_pause;
   bool is_membership_check_pending = false;
   bool awaits_handoff_survey = false;
   SlotSet disputed_slots;         // See HandoffVerifier.

@@ -26,10 +26,14 @@ struct ReplicationWait {
   MonotonicTime deadline;
 };
 
+// See CLIENT REPLY. kSkipNext lasts only for that command itself.
+enum class ReplyMode : uint8_t { kOn, kOff, kSkipNext, kSkip };
+
 // The protocol state of one client connection. It has no current slot and no import mode.
 struct Session {
   ClientId id;
   RespVersion resp_version = RespVersion::kResp2;
+  ReplyMode reply_mode = ReplyMode::kOn;
   PermissionSet permissions = {};
   bool allows_replica_reads = false;  // READONLY.
   bool is_closing = false;            // Close once the replies so far are sent.
@@ -65,6 +69,17 @@ struct Session {
   // Messages and replies look alike in RESP2, so a subscriber may run only a few commands.
   bool is_in_subscribed_mode() const {
     return subscriber != nullptr && resp_version == RespVersion::kResp2;
+  }
+  // Must follow each request once. Returns whether the reply to `command`, which may be null, is
+  // discarded. The confirmations of subscriptions are pushes, which always arrive.
+  bool advance_reply_mode(const CommandSpec* command) {
+    if (reply_mode == ReplyMode::kOn) [[likely]] {
+      return false;
+    }
+    if (reply_mode != ReplyMode::kOff) {
+      reply_mode = reply_mode == ReplyMode::kSkipNext ? ReplyMode::kSkip : ReplyMode::kOn;
+    }
+    return command == nullptr || !command->name.ends_with("subscribe");
   }
   bool is_permitted(const CommandSpec& command) const {
     return permissions.contains(command.permission);

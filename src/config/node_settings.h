@@ -25,6 +25,7 @@ struct ClientLimits {
   // Their partial requests, of 32 KiB at most, stay below half of max_input_bytes.
   size_t max_unauthenticated_count = 4000;
   Duration authentication_timeout = 10s;
+  size_t idle_timeout_seconds = 0;  // Zero keeps idle connections.
   size_t max_input_bytes = 256 * kMiB;
   size_t max_queued_transaction_bytes = 128 * kMiB;  // Queued commands and watched keys.
   size_t max_output_bytes = 256 * kMiB;              // Held and unsent replies.

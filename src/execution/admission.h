@@ -88,6 +88,7 @@ enum class WaitReason : uint8_t {
   kOutput,      // Room for the reply.
   kImportRate,  // The node's share of host-transfer-rate.
   kKey,         // A key of a blocking command, or its timeout.
+  kPause,       // The end of a CLIENT PAUSE.
 };
 
 constexpr bool is_barrier_wait(WaitReason reason) {

@@ -332,7 +332,27 @@ ExecutionResult Executor::execute_transaction(const Request& request, Attempt& a
   return result;
 }
 
+// Discovery, subscriptions and administration continue, so that a paused node stays manageable.
+bool Executor::is_paused(const Unit& unit) const {
+  const auto is_affected = [this](const CommandSpec& command) {
+    const bool is_read =
+        std::holds_alternative<ReadHandler>(command.handler) || command.is_script();
+    return !command.flags.is_admin &&
+           (command.may_change_state() || (is_read && node_.client_pause.includes_reads));
+  };
+  for (size_t index = 0; unit.requirements.is_exec && index < transaction_requests_.size();
+       ++index) {
+    if (is_affected(*transaction_requests_.get_request(index).command)) {
+      return true;
+    }
+  }
+  return is_affected(*unit.request.command);
+}
+
 ExecutionResult Executor::execute_unit(Unit& unit, Attempt& attempt) {
+  if (node_.now.monotonic < node_.client_pause.end_time && is_paused(unit)) [[unlikely]] {
+    return {WaitReason::kPause};
+  }
   if (const Admission admission =
           admit_request(admission_state_, unit.requirements, attempt.progress);
       !admission.is_granted()) [[unlikely]] {

@@ -123,6 +123,7 @@ class Executor {
   ExecutionResult execute_watch(const Request& request, Attempt& attempt);
   ExecutionResult execute_transaction(const Request& request, Attempt& attempt);
   ExecutionResult execute_unit(Unit& unit, Attempt& attempt);
+  bool is_paused(const Unit& unit) const;
   ExecutionResult defer_or_refuse(const Admission& admission, const Unit& unit, Attempt& attempt);
 
   void run_transaction(Unit& unit, Attempt& attempt, ReplyWriter& reply);

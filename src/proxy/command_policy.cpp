@@ -14,6 +14,8 @@ CommandPolicy derive_policy(const CommandSpec& command) {
       {"cluster|getkeysinslot", kForwardToSlot},
       {"cluster|myslots", kUnsupported},
       {"client|link", kUnsupported},
+      {"client|pause", kNodeBroadcast},
+      {"client|unpause", kNodeBroadcast},
       {"config|get", kForward},
       {"config|set", kNodeBroadcast},
       {"discard", kDiscard},

@@ -44,12 +44,17 @@ bool ProxyClient::run_requests(RequestList& requests, ByteBuffer& scratch) {
   for (bool has_more_input = true; is_unblocked && has_more_input && !session.is_closing;) {
     const size_t max_reply_bytes = proxy_.settings.common.clients.max_output_bytes / 2;
     ReplyWriter reply(scratch, session.resp_version, max_reply_bytes);
+    const uint64_t old_request_count = finished_request_count_;
     is_unblocked =
         operation_ ? advance_operation(reply) : run_next_request(requests, reply, has_more_input);
     if (reply.has_overflowed()) [[unlikely]] {
       scratch.clear();
       ReplyWriter(scratch, session.resp_version)
           .write_error(make_reply_limit_error(max_reply_bytes));
+    }
+    if (finished_request_count_ != old_request_count &&
+        session.advance_reply_mode(session.last_command)) [[unlikely]] {
+      scratch.clear();
     }
     if (!scratch.empty()) {
       pipeline_.append_output(scratch.get_view());
@@ -77,6 +82,7 @@ bool ProxyClient::advance_operation(ReplyWriter& reply) {
   const OperationRunner::Progress progress = operation_->run_round(reply);
   if (progress == OperationRunner::Progress::kFinished) {
     operation_.reset();
+    ++finished_request_count_;
     pipeline_.release_operation_bytes();
   }
   return progress != OperationRunner::Progress::kQueued;
@@ -111,6 +117,7 @@ bool ProxyClient::run_next_request(RequestList& requests, ReplyWriter& reply,
     return false;
   }
   parse_offset_ += result.request_bytes;
+  finished_request_count_ += request.arguments.empty() || operation_ ? 0 : 1;
   connection_.lockstep.record_request();
   ++proxy_.client_statistics.request_count;
   return true;
@@ -118,11 +125,11 @@ bool ProxyClient::run_next_request(RequestList& requests, ReplyWriter& reply,
 
 bool ProxyClient::run_request(const Request& request, size_t request_bytes, ReplyWriter& reply) {
   Session& session = connection_.session;
+  session.last_command = request.command;
   if (request.command == nullptr) [[unlikely]] {
     reject_command(request, describe_invalid_request(request.arguments), reply);
     return true;
   }
-  session.last_command = request.command;
   if (!session.is_permitted(*request.command)) [[unlikely]] {
     reject_command(request, make_denial_error(session, *request.command), reply);
     return true;
@@ -234,6 +241,7 @@ bool ProxyClient::run_blocking_command(const Request& request, size_t request_by
   }
   std::unique_ptr<PendingRequest> pending = create_request(request, request_bytes);
   pending->may_block = true;
+  pending->discards_reply = connection_.session.reply_mode != ReplyMode::kOn;
   pipeline_.submit_request(std::move(pending));
   return true;
 }
@@ -252,8 +260,9 @@ void ProxyClient::run_publish(const Request& request, size_t request_bytes, Repl
 
 bool ProxyClient::run_broadcast(const Request& request, ReplyWriter& reply) {
   const bool is_script_flush = request.command->name == "script|flush";
-  if (!is_script_flush && (request.arguments.size() != 4 ||
-                           !equals_ignoring_case(request.arguments[2], "notify-keyspace-events"))) {
+  if (request.command->name == "config|set" &&
+      (request.arguments.size() != 4 ||
+       !equals_ignoring_case(request.arguments[2], "notify-keyspace-events"))) {
     reply.write_error(make_unsupported_error(*request.command));
     return true;
   }
@@ -422,6 +431,7 @@ void ProxyClient::attach_watch(PendingRequest& pending) {
 
 void ProxyClient::forward_request(std::unique_ptr<PendingRequest> pending) {
   RequestRoute& route = pending->route;
+  pending->discards_reply = connection_.session.reply_mode != ReplyMode::kOn;
   route.allows_replica =
       uses_replicas(connection_.session) && route.reads_keys && !route.may_write && !pending->watch;
   pipeline_.submit_request(std::move(pending));

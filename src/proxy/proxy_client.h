@@ -60,6 +60,7 @@ class ProxyClient {
   ProxyServices& proxy_;
   ClientConnection& connection_;
   uint64_t parse_offset_ = 0;  // Of the next request, counted like ClientConnection::input_offset.
+  uint64_t finished_request_count_ = 0;  // Of those that it has answered or submitted.
   bool has_ended_input_ = false;
   bool has_yielded_ = false;
   bool has_queued_wait_ = false;                 // The last transaction has WAIT or WAITAOF.

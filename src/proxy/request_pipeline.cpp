@@ -180,7 +180,7 @@ void RequestPipeline::output_replies() {
   // A large reply passes through in parts. It can then no longer be retried.
   if (PendingRequest* request = first_request_.get();
       request != nullptr && request->reply.size() >= kSmallBufferBytes &&
-      request->capture == nullptr && !request->circuit->is_refusing &&
+      request->capture == nullptr && !request->discards_reply && !request->circuit->is_refusing &&
       (request->has_partial_reply || request->reply.get_view().front() != kNoticeMarker))
       [[unlikely]] {
     connection_.output.append(take_reply(*request).get_view());

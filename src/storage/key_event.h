@@ -74,6 +74,7 @@ enum class KeyEvent : uint8_t {
   kHexpired,
   kNew,
   kKeymiss,
+  kSortstore,
 };
 
 struct KeyEventSpec {
@@ -134,6 +135,7 @@ inline constexpr auto kKeyEventSpecs = std::to_array<KeyEventSpec>({
     {KeyEvent::kHexpired, "hexpired", kExpiredEvents},
     {KeyEvent::kNew, "new", kNewEvents},
     {KeyEvent::kKeymiss, "keymiss", kMissEvents},
+    {KeyEvent::kSortstore, "sortstore", kListEvents},
 });
 
 static_assert([] {

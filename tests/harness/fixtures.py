@@ -11,6 +11,7 @@ import pytest
 
 from harness.cluster import Cluster, Shard
 from harness.imports import ImportRun
+from harness.node import Node
 from harness.onsale import OnsaleRun
 from harness.ports import reserve_port_range
 from harness.proxy import Proxy
@@ -103,6 +104,19 @@ def start_proxy(
         return proxy
 
     return start
+
+
+@pytest.fixture(params=["direct", "proxied"])
+def server(
+    request: pytest.FixtureRequest,
+    start_cluster: Callable[..., Cluster],
+    start_proxy: Callable[..., Proxy],
+) -> Node | Proxy:
+    """The primary of a new cluster of one shard, and in a second run a proxy of it."""
+    cluster = start_cluster(1)
+    return (
+        start_proxy(cluster) if request.param == "proxied" else cluster.shards[0].wait_for_primary()
+    )
 
 
 @pytest.fixture

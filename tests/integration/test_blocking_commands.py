@@ -4,26 +4,12 @@ import socket
 
 import pytest
 
-from harness import ReplyError, compute_slot, get_error_code, wait_until
+from harness import ReplyError, compute_slot, get_error_code
 from harness.assertions import make_redirect
 from harness.transfers import ImportSource, migrate_slots
+from harness.waiting import wait_for_blocked_clients
 
 pytestmark = pytest.mark.sanitize
-
-
-def wait_for_waiters(server, count):
-    wait_until(
-        lambda: server.get_info("clients")["blocked_clients"] == count,
-        f"{server} has {count} blocked clients",
-    )
-
-
-@pytest.fixture(params=["direct", "proxied"])
-def server(request, start_cluster, start_proxy):
-    cluster = start_cluster(1)
-    return (
-        start_proxy(cluster) if request.param == "proxied" else cluster.shards[0].wait_for_primary()
-    )
 
 
 @pytest.fixture
@@ -34,7 +20,7 @@ def start_waiter(cleanup):
         count = server.get_info("clients")["blocked_clients"]
         client = cleanup.enter_context(server.connect())
         client.send_commands(commands)
-        wait_for_waiters(server, count + 1)
+        wait_for_blocked_clients(server, count + 1)
         return client
 
     return start
@@ -53,7 +39,7 @@ def test_waiters_are_served_in_order_and_their_later_requests_follow(server, sta
         assert [waiter.read_reply() for waiter in waiters[:3]] == [["jobs", job] for job in "abc"]
         assert sorted(waiter.read_reply() for waiter in waiters[:3]) == [1, 2, 3]
         assert client.execute("EXISTS", "jobs") == 0
-    wait_for_waiters(server, 1)
+    wait_for_blocked_clients(server, 1)
 
 
 def test_each_way_of_creating_a_key_wakes_a_waiter(server, start_waiter):
@@ -63,6 +49,7 @@ def test_each_way_of_creating_a_key_wakes_a_waiter(server, start_waiter):
         payload = client.execute("DUMP", "template")
         for commands in (
             [["COPY", "template", "key"]],
+            [["SORT", "template", "ALPHA", "STORE", "key"]],
             [["RESTORE", "key", 0, payload]],
             [["RPUSH", "source", "x"], ["RENAME", "source", "key"]],
             [["RPUSH", "source", *["x"] * 5000], ["RENAME", "source", "key"]],
@@ -112,7 +99,7 @@ def test_timeout_and_transactions_return_null_and_keep_the_watch(server):
             client.execute_transaction(["BLPOP", "jobs", 0], ["BZPOPMAX", "jobs", 0]) == [None] * 2
         )
         assert client.execute("EVAL", "return redis.call('BRPOP', KEYS[1], 0)", 1, "jobs") is None
-    wait_for_waiters(server, 0)
+    wait_for_blocked_clients(server, 0)
 
 
 def test_client_unblock_ends_a_wait(server, cleanup):
@@ -122,7 +109,7 @@ def test_client_unblock_ends_a_wait(server, cleanup):
     for options, expected in ([], None), (["TIMEOUT"], None), (["ERROR"], error):
         assert client.execute("CLIENT", "UNBLOCK", waiter_id) == 0
         waiter.send_commands([["BLPOP", "jobs", 0]])
-        wait_for_waiters(server, 1)
+        wait_for_blocked_clients(server, 1)
         unblock = ["CLIENT", "UNBLOCK", waiter_id, *options]
         assert client.execute_pipeline([unblock, ["RPUSH", "jobs", "a"]]) == [1, 1]
         assert waiter.read_reply() == expected
@@ -133,7 +120,7 @@ def test_disconnected_waiter_takes_nothing(server, start_waiter):
     closed, half_closed, survivor = (start_waiter(server, ["BLPOP", "jobs", 0]) for _ in range(3))
     closed.close()
     half_closed.socket.shutdown(socket.SHUT_WR)
-    wait_for_waiters(server, 1)
+    wait_for_blocked_clients(server, 1)
 
     with server.connect() as client:
         client.execute("RPUSH", "jobs", "a", "b")
@@ -145,7 +132,7 @@ def test_blocked_subscriber_gets_its_messages(server):
     with server.connect() as subscriber, server.connect() as client:
         subscriber.execute_pipeline([["HELLO", 3], ["SUBSCRIBE", "news"]])
         subscriber.send_commands([["BZPOPMIN", "scores", 0]])
-        wait_for_waiters(server, 1)
+        wait_for_blocked_clients(server, 1)
         client.execute("PUBLISH", "news", "hello")
         assert subscriber.read_reply() == ["message", "news", "hello"]
         client.execute("ZADD", "scores", 1.5, "a")
@@ -157,7 +144,7 @@ def test_import_commit_wakes_a_waiter(shard, start_waiter, cleanup):
     waiter = start_waiter(primary, ["BLPOP", "jobs", 0])
     source = ImportSource(cleanup.enter_context(primary.connect()), range(16384))
     source.try_apply("RPUSH", "jobs", "a")
-    wait_for_waiters(primary, 1)
+    wait_for_blocked_clients(primary, 1)
 
     source.try_commit()
 
@@ -173,15 +160,15 @@ def test_migration_and_failover_redirect_only_direct_waiters(cluster, start_prox
     migrate_slots(source, target, [slot])
     primary = target.wait_for_primary()
     assert direct.read_reply() == make_redirect("jobs", primary)
-    wait_for_waiters(primary, 1)
+    wait_for_blocked_clients(primary, 1)
 
     direct = start_waiter(primary, ["BLPOP", "jobs", 0])
     successor = target.get_replicas()[0]
     successor.execute("CLUSTER", "FAILOVER")
     assert direct.read_reply() == make_redirect("jobs", successor)
-    wait_for_waiters(successor, 1)
+    wait_for_blocked_clients(successor, 1)
 
     successor.kill()
-    wait_for_waiters(target.wait_for_primary(excluded=successor), 1)
+    wait_for_blocked_clients(target.wait_for_primary(excluded=successor), 1)
     cluster.execute("RPUSH", "jobs", "a")
     assert proxied.read_reply() == ["jobs", "a"]

@@ -65,6 +65,7 @@ inline UnixTime get_kept_deadline(const Entry* entry) {
 }
 
 inline constexpr KeyPositions kOneKey{.first = 1, .last = 1};
+inline constexpr KeyPositions kSubcommandKey{.first = 2, .last = 2};
 inline constexpr KeyPositions kTwoKeys{.first = 1, .last = 2};
 inline constexpr KeyPositions kAllKeys{.first = 1, .last = -1};
 inline constexpr KeyPositions kCountedKeys{.first = 2, .count_index = 1};

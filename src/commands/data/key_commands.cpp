@@ -112,8 +112,6 @@ void execute_memory_usage(ReadContext& context, ReplyWriter& reply) {
   entry != nullptr ? reply.write_count(entry->get_memory_bytes()) : reply.write_null();
 }
 
-constexpr KeyPositions kSubcommandKey{.first = 2, .last = 2};
-
 constexpr auto kCommands = std::to_array<CommandSpec>({
     {"copy", -3, execute_copy, kTwoKeys, kSlowGrowing, "Copies a key with its deadline."},
     {"del", -2, execute_del, kAllKeys, kBounded, "Deletes keys."},

@@ -266,8 +266,25 @@ void execute_setinfo(ConnectionContext& context, ReplyWriter& reply) {
 // CLIENT CAPA capability [capability ...]. No capability applies in cluster mode.
 void execute_capa(ConnectionContext& /*context*/, ReplyWriter& reply) { reply.write_ok(); }
 
-// CLIENT NO-TOUCH ON | OFF. Keys have no access time, so no command touches one.
-void execute_no_touch(ConnectionContext& context, ReplyWriter& reply) {
+// CLIENT REPLY ON | OFF | SKIP
+void execute_reply(ConnectionContext& context, ReplyWriter& reply) {
+  const std::string name = to_lower_case(context.arguments[2]);
+  ReplyMode& mode = context.session.reply_mode;
+  if (name == "on") {
+    mode = ReplyMode::kOn;
+  } else if (name == "off") {
+    mode = ReplyMode::kOff;
+  } else if (name == "skip") {
+    mode = mode == ReplyMode::kOff ? mode : ReplyMode::kSkipNext;
+  } else {
+    return reply.write_error(kSyntaxError);
+  }
+  reply.write_ok();
+}
+
+// CLIENT NO-TOUCH and CLIENT NO-EVICT: ON | OFF. Keys have no access time, and the memory limits of
+// connections have no exceptions.
+void execute_ignored_switch(ConnectionContext& context, ReplyWriter& reply) {
   const std::string mode = to_lower_case(context.arguments[2]);
   mode == "on" || mode == "off" ? reply.write_ok() : reply.write_error(kSyntaxError);
 }
@@ -290,7 +307,14 @@ constexpr auto kCommands = std::to_array<CommandSpec>({
     {"client|kill", -3, execute_kill, {}, kAdminAction, "Closes the matching connections."},
     {"client|link", 3, execute_link, {}, kChangesSession, "Starts a link. For slotkv-proxy only."},
     {"client|list", -2, execute_list, {}, kAdminQuery, "Describes the matching connections."},
-    {"client|no-touch", 3, execute_no_touch, {}, {}, "Accepted for compatibility. Has no effect."},
+    {"client|no-evict", 3, execute_ignored_switch, {}, {}, "Accepted, but has no effect."},
+    {"client|no-touch", 3, execute_ignored_switch, {}, {}, "Accepted, but has no effect."},
+    {"client|reply",
+     3,
+     execute_reply,
+     {},
+     kChangesSession,
+     "Turns replies off or on, or skips one."},
     {"client|setinfo", 4, execute_setinfo, {}, kChangesSession, "Records the client library."},
     {"client|setname", 3, execute_setname, {}, kChangesSession, "Names the connection."},
     {"client|unblock", -3, execute_unblock, {}, kAdminAction, "Ends a blocking command."},

@@ -7,6 +7,7 @@ docs/commands.md lists.
 import re
 from collections.abc import Sequence, Set
 from dataclasses import dataclass
+from itertools import pairwise
 from typing import TypeVar
 
 from clients.differential.typed_client import TypedClient, TypedReply
@@ -93,6 +94,8 @@ def is_deliberate_refusal(command: list[str], reply: TypedReply) -> bool:
     match reply.text if reply.is_error() else None:
         case "ERR min or max is not a float":
             return bool({"", "1e999"} & set(command))
+        case str(text) if "option of SORT denied in Cluster mode" in text:
+            return any(word.upper() == "GET" and value != "#" for word, value in pairwise(command))
         case "ERR invalid cursor":
             return bool({" 1", "+1", "-0"} & set(command))
         case "ERR index out of range":

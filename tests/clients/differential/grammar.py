@@ -171,6 +171,9 @@ VALKEY_GRAMMAR = {
     "PTTL": "key",
     "RANDOMKEY": "",
     "DUMP": "key",
+    "SORT": "( list | zset ) [ BY NOSORT ] [ LIMIT index index ] [ GET # ] [ DESC ] ALPHA "
+    "[ STORE list ]",
+    "SORT_RO": "( list | zset | set ) [ LIMIT index index ] [ GET # ] [ DESC ] [ ALPHA ]",
     "RESTORE": "key ( 0 | time ) payload [ REPLACE ] [ ABSTTL ] [ IDLETIME index | FREQ index ]",
     "RESTORE-ASKING": "key ( 0 | time ) payload [ REPLACE ]",
     "RENAME": "key key",

@@ -64,6 +64,7 @@ const std::map<std::string_view, std::string_view> kWriteArguments = {
     {"bzmpop", "0.001 1 $sorted MIN"},
     {"bzpopmax", "$sorted 0.001"},
     {"bzpopmin", "$sorted 0.001"},
+    {"sort", "$list BY nosort LIMIT 0 100 STORE $new#"},
     {"lmove", "$list $new# LEFT LEFT"},
     {"lmpop", "1 $list LEFT"},
     {"lpop", "$list"},

@@ -126,10 +126,11 @@ Status ReplicationSpooler::handle_write(const std::string& name, Arguments argum
       SLOTKV_RETURN_IF_ERROR(
           spool_overwrite(arguments[index], {"SET", arguments[index], arguments[index + 1]}));
     }
-  } else if (is_within_limits && !name.starts_with("restore") &&
+  } else if (is_within_limits && !name.starts_with("restore") && name != "sort" &&
              can_replay_on_keys(name, arguments) && fits_in_log_entry(name, arguments) &&
              can_replay_arguments(name, arguments)) {
-    // RESTORE is excluded because its payload may have an unsupported type.
+    // RESTORE is excluded because its payload may have an unsupported type, and SORT because it
+    // reads undeclared keys.
     track_field_deadlines(name);
     SLOTKV_ASSIGN_OR_RETURN(const bool is_imported, register_write(keys_[0].get_name()));
     return is_imported ? context_.spool.append_command(keys_[0].get_slot(), arguments) : Status{};

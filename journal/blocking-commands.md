@@ -1,0 +1,40 @@
+# Blocking commands
+
+## Problem
+
+No job queue ran: BullMQ, Bull, Celery, RQ and Sidekiq each stopped at its first blocking command. Waits had no key, and
+were woken by node-wide counters. Three things make the feature harder here than in Valkey. A pop must commit. A transaction
+can roll back. And a proxy promises to hide failovers, but never resends a write that may have run.
+
+## The proxy's waiter
+
+| Option | Result |
+|---|---|
+| The node blocks the circuit like any connection | Not built. When a primary dies, the proxy cannot know whether a pop has committed. It must then either answer `UNKNOWN` to every idle worker, or resend and silently lose a job. A disconnect or `CLIENT UNBLOCK` at the proxy also races with the pop |
+| The proxy polls | Not built. It has an idle cost, and no order |
+| Request IDs, with the result in the log | Not built. It is exact, but needs a replicated table with an expiry rule, which migrates with the slot |
+| **The node only says "ready", and the proxy repeats the request** | Chosen. A sleeping waiter has provably taken nothing, so the proxy owns its deadline and moves or ends it by closing its circuit. It costs one round trip for each wake-up, which overlaps with the commit of the push |
+
+The notice creates a window between "ready" and the pop.
+
+- Without a reservation, each push would wake every proxied waiter. So a notified waiter reserves one element against the waiters
+  behind it. A new request can still take the element, and the waiter then keeps its position.
+- A stalled proxy would hold a job for ever, so a reservation lasts 100 ms. With 1,000 waiters behind that proxy, reservations
+  in turn would still hold it for 100 s. So the pass after an overdue notice honors none.
+- A deposed primary sends no notice. The repeated request would wait there for a route, and an isolated node's held write
+  becomes `UNKNOWN`. The proxy moves its sleeping waiters when its map changes.
+
+A blocking command is alone in its connection's pipeline, because later requests must not run before it ends, on any shard.
+It uses the internal circuit: closing the ordinary one at a timeout would end the client's `WATCH`.
+
+## Waking
+
+Scanning each unit's effects needs no hook in storage and ignores rollbacks for free, but decodes and hashes every write again while any
+client is blocked. The hook beside that of `WATCH` has the hash already, and also sees replicas' replay, expiry and imports. Its signal
+is only a hint, so a rollback needs no undo record: the pass looks at the key.
+
+A direct waiter runs right after the request that filled its key, in the same batch. So a pipelined `RPUSH` and `LPOP` cannot overtake it, and
+the push and the pop share one commit.
+
+The signals and effects of an attempt that blocks again are discarded. Otherwise two `XREADGROUP` waiters on the same two
+streams could wake each other for ever by updating their consumers.
