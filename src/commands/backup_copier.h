@@ -6,10 +6,6 @@
 
 namespace slotkv {
 
-// `slotkv backup` recognizes this reply to BACKUP BEGIN.
-inline constexpr std::string_view kBackupBusyError =
-    "ERR another connection is reading a backup of this node";
-
 struct BackupChunk {
   std::string_view bytes;
   // Present if the chunks so far recreate one state of the shard: the shard time of that state.

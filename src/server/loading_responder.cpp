@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "runtime/interruptible_sleep.h"
+#include "util/reason_codes.h"
 
 namespace slotkv {
 namespace {
@@ -16,7 +17,6 @@ constexpr Duration kPausePerConnection = 5ms;
 constexpr Duration kMaxPause = 1s;
 // A connection with this many unsent bytes is not read.
 constexpr size_t kMaxUnsentBytes = 4 * kKiB;
-constexpr std::string_view kLoadingReply = "-CLUSTERDOWN The node is loading its data\r\n";
 // Small, because no client has authenticated. A larger request is answered and disconnected.
 constexpr RequestLimits kRequestLimits{.max_argument_count = 1024,
                                        .max_argument_bytes = 16 * kKiB,
@@ -54,7 +54,8 @@ void LoadingResponder::handle_client_input(ClientId id, std::string_view bytes) 
     }
     has_input_ended = result.status == ParseStatus::kInvalid;
     if (has_input_ended || !arguments.empty()) {
-      replies.append(kLoadingReply);
+      replies.append(
+          format_text("-CLUSTERDOWN The node is loading its data{}\r\n", kLoadingReason.suffix));
       waiting_client_ids_.insert(id);
     }
     input.consume_front(result.request_bytes);

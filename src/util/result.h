@@ -19,6 +19,9 @@ enum class ErrorCode : uint8_t {
   kCorruption,
   kUnavailable,  // A server cannot be reached, does not answer in time, or answers CLUSTERDOWN.
   kConnectionClosed,
+  // util/reason_codes.h has the text by which an error reply carries these.
+  kLoading,
+  kBackupBusy,
 };
 
 // A failure caused by input or by the environment. A message that is sent to clients starts with

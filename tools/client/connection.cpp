@@ -4,6 +4,7 @@
 
 #include "runtime/socket/tcp_socket.h"
 #include "util/byte_size.h"
+#include "util/reason_codes.h"
 #include "util/text_file.h"
 
 namespace slotkv::client {
@@ -28,7 +29,9 @@ Result<int> wait_for_events(const FileDescriptor& socket, int events, Duration t
 }
 
 ErrorCode classify_error_reply(const Reply& reply) {
-  return reply.text.starts_with("CLUSTERDOWN") ? ErrorCode::kUnavailable : ErrorCode::kOther;
+  return find_reason_code(reply.text)
+      .value_or(reply.text.starts_with("CLUSTERDOWN") ? ErrorCode::kUnavailable
+                                                      : ErrorCode::kOther);
 }
 
 }  // namespace

@@ -2,6 +2,7 @@
 #include "commands/command_families.h"
 #include "commands/server_context.h"
 #include "replication/replicated_log.h"
+#include "util/reason_codes.h"
 
 namespace slotkv {
 namespace {
@@ -26,7 +27,8 @@ void execute_backup_begin(ServerContext& context, ReplyWriter& reply) {
   }
   if (const std::shared_ptr<BackupCopier> other_backup = node.backup.lock()) {
     if (node.now.monotonic < other_backup->get_last_read_time() + kBackupIdleTimeout) {
-      return reply.write_error(kBackupBusyError);
+      return reply.write_error(make_error(
+          "ERR another connection is reading a backup of this node{}", kBackupBusyReason.suffix));
     }
     other_backup->cancel_copy({"it was idle, and another backup has replaced it"});
   }

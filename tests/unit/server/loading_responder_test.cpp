@@ -7,7 +7,7 @@
 namespace slotkv {
 namespace {
 
-const std::string kLoadingReply = "-CLUSTERDOWN The node is loading its data\r\n";
+const std::string kLoadingReply = "-CLUSTERDOWN The node is loading its data (reason=loading)\r\n";
 
 class LoadingResponderTest : public testing::Test {
  protected:

@@ -27,7 +27,7 @@ Result<NodeState> to_node_state(const Result<client::Reply>& reply) {
 // A node closes the connections that it has accepted while loading. So does one that differs in
 // whether it uses TLS, which is why that does not count twice in a row.
 bool is_startup_error(const Error& error, const Result<NodeState>& previous_state) {
-  return error.code == ErrorCode::kUnavailable ||
+  return error.code == ErrorCode::kUnavailable || error.code == ErrorCode::kLoading ||
          (error.code == ErrorCode::kConnectionClosed &&
           (previous_state || previous_state.get_error().code != error.code));
 }

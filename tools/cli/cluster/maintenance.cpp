@@ -169,7 +169,7 @@ Status wait_for_precondition(const ClusterClient& cluster, const std::function<S
   return retry_until_success(
       cluster.get_timeout(), [&] { return status = check(); },
       [&] {
-        if (status.get_error().message.ends_with("loading its data")) {
+        if (status.get_error().code == ErrorCode::kLoading) {
           deadline = read_monotonic_clock() + kRefusalDelay;
         }
         return read_monotonic_clock() < deadline ? Status() : status;

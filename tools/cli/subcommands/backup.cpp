@@ -8,7 +8,6 @@
 #include "cli/console.h"
 #include "cli/subcommands/subcommands.h"
 #include "cli/task_group.h"
-#include "commands/backup_copier.h"
 #include "util/retry_backoff.h"
 #include "wal/posix_file_system.h"
 
@@ -94,9 +93,8 @@ class BackupWriter {
       } else if (progress.has_spool_error) {
         return progress.status;
       } else {
-        awaits_other_backup_ =
-            shard_id == *required_shard_ids_.begin() &&
-            progress.status.get_error().message.find(kBackupBusyError) != std::string::npos;
+        awaits_other_backup_ = shard_id == *required_shard_ids_.begin() &&
+                               progress.status.get_error().code == ErrorCode::kBackupBusy;
         record_copy_failure(shard_id, progress.status.get_error());
         if (awaits_other_backup_) {
           release_streams();
