@@ -45,10 +45,13 @@ class ShardControl {
   virtual ~ShardControl() = default;
 
   virtual std::vector<HealthProblem> list_health_problems() const = 0;
-  // Founds the shard in which `map` lists this node, with the slots that `map` assigns to it.
+  // Stores the shard in which `map` lists this node, with the slots that `map` assigns to it. The
+  // node that `map` names as its primary also starts it.
   virtual Status bootstrap_shard(const ClusterMap& map, const SlotSet& reserved_slots) = 0;
   // On a primary: once the batch commits, the shard's members remove it from the cluster map.
   virtual void retire_shard() = 0;
+  // On a primary: stores or deletes kRetiringRecordName.
+  virtual void set_retiring(bool is_retiring) = 0;
   // See SpareNode.
   virtual Status become_spare(std::string_view encoded_map) = 0;
   // See MembershipCheck.

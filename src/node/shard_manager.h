@@ -52,6 +52,7 @@ class ShardManager final : public ShardControl {
     return topology_.bootstrap_shard(map, reserved_slots);
   }
   void retire_shard() override { topology_.retire_shard(); }
+  void set_retiring(bool is_retiring) override { topology_.set_retiring(is_retiring); }
   Status become_spare(std::string_view encoded_map) override {
     return spare_.join_cluster(encoded_map);
   }

@@ -12,7 +12,6 @@ namespace {
 constexpr Duration kPublishInterval = 10ms;
 constexpr Duration kMinDownSilence = 250ms;
 constexpr Duration kMaxFirstRecordDelay = 1s;
-constexpr Duration kMaxJoinSilence = 5s;
 constexpr Duration kMinStoreInterval = 2s;
 // Both the map's size and its rate of change grow with the cluster. Only the list of nodes must be
 // stored promptly, since a restarted node gets everything else from them.
@@ -52,13 +51,21 @@ Status TopologyPublisher::bootstrap_shard(const ClusterMap& map, const SlotSet& 
   for (const NodeRecord& node : shard->nodes) {
     members.push_back({node.id, node.address, node.is_voter});
   }
-  return log_.bootstrap_shard(shard->id, std::move(members),
-                              encode_initial_effects(map, shard->id, reserved_slots));
+  return log_.prepare_shard(shard->primary_id, shard->id, std::move(members),
+                            encode_initial_effects(map, shard->id, reserved_slots));
 }
 
 void TopologyPublisher::retire_shard() {
   if (!keyspace_.get_records().contains(kRetiredRecordName)) {
     keyspace_.set_record(kRetiredRecordName, "");
+  }
+}
+
+void TopologyPublisher::set_retiring(bool is_retiring) {
+  if (is_retiring) {
+    keyspace_.set_record(kRetiringRecordName, "");
+  } else {
+    keyspace_.delete_record(kRetiringRecordName);
   }
 }
 
@@ -168,27 +175,6 @@ void TopologyPublisher::report_withdrawals(const ShardRecord& record) {
   }
 }
 
-// After a power loss, a shard with an empty member waits for `add-shard`. Other shards would wait
-// with it, because a record makes it their witness (MembershipCheck).
-bool TopologyPublisher::is_unfinished_addition(const ShardRecord& planned) const {
-  const std::vector<MemberProgress> members = log_.list_member_progress();
-  const auto is_planned = [&](const MemberProgress& progress) {
-    return planned.find_node(progress.member.id) != nullptr;
-  };
-  const auto has_joined = [this](const MemberProgress& progress) {
-    return progress.is_serving &&
-           progress.match_index >= log_.get_committed_membership().position.index;
-  };
-  // ShardRepairer needs the record.
-  if (!cluster_map_.get_spares().empty() &&
-      std::ranges::max(members, {}, &MemberProgress::silence).silence >= kMaxJoinSilence) {
-    return false;
-  }
-  return planned.primary_id == log_.get_node_id() && members.size() == planned.nodes.size() &&
-         std::ranges::all_of(members, is_planned) && !std::ranges::all_of(members, has_joined) &&
-         keyspace_.count_slots(SlotState::kAbsent) == kSlotCount;
-}
-
 // Every record reaches every node, so a new shard publishes one, and not one per joining member.
 bool TopologyPublisher::should_delay_record(const ShardRecord& record, MonotonicTime now) {
   const ShardRecord* planned = cluster_map_.find_shard(record.id);
@@ -196,8 +182,7 @@ bool TopologyPublisher::should_delay_record(const ShardRecord& record, Monotonic
     return false;
   }
   first_record_deadline_ = std::min(first_record_deadline_, now + kMaxFirstRecordDelay);
-  return is_unfinished_addition(*planned) ||
-         (now < first_record_deadline_ && !std::ranges::all_of(record.nodes, &NodeRecord::is_up));
+  return now < first_record_deadline_ && !std::ranges::all_of(record.nodes, &NodeRecord::is_up);
 }
 
 void TopologyPublisher::publish_members(MonotonicTime now) {

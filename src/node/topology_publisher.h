@@ -33,6 +33,7 @@ class TopologyPublisher {
   // See NodeControl.
   Status bootstrap_shard(const ClusterMap& map, const SlotSet& reserved_slots);
   void retire_shard();
+  void set_retiring(bool is_retiring);
 
   void handle_record_change(std::string_view name);
   // Discards this node durably once the map shows that its shard was replaced or recovered without
@@ -58,7 +59,6 @@ class TopologyPublisher {
   bool has_shard_retired() const;
   NodeRecord make_node_record(const MemberProgress& progress) const;
   void report_withdrawals(const ShardRecord& record);
-  bool is_unfinished_addition(const ShardRecord& planned) const;
   bool should_delay_record(const ShardRecord& record, MonotonicTime now);
   void publish_members(MonotonicTime now);
   void publish_retirement();

@@ -40,13 +40,14 @@ void RaftNode::finish_loading(const HardState& hard_state, DiskTrust trust) {
     log_.discard_loaded_data();
   }
   shard_clock_.advance_to(log_.get_last_time());
-  // A founder contacts nobody until its first entries are durable, so that shard never existed.
-  const bool is_torn_bootstrap = is_log_empty && hard_state.term == kBootstrapTerm &&
-                                 hard_state.voted_for == hard_state.node_id &&
-                                 hard_state.is_active();
-  if (!hard_state.shard_id || is_torn_bootstrap) {
+  const auto* spare = std::get_if<SpareMember>(&hard_state.lifecycle);
+  is_spare_ = spare != nullptr && !spare->state.empty();
+  // No shard starts before the first entries are durable, so one with a torn write never existed.
+  const NodeId founder_id = hard_state.term == kBootstrapTerm ? hard_state.voted_for : NodeId{};
+  if (!hard_state.shard_id || (is_log_empty && founder_id && hard_state.is_active())) {
     return;
   }
+  is_awaiting_founder_ = founder_id && founder_id != hard_state.node_id;
   is_configured_ = true;
   log_.get_writer().restore_hard_state(hard_state);
   for (const MemberAddress& moved : hard_state.moved_members) {
@@ -92,10 +93,11 @@ void RaftNode::store_spare_state(std::string state) {
   SLOTKV_CHECK(!is_configured_);
   recovery_.reset();
   messenger_.set_held_epoch(std::nullopt);
+  is_spare_ = !state.empty();
   log_.get_writer().modify_hard_state() = {.lifecycle = SpareMember{std::move(state)}};
 }
 
-Status RaftNode::request_bootstrap(ShardId shard_id, std::vector<Member> members,
+Status RaftNode::request_bootstrap(ShardId shard_id, NodeId founder_id, std::vector<Member> members,
                                    std::string_view effects) {
   if (is_configured_ || bootstrap_request_) {
     const ShardId own_id =
@@ -117,18 +119,20 @@ Status RaftNode::request_bootstrap(ShardId shard_id, std::vector<Member> members
                       format_identifier(initial_node_id_),
                       format_endpoint(address_.get_client_endpoint()));
   }
-  bootstrap_request_ = BootstrapRequest{shard_id, std::move(members), std::string(effects)};
+  bootstrap_request_ =
+      BootstrapRequest{shard_id, founder_id, std::move(members), std::string(effects)};
   return {};
 }
 
 // The membership comes second and commits both entries, so no shard exists without its effects.
-// Only this node has a log, so it wins the election that follows.
+// Every member stores the same bytes. The vote names the founder, which alone campaigns.
 void RaftNode::bootstrap_shard(BootstrapRequest request) {
   join_shard(request.shard_id);
-  log_.set_term(kBootstrapTerm, initial_node_id_);
-  log_.append_entry(log_.make_effects_entry(shard_clock_.get_time(), request.effects));
+  is_awaiting_founder_ = request.founder_id != initial_node_id_;
+  log_.set_term(kBootstrapTerm, request.founder_id);
+  log_.append_entry(log_.make_effects_entry(UnixTime{}, request.effects));
   log_.append_membership(
-      shard_clock_.get_time(),
+      UnixTime{},
       {.members = std::move(request.members), .format_version = config_.initial_format_version},
       /*is_self_committing=*/true);
 }
@@ -170,6 +174,7 @@ Status RaftNode::request_forced_recovery(ForcedRecovery request) {
 }
 
 void RaftNode::force_recovery(ForcedRecovery request) {
+  is_awaiting_founder_ = false;
   if (!recovery_) {
     start_recovery({});
     messenger_.set_held_epoch(log_.get_address_epoch());
@@ -461,6 +466,10 @@ std::string RaftNode::describe_unavailability() const {
   }
   if (is_stopped()) {
     return "this node is stopping";
+  }
+  if (is_awaiting_founder_) {
+    return "waiting for the first primary of its new shard; if the command that creates the shard "
+           "has ended, repeat it";
   }
   if (is_probing() && address_exchange_.is_refused()) {
     return "the data directory is a copy of a member that still runs elsewhere; stop this node, "

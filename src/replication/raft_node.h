@@ -43,7 +43,8 @@ class RaftNode {
   void flush_output();
   MonotonicTime get_next_wakeup() const;
 
-  Status request_bootstrap(ShardId shard_id, std::vector<Member> members, std::string_view effects);
+  Status request_bootstrap(ShardId shard_id, NodeId founder_id, std::vector<Member> members,
+                           std::string_view effects);
   Status request_leadership_transfer(NodeId successor_id);
   Status request_forced_recovery(ForcedRecovery request);
   void discard_node(std::string_view removal_record);
@@ -62,6 +63,7 @@ class RaftNode {
 
   bool is_configured() const { return is_configured_; }
   bool is_founding_process() const;
+  bool is_awaiting_founder() const { return is_awaiting_founder_; }
   bool was_term_requested() const { return requested_term_ == log_.get_term(); }
   bool is_forcing_recovery() const { return recovery_ && recovery_->is_forced(); }
   NodeId get_node_id() const { return is_configured_ ? log_.get_node_id() : initial_node_id_; }
@@ -86,6 +88,7 @@ class RaftNode {
  private:
   struct BootstrapRequest {
     ShardId shard_id;
+    NodeId founder_id;
     std::vector<Member> members;
     std::string effects;
   };
@@ -117,7 +120,8 @@ class RaftNode {
   bool is_discarded() const { return find_removal_record().has_value(); }
   // Whether the node neither sends nor answers messages.
   bool is_inactive() const {
-    return is_discarded() || is_stopped() || (is_probing() && address_exchange_.is_refused());
+    return is_discarded() || is_stopped() || is_awaiting_founder_ ||
+           (is_probing() && address_exchange_.is_refused());
   }
   bool is_probing() const { return recovery_ && !recovery_->get_floor(); }
 
@@ -158,6 +162,9 @@ class RaftNode {
   NodeId initial_node_id_;  // Drawn by this process, so no state was ever stored under it.
   // False while the identity in the hard state is absent, or only claimed by a peer.
   bool is_configured_ = false;
+  // The node has stored its shard's first entries, and no member has contacted it.
+  bool is_awaiting_founder_ = false;
+  bool is_spare_ = false;
   MonotonicTime next_adoption_time_ = MonotonicTime::min();
   JoinRestriction join_restriction_;
   MembershipEvidence evidence_;

@@ -29,7 +29,8 @@ bool is_from_discarded_member(const LocalLog& log, const ReplicationMessage& mes
 
 // A node that is addressed under another ID than its own has lost its disk, unless the sender has
 // an outdated membership. So the identity is not stored until recovery confirms it, and another
-// claim can replace it until then.
+// claim can replace it until then. An unclaimed spare has lost nothing: it only has the former
+// address of a member.
 void RaftNode::adopt_identity(const ReplicationMessage& message) {
   const ReplicationHeader& header = message.header;
   const auto [claimant_id, is_addition_committed] = join_restriction_;
@@ -43,7 +44,8 @@ void RaftNode::adopt_identity(const ReplicationMessage& message) {
       // In an earlier recovery epoch, it would count as discarded until the map lists it.
       log_.set_term(Term{get_first_term(get_recovery_epoch(header.term.value))}, NodeId{});
     }
-  } else if (!is_addressed_to_this_node(message) && clock_.get_time() >= next_adoption_time_) {
+  } else if ((!is_spare_ || claimant_id) && !is_addressed_to_this_node(message) &&
+             clock_.get_time() >= next_adoption_time_) {
     log_warning("recovering because the data directory is empty and peers know this node as {}",
                 format_identifier(header.recipient_id));
     next_adoption_time_ = clock_.get_time() + 2 * config_.get_response_timeout();
@@ -76,6 +78,11 @@ bool RaftNode::can_raise_term(const ReplicationMessage& message) const {
 void RaftNode::handle_message(const Endpoint& sender, ReplicationMessage& message) {
   if (!is_configured_ && is_unsolicited(message)) {
     adopt_identity(message);
+  }
+  if (is_awaiting_founder_ && is_unsolicited(message) && is_addressed_to_this_node(message))
+      [[unlikely]] {
+    is_awaiting_founder_ = false;
+    election_.handle_leader_contact(config_.get_response_timeout());  // The sender goes first.
   }
   if (!is_addressed_to_this_node(message) || is_from_discarded_member(log_, message) ||
       is_inactive()) {

@@ -203,8 +203,15 @@ BarrierId ReplicatedLog::get_completed_barrier(BarrierKind kind) const {
 
 Status ReplicatedLog::bootstrap_shard(ShardId shard_id, std::vector<Member> members,
                                       std::string_view effects) {
-  return node_->request_bootstrap(shard_id, std::move(members), effects);
+  return prepare_shard(get_node_id(), shard_id, std::move(members), effects);
 }
+
+Status ReplicatedLog::prepare_shard(NodeId founder_id, ShardId shard_id,
+                                    std::vector<Member> members, std::string_view effects) {
+  return node_->request_bootstrap(shard_id, founder_id, std::move(members), effects);
+}
+
+bool ReplicatedLog::is_awaiting_founder() const { return node_->is_awaiting_founder(); }
 
 Status ReplicatedLog::transfer_leadership(NodeId successor) {
   return node_->request_leadership_transfer(successor);

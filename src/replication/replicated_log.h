@@ -120,9 +120,14 @@ class ReplicatedLog : public StoredStateLoader {
   // Administration. Each validates and records a request that flush_output starts. Repeating a
   // request that is under way or done succeeds. Errors start with "ERR".
 
-  // Founds a shard, on one of its `members` only, which becomes the first primary. The others join
-  // when it contacts them. `effects` become the first kEffects entry.
+  // Stores the first entries of a shard, with `effects` as the first kEffects entry, and then stays
+  // inactive until a member contacts this node. So until `founder_id` has run bootstrap_shard with
+  // the same arguments, the shard cannot have served, and this node may be erased.
+  Status prepare_shard(NodeId founder_id, ShardId shard_id, std::vector<Member> members,
+                       std::string_view effects);
+  // Stores those entries and campaigns. A member that has not run prepare_shard joins empty.
   Status bootstrap_shard(ShardId shard_id, std::vector<Member> members, std::string_view effects);
+  bool is_awaiting_founder() const;
   // On the primary, transfers leadership to `successor`, or to the best voter if it is zero. On a
   // replica, `successor` is the node itself, which asks the primary.
   Status transfer_leadership(NodeId successor);

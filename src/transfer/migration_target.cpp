@@ -196,7 +196,7 @@ Status MigrationTarget::check_offer(const MigrationOffer& offer) const {
                         slot.value, offer.epoch.value, status.epoch.value);
     }
   }
-  return context_.check_accepts_slots();
+  return context_.check_accepts_slots(/*is_requested=*/bool{offer.request_id});
 }
 
 StepProgress MigrationTarget::admit_queued_jobs() {

@@ -59,9 +59,10 @@ Status TransferContext::check_transfers_enabled(FormatVersion peer_shard_version
                                                : kTransfersFeature.describe_requirement(version);
 }
 
-Status TransferContext::check_accepts_slots() const {
+Status TransferContext::check_accepts_slots(bool is_requested) const {
   SLOTKV_RETURN_IF_ERROR(check_transfers_enabled());
   if (keyspace.get_records().contains(kRetiredRecordName) ||
+      (!is_requested && keyspace.get_records().contains(kRetiringRecordName)) ||
       cluster_map.is_member_removed(environment.shard_id, environment.node_id,
                                     environment.primary_term)) {
     return Error{"the target shard is being removed from the cluster"};

@@ -41,7 +41,9 @@ struct TransferContext {
   // Fails unless this shard and a shard of `peer_shard_version` have finished their upgrade. Until
   // then no job starts, and a migration only rolls back or completes an approved handoff.
   Status check_transfers_enabled(FormatVersion peer_shard_version = kLatestFormatVersion) const;
-  Status check_accepts_slots() const;
+  // Fails if the shard is leaving the cluster. `is_requested` says that an open job has asked for
+  // the slots.
+  Status check_accepts_slots(bool is_requested = false) const;
   // Fails if the sender's shard time is over a second ahead. Each side checks only this direction,
   // in which a message's delay cannot be mistaken for a difference between the clocks.
   Status check_clock_skew(const TransferSender& sender) const;

@@ -13,6 +13,8 @@ namespace slotkv {
 
 // While this control record exists, the shard is leaving the cluster and accepts no slots.
 inline constexpr std::string_view kRetiredRecordName = "topology/retired";
+// While this one exists, the shard is being drained: it takes slots only for imports that are open.
+inline constexpr std::string_view kRetiringRecordName = "topology/retiring";
 
 // The node's situation during one batch.
 struct TransferEnvironment {

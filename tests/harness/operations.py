@@ -69,3 +69,9 @@ def get_shard_values(cluster: Cluster, field: str) -> list[Any]:
 
 def get_node_state(node: Node) -> dict[str, Any]:
     return convert_to_dict(node.execute("CLUSTER", "NODESTATE"))
+
+
+def is_founder(node: Node) -> bool:
+    """Returns whether `node` has started a shard whose members cannot reach each other."""
+    state = get_node_state(node)
+    return bool(state["commit_index"] and not state["is_awaiting_founder"])

@@ -15,6 +15,7 @@ from harness.operations import (
     get_status,
     interrupt_command,
     interrupt_operation,
+    is_founder,
     run_operation,
 )
 from harness.transfers import migrate_slots
@@ -79,35 +80,28 @@ def reboot_cluster(cluster: Cluster) -> None:
 
 
 def lose_power_while_founding(cluster, new_nodes, *arguments, condition):
-    """Reboots all nodes while only the founder among `new_nodes` has a log."""
+    """Reboots all nodes before the founder among `new_nodes` has reached another."""
     cluster.network.cut_links(new_nodes, new_nodes)
     addresses = [node.address for node in new_nodes]
-    interrupt_command("cluster", *arguments, *addresses, condition=condition)
-    founder = wait_until(
-        lambda: next((node for node in new_nodes if get_node_state(node)["commit_index"]), None),
-        "the founder's first entries are durable",
+    interrupt_command(
+        "cluster",
+        *arguments,
+        *addresses,
+        condition=lambda: any(map(is_founder, new_nodes)) and condition(),
     )
     reboot_cluster(cluster)
-    wait_until(lambda: "lost data" in get_node_state(founder)["reason"], "the founder waits")
 
 
 def test_create_finishes_a_founding_that_a_power_loss_has_interrupted(start_cluster):
     cluster = start_cluster(0, fault_injection=True)
     nodes = cluster.start_spare_nodes(3)
-    lose_power_while_founding(
-        cluster,
-        nodes,
-        "create",
-        condition=lambda: any(get_node_state(node)["commit_index"] for node in nodes),
-    )
+    lose_power_while_founding(cluster, nodes, "create", condition=lambda: True)
 
     create_cluster(nodes)
 
     assert [len(members) for members in get_shard_values(cluster, "nodes")] == [3]
 
 
-# Not strict: the test passes if a replica gets the log before the links are cut.
-@pytest.mark.xfail(raises=AssertionError, reason="a candidate counts as an elected founder")
 @pytest.mark.parametrize("shard_count", [0, 1], ids=["create", "add-shard"])
 def test_create_finishes_after_a_power_loss_in_the_first_election(
     start_cluster: Callable[..., Cluster], shard_count: int
@@ -123,19 +117,14 @@ def test_create_finishes_after_a_power_loss_in_the_first_election(
     cluster.network.cut_links(nodes, nodes)
     reboot_cluster(cluster)
 
-    result = run_program("slotkv", *command, "--timeout", 5, check=False)
+    result = run_program("slotkv", *command, check=False)
 
     assert result.returncode == 0, result.stderr
 
 
-SECOND_RESTART = pytest.mark.xfail(
-    raises=AssertionError, reason="the members no longer count as unconfigured"
-)
-
-
 @pytest.mark.parametrize(
     ("shard_count", "restarts_twice"),
-    [(0, False), (1, False), pytest.param(0, True, marks=SECOND_RESTART)],
+    [(0, False), (1, False), (0, True)],
     ids=["create", "add-shard", "second-restart"],
 )
 def test_founding_resumes_after_its_unreached_members_restart(
@@ -146,32 +135,53 @@ def test_founding_resumes_after_its_unreached_members_restart(
     nodes = cluster.start_spare_nodes(3)
     command += [node.address for node in nodes]
 
-    def find_founder():
-        return next((node for node in nodes if get_node_state(node)["commit_index"]), None)
-
     cluster.network.cut_links(nodes, nodes)
-    interrupt_command("cluster", *command, condition=find_founder)
-    founder = find_founder()
-    members = [node for node in nodes if node is not founder]
+    interrupt_command("cluster", *command, condition=lambda: any(map(is_founder, nodes)))
+    members = [node for node in nodes if not is_founder(node)]
     for node in members:
         node.restart()
     cluster.network.heal_links()
-    wait_until(
-        lambda: all(get_node_state(node)["reason"].startswith("recovering") for node in members),
-        "the restarted nodes count as members with lost disks",
-    )
     if restarts_twice:
         interrupt_command(
-            "cluster", *command, condition=lambda: get_node_state(founder)["term"] > 1
+            "cluster", *command, condition=lambda: all(get_node_state(n)["term"] > 1 for n in nodes)
         )
         for node in members:
             node.kill()
         for node in members:
             node.start()
 
-    run_program("slotkv", "cluster", *command, "--timeout", 10 if restarts_twice else 30)
+    run_program("slotkv", "cluster", *command)
 
+    assert not any("recovery was forced" in node.read_log() for node in nodes)
     assert [len(shard) for shard in get_shard_values(cluster, "nodes")] == [3] * (shard_count + 1)
+
+
+@pytest.mark.parametrize("stored_count", [1, 2])
+@pytest.mark.parametrize("is_rebooted", [False, True], ids=["running", "rebooted"])
+def test_create_finishes_a_founding_whose_founder_has_not_started(
+    start_cluster, stored_count, is_rebooted
+):
+    cluster = start_cluster(0, fault_injection=True)
+    nodes = cluster.start_spare_nodes(6)
+    encoded_map = encode_initial_map(nodes, cluster_id=7)
+    for node in [*nodes[:3], *nodes[4 : 4 + stored_count]][::-1]:
+        node.execute("CLUSTER", "BOOTSTRAP", encoded_map)
+        wait_until(
+            lambda node=node: get_node_state(node)["commit_index"], "the entries are durable"
+        )
+    cluster.execute("SET", make_key(0), "sold")
+    if is_rebooted:
+        for node in nodes[3:]:
+            node.kill()
+            node.discard_marker()
+            node.start()
+    assert "waiting for the first primary" in get_node_state(nodes[4])["reason"]
+
+    create_cluster(nodes)
+
+    assert cluster.execute("SET", make_key(16383), "sold") == "OK"
+    assert get_shard_values(cluster, "key_count") == [1, 1]
+    assert not any("recovery was forced" in node.read_log() for node in nodes)
 
 
 @pytest.mark.parametrize("is_reboot", [False, True], ids=["restart", "reboot"])
@@ -211,14 +221,9 @@ def test_create_does_not_recover_a_founder_that_has_been_elected(start_cluster, 
     assert find_primary(nodes) is None
 
 
-UNDETECTED_OLD_DISK = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="the founder reports lost data only if all answer"
-)
-
-
 @pytest.mark.parametrize(
     ("has_old_disk", "is_partitioned"),
-    [(False, False), (True, False), pytest.param(True, True, marks=UNDETECTED_OLD_DISK)],
+    [(False, False), (True, False), (True, True)],
     ids=["empty-disks", "old-disk", "old-disk-and-partition"],
 )
 def test_add_shard_does_not_recover_a_founder_that_has_missed_a_migration(
@@ -314,7 +319,7 @@ def add_shard_without_third_member(cluster, new_nodes):
     cluster.network.cut_links(new_nodes, new_nodes)
 
     def find_founder():
-        return next((node for node in new_nodes if get_node_state(node)["commit_index"]), None)
+        return next((node for node in new_nodes if is_founder(node)), None)
 
     interrupt_operation(cluster, "add-shard", *addresses, condition=find_founder)
     founder = find_founder()
@@ -326,38 +331,42 @@ def add_shard_without_third_member(cluster, new_nodes):
     return next(node for node in new_nodes if node not in (founder, member))
 
 
-def lose_disk_of_founder(cluster, new_nodes, *arguments):
-    """Interrupts a founding after the vote requests, and empties the founder."""
+def lose_disk_of_founder(cluster, new_nodes, *arguments, reaches_members):
+    """Interrupts a founding before or after the vote requests, and empties the founder."""
     addresses = [node.address for node in new_nodes]
-    cluster.network.delay_links(new_nodes, new_nodes, 0.1)
-
-    def have_all_joined() -> bool:
-        return all(get_node_state(node)["role"] != "unconfigured" for node in new_nodes)
-
-    interrupt_command(*arguments, *addresses, condition=have_all_joined)
     cluster.network.cut_links(new_nodes, new_nodes)
-    founder = max(new_nodes, key=lambda node: get_node_state(node)["commit_index"])
+    interrupt_command(*arguments, *addresses, condition=lambda: any(map(is_founder, new_nodes)))
+    [founder] = filter(is_founder, new_nodes)
+    if reaches_members:
+        cluster.network.heal_links()
+        cluster.network.delay_links(new_nodes, new_nodes, 0.1)
+        wait_until(lambda: all(map(is_founder, new_nodes)), "the founder has reached each member")
+        cluster.network.cut_links(new_nodes, new_nodes)
     founder.kill()
     founder.wipe_disk()
     cluster.network.heal_links()
     founder.start()
 
 
-def test_add_shard_can_be_repeated_after_the_founder_has_lost_its_disk(start_cluster):
+@pytest.mark.parametrize("reaches_members", [False, True])
+def test_add_shard_can_be_repeated_after_the_founder_has_lost_its_disk(
+    start_cluster, reaches_members
+):
     cluster = start_cluster(1, fault_injection=True)
     new_nodes = cluster.start_spare_nodes(3)
     command = ["cluster", "add-shard", "--seed", cluster.get_seed().address]
-    lose_disk_of_founder(cluster, new_nodes, *command)
+    lose_disk_of_founder(cluster, new_nodes, *command, reaches_members=reaches_members)
 
     run_operation(cluster, "add-shard", *(node.address for node in new_nodes), "--timeout", 20)
 
     assert len(get_shard_values(cluster, "nodes")) == 2
 
 
-def test_create_can_be_repeated_after_the_founder_has_lost_its_disk(start_cluster):
+@pytest.mark.parametrize("reaches_members", [False, True])
+def test_create_can_be_repeated_after_the_founder_has_lost_its_disk(start_cluster, reaches_members):
     cluster = start_cluster(0, fault_injection=True)
     nodes = cluster.start_spare_nodes(3)
-    lose_disk_of_founder(cluster, nodes, "cluster", "create")
+    lose_disk_of_founder(cluster, nodes, "cluster", "create", reaches_members=reaches_members)
 
     create_cluster(nodes, "--timeout", 20)
 

@@ -134,7 +134,6 @@ def test_shard_survives_a_clean_reboot_beside_a_dead_node(start_cluster):
     assert cluster.execute("GETSET", "seat", "free") == "sold"
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the spare takes the member's ID")
 def test_member_and_spare_can_exchange_addresses(start_cluster: Callable[..., Cluster]) -> None:
     cluster = start_cluster(1, host_count=0)
     primary, member = cluster.shards[0].wait_for_primary(), cluster.shards[0].get_replicas()[0]
@@ -147,10 +146,9 @@ def test_member_and_spare_can_exchange_addresses(start_cluster: Callable[..., Cl
     member_directory.rename(spare.data_directory)
     moved_spare, moved_member = member, spare
     moved_spare.start()
-    # Succeeds as soon as the spare serves under the member's ID.
-    run_program(
-        "slotkv", "cluster", "check", "--seed", primary.address, "--timeout", 60, check=False
-    )
+    # This would succeed as soon as the spare served under the member's ID.
+    check = ["slotkv", "cluster", "check", "--seed", primary.address, "--timeout", 5]
+    assert run_program(*check, check=False).returncode == 1
 
     moved_member.start()
 

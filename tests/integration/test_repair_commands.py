@@ -5,7 +5,13 @@ from concurrent.futures import ThreadPoolExecutor, wait
 import pytest
 
 from harness import Cluster, Node, Shard, make_key, run_program, wait_until
-from harness.operations import assert_healthy, get_node_state, interrupt_command, run_operation
+from harness.operations import (
+    assert_healthy,
+    get_node_state,
+    interrupt_command,
+    is_founder,
+    run_operation,
+)
 from harness.transfers import (
     get_migration_states,
     migrate_slots,
@@ -587,9 +593,9 @@ def test_recreate_survives_the_restart_of_a_new_node(start_cluster):
     cluster.network.cut_links(new_nodes, new_nodes)
     interrupt_command(
         *make_recreate_arguments(seed, lost_id, new_nodes),
-        condition=lambda: any(get_node_state(node)["commit_index"] for node in new_nodes),
+        condition=lambda: any(map(is_founder, new_nodes)),
     )
-    next(node for node in new_nodes if not get_node_state(node)["commit_index"]).restart()
+    next(node for node in new_nodes if not is_founder(node)).restart()
 
     cluster.network.heal_links()
 

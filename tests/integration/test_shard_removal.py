@@ -1,20 +1,26 @@
 """`slotkv cluster remove-shard` of a shard that has never formed, or that gets slots meanwhile."""
 
-import signal
 from collections.abc import Callable
 
 import pytest
 
-from harness import Cluster, ReplyError, make_key, run_program, wait_until
+from harness import Cluster, ReplyError, Shard, make_key, run_program, wait_until
 from harness.operations import (
     assert_healthy,
     get_node_state,
     get_shard_values,
     interrupt_operation,
+    is_founder,
     run_operation,
     start_command,
 )
-from harness.transfers import ImportSource, get_migration_states
+from harness.transfers import (
+    ImportSource,
+    get_migration_states,
+    migrate_slots,
+    start_migration,
+    wait_for_migrations,
+)
 
 
 def plan_shards(cluster, shard_count):
@@ -24,7 +30,7 @@ def plan_shards(cluster, shard_count):
     cluster.network.cut_links(nodes, nodes)
 
     def list_shard_ids():
-        return [state["shard_id"] for state in map(get_node_state, nodes) if state["commit_index"]]
+        return [get_node_state(node)["shard_id"] for node in nodes if is_founder(node)]
 
     def is_plan_known():
         maps = (node.execute("CLUSTER", "NODES") for node in old_nodes)
@@ -102,7 +108,7 @@ def test_remove_shard_moves_a_slot_that_an_import_has_added_meanwhile(cluster):
         job.apply_strings({make_key(0): "sold"})
         with start_command(*command, "--timeout", 20) as run:
             wait_until(
-                lambda: "cmdstat_cluster|retireshard" in primary.get_info("commandstats"),
+                lambda: not get_node_state(primary)["owned_slots"],
                 "the shard is drained",
             )
             assert job.try_commit() == "OK"
@@ -123,35 +129,51 @@ def test_concurrent_removals_of_different_shards_succeed(start_cluster):
     assert len(cluster.shards[0].wait_for_primary().execute("CLUSTER", "SHARDS")) == 2
 
 
-def test_removal_waits_for_a_lock_on_a_former_primary(cluster):
-    replica = next(n for n in cluster.shards[0].nodes if get_node_state(n)["role"] == "replica")
-    removal = ["remove-shard", cluster.shards[1].nodes[0].address]
-    with replica.connect() as client:
-        client.execute("CLIENT", "SETNAME", "slotkv-removal-lock-other")
-        result = run_operation(cluster, *removal, "--timeout", 2, check=False)
+def interrupt_removal_and_restart(cluster: Cluster, shard: Shard) -> None:
+    """Kills a `remove-shard` of `shard` before a slot has moved, and restarts every node."""
+    cluster.network.cut_links(shard.nodes, list(set(cluster.nodes) - set(shard.nodes)))
+    interrupt_operation(
+        cluster,
+        "remove-shard",
+        shard.nodes[0].address,
+        condition=lambda: get_migration_states(shard),
+    )
+    shard.wait_for_primary().execute("CLUSTER", "CANCELSLOTMIGRATIONS")
+    cluster.network.heal_links()
+    for node in cluster.nodes:
+        node.restart()
+    cluster.wait_until_replicated()
 
-    assert f"has locked {replica.address}" in result.stderr
-    assert get_shard_values(cluster, "slots") == ["0-8191", "8192-16383"]
-    run_operation(cluster, *removal)
 
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a restart ends a node's lock")
-def test_removal_lock_outlasts_a_restart_of_the_locked_nodes(
+def test_retiring_shard_takes_no_slots_after_a_restart(
     start_cluster: Callable[..., Cluster],
 ) -> None:
     cluster = start_cluster(3, fault_injection=True)
-    seed, first_node, second_node = (shard.nodes[0] for shard in cluster.shards)
-    command = ["cluster", "remove-shard", "--seed", seed.address]
-    cluster.network.isolate_nodes(*cluster.shards[1].nodes)
+    kept_shard, first_shard, second_shard = cluster.shards
+    first_slots = first_shard.get_slots()
+    interrupt_removal_and_restart(cluster, first_shard)
 
-    with start_command(*command, first_node.address) as first_run:
-        wait_until(lambda: get_migration_states(cluster.shards[1]), "the first drain starts")
-        first_run.send_signal(signal.SIGSTOP)
-        cluster.network.heal_links()
-        for node in cluster.nodes:
-            node.restart()
-        assert_healthy(cluster)
+    start_migration(kept_shard, first_shard, [0])
+    wait_for_migrations(kept_shard)
+    assert get_migration_states(kept_shard) == ["failed"]
+    run_operation(cluster, "remove-shard", second_shard.nodes[0].address)
 
-        result = run_program("slotkv", *command, second_node.address, "--timeout", 5, check=False)
+    assert first_shard.get_slots() == first_slots
+    assert "being removed" in run_operation(cluster, "check", "--timeout", 0, check=False).stdout
+    run_operation(cluster, "remove-shard", first_shard.nodes[0].address)
+    assert get_shard_values(cluster, "slots") == ["0-16383"]
 
-    assert "has locked" in result.stderr
+
+def test_last_shard_stays_and_a_removal_can_be_cancelled(
+    start_cluster: Callable[..., Cluster],
+) -> None:
+    cluster = start_cluster(2, fault_injection=True)
+    last_shard, retiring_shard = cluster.shards
+    interrupt_removal_and_restart(cluster, retiring_shard)
+
+    result = run_operation(cluster, "remove-shard", last_shard.nodes[0].address, check=False)
+    run_operation(cluster, "remove-shard", "--cancel", retiring_shard.nodes[0].address)
+
+    assert result.returncode == 1 and "each one is being removed" in result.stderr
+    assert_healthy(cluster)
+    migrate_slots(last_shard, retiring_shard, [0])

@@ -133,8 +133,10 @@ void Cluster::bootstrap_shards() {
     map->merge_assignment(get_initial_slots(shard_index), {SlotEpoch{1}, shard.id});
   }
   for (const Shard& shard : shards_) {
-    shard.machines.front()->post_input(
-        [map](Node& node) { SLOTKV_CHECK(node.get_services().shard.bootstrap_shard(*map, {})); });
+    for (Machine* machine : std::span(shard.machines).first(kFounderCount)) {
+      machine->post_input(
+          [map](Node& node) { SLOTKV_CHECK(node.get_services().shard.bootstrap_shard(*map, {})); });
+    }
   }
 }
 

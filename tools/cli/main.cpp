@@ -273,13 +273,18 @@ class CommandLine {
     CLI::App& command = add_seeded_command(
         parent, "remove-shard", "Move a shard's slots to the others, then remove it", 120s,
         [this](auto& cluster) {
-          return run_remove_shard(cluster, selector_, rebalance_, is_fenced_);
+          return cancels_removal_ ? run_cancel_removal(cluster, selector_)
+                                  : run_remove_shard(cluster, selector_, rebalance_, is_fenced_);
         });
     add_fenced_flag(command);
     command.add_option("shard,--shard", selector_, "The shard, or any of its nodes")
         ->type_name("ID|HOST:PORT")
         ->required();
     add_planning_options(command);
+    command
+        .add_flag("--cancel", cancels_removal_,
+                  "Let the shard of an interrupted removal take slots again")
+        ->excludes("--dry-run");
   }
 
   void define_replace_node(CLI::App& parent) {
@@ -585,6 +590,7 @@ class CommandLine {
   bool is_json_ = false;
   bool is_verbose_ = false;
   bool is_fenced_ = false;
+  bool cancels_removal_ = false;
   bool skips_other_shards_ = false;
   RebalanceOptions rebalance_;
   std::string metric_name_ = "slots";

@@ -9,6 +9,7 @@
 #include "replication/replicated_log.h"
 #include "topology/handoff_survey_reason.h"
 #include "transfer/transfer_manager.h"
+#include "util/features.h"
 
 namespace slotkv {
 namespace {
@@ -133,7 +134,18 @@ Status remove_spare(ServerContext& context) {
   return {};
 }
 
+// CLUSTER RETIRESHARD [BEGIN | CANCEL]
 Status retire_shard(ServerContext& context) {
+  SLOTKV_RETURN_IF_ERROR(
+      kTopologyChangesFeature.check_enabled(context.node.log.get_format_version()));
+  if (const Arguments options = context.arguments.subspan(2); !options.empty()) {
+    const bool is_retiring = equals_ignoring_case(options[0], "begin");
+    if (options.size() > 1 || (!is_retiring && !equals_ignoring_case(options[0], "cancel"))) {
+      return Error{std::string(kSyntaxError)};
+    }
+    context.node.shard.set_retiring(is_retiring);
+    return {};
+  }
   const size_t slot_count = kSlotCount - context.node.keyspace.count_slots(SlotState::kAbsent);
   if (slot_count > 0) {
     return make_error("ERR the shard still owns {} slots", slot_count);
@@ -210,7 +222,7 @@ constexpr auto kCommands = std::to_array<CommandSpec>({
     {"cluster|addsubstitute", 4, execute_addsubstitute, {}, kChangesMembership,
      "Records a planned substitute of a lost shard. Arguments: shard-id encoded-map."},
     {"cluster|bootstrap", -3, execute_operation<bootstrap_shard>, {}, kOnAnyNode,
-     "Creates a shard with this node as its primary. Arguments: encoded-map [RESERVE slots]."},
+     "Stores a new shard, which its primary starts. Arguments: encoded-map [RESERVE slots]."},
     {"cluster|cancelshard", 3, execute_operation<cancel_planned_shard>, {}, kChangesMembership,
      "Permanently removes another shard that has never formed. Arguments: shard-id."},
     {"cluster|failover", -2, execute_operation<start_failover>, {}, kOnAnyNode,
@@ -227,8 +239,8 @@ constexpr auto kCommands = std::to_array<CommandSpec>({
      "Removes a spare from the cluster. Arguments: spare-id."},
     {"cluster|replacemember", 6, execute_operation<replace_member>, {}, kChangesMembership,
      "Replaces a voter of this shard. Arguments: old-id new-id host:port peer-port."},
-    {"cluster|retireshard", 2, execute_operation<retire_shard>, {}, kOnPrimary,
-     "Permanently removes this shard, which must own no slot, from the cluster."},
+    {"cluster|retireshard", -2, execute_operation<retire_shard>, {}, kOnPrimary,
+     "Removes this empty shard. With BEGIN it only refuses new slots, until CANCEL."},
     {"cluster|unfenceshard", 3, execute_operation<set_shard_fence<false>>, {}, kChangesMembership,
      "Undoes CLUSTER FENCESHARD. Arguments: shard-id."},
 });

@@ -70,7 +70,7 @@ void execute_nodestate(ServerContext& context, ReplyWriter& reply) {
   const KeyCounters counters = node.keyspace.get_served_counters();
   const ImportGauges gauges = node.transfers.get_import_gauges();
   const ProcessUsage usage = node.control.read_process_usage();
-  reply.write_map_header(34);
+  reply.write_map_header(36);
   write_field(reply, "id", format_identifier(node.log.get_node_id()));
   write_field(reply, "shard_id", format_identifier(node.log.get_shard_id()));
   write_field(reply, "cluster_id", format_identifier(node.cluster_map.get_cluster_id()));
@@ -85,6 +85,8 @@ void execute_nodestate(ServerContext& context, ReplyWriter& reply) {
   write_field(reply, "shard_format_version", int{node.log.get_format_version()});
   write_field(reply, "role", get_role_name(node.log.get_serving_role()));
   write_field(reply, "reason", node.shard.describe_unavailability());
+  write_field(reply, "is_awaiting_founder", node.log.is_awaiting_founder());
+  write_field(reply, "is_retiring", node.keyspace.get_records().contains(kRetiringRecordName));
   write_field(reply, "has_primary", node.log.find_primary() != nullptr);
   write_field(reply, "term", node.log.get_term().value);
   write_field(reply, "commit_index", node.log.get_commit_index().value);

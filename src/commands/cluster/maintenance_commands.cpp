@@ -72,12 +72,8 @@ Status check_can_restart(const NodeServices& node) {
 
 // A replacement removes a member only after its successor has all committed entries.
 Status check_can_erase(const NodeServices& node) {
-  constexpr Duration kMinPrimarySilence = 1s;
   const ReplicatedLog& log = node.log;
-  // A member that joined at its founder's vote request has no data until the first append.
-  if (log.get_serving_role() == ServingRole::kUnavailable &&
-      log.get_last_position().index == LogIndex{} && !node.cluster_map.get_cluster_id() &&
-      log.get_primary_silence() >= kMinPrimarySilence) {
+  if (log.is_awaiting_founder()) {
     return {};
   }
   const ShardRecord* shard = node.cluster_map.find_shard(log.get_shard_id());

@@ -2,7 +2,6 @@
 
 #include <algorithm>
 #include <random>
-#include <thread>
 
 #include "cli/cluster/maintenance.h"
 #include "cli/cluster/placement.h"
@@ -12,24 +11,7 @@
 namespace slotkv::cli {
 namespace {
 
-// For a running founder to get from its vote request to its first append.
-constexpr Duration kFirstAppendDelay = 2s;
-
 bool is_unconfigured(const NodeState& node) { return node.role == NodeRole::kUnconfigured; }
-
-bool is_recovering(const NodeState& node) {
-  return !node.has_primary && node.reason.starts_with("recovering");
-}
-
-// A planned member that restarts before the founder has reached it joins as if it had lost its
-// disk, and cannot vote.
-bool has_only_empty_replicas(const ShardRecord& shard, std::span<const NodeState> nodes) {
-  const size_t empty_count = std::ranges::count_if(nodes, [&](const NodeState& node) {
-    return is_unconfigured(node) && is_recovering(node) &&
-           std::ranges::count(shard.nodes, node.address, &NodeRecord::address) > 0;
-  });
-  return shard.term == 0 && empty_count + 1 == shard.nodes.size();
-}
 
 // An unconfigured node draws a new ID when it restarts, so a record from an interrupted run may be
 // out of date. Returns nullopt unless all members are in `unconfigured_ids`.
@@ -55,61 +37,49 @@ Result<NodeLock> wait_for_node_lock(ClusterClient& cluster,
   return NodeLock::acquire_nodes(cluster.get_connections(), endpoints, cluster.get_timeout());
 }
 
-bool has_shard_log(const NodeState& node, ShardId shard_id) {
-  return node.shard_id == shard_id && (node.cluster_id || node.commit_index > 0);
-}
-
-// Whether the shard has never published a record, and none of its known members can have a log.
-bool has_lost_founder(const ClusterMap& map, ShardId shard_id, std::span<const NodeState> nodes) {
-  const auto has_log = [&](const NodeState& node) { return has_shard_log(node, shard_id); };
-  const auto is_named = [&](const NodeRecord& member) {
-    return std::ranges::count(nodes, member.address, &NodeState::address) > 0;
-  };
-  const ShardRecord* shard = map.find_shard(shard_id);
-  return std::ranges::none_of(nodes, has_log) &&
-         (shard == nullptr || (shard->term == 0 && std::ranges::all_of(shard->nodes, is_named)));
-}
-
-// Nodes join a shard at the founder's vote request, before they get its first entry.
-Result<std::vector<NodeRecord>> find_members_without_founder(ClusterClient& cluster,
-                                                             std::span<const Endpoint> endpoints) {
+// Returns the nodes that an interrupted founding has left: their shard has never started.
+Result<std::vector<NodeRecord>> find_abandoned_members(ClusterClient& cluster,
+                                                       std::span<const Endpoint> endpoints) {
   SLOTKV_ASSIGN_OR_RETURN(const std::vector<NodeState> nodes, cluster.wait_for_nodes(endpoints));
-  const auto lacks_founder = [&](const NodeState& node) {
-    return node.role == NodeRole::kUnavailable &&
-           has_lost_founder(cluster.get_map(), node.shard_id, nodes);
-  };
-  if (std::ranges::any_of(nodes, lacks_founder)) {
-    const auto source =
-        std::ranges::find_if(nodes, [](const NodeState& node) { return bool{node.cluster_id}; });
-    if (source != nodes.end()) {
-      SLOTKV_RETURN_IF_ERROR(cluster.fetch_map(source->address.get_client_endpoint()));
-    }
-    cluster.fetch_all_maps();
-  }
   std::vector<NodeRecord> members;
   for (const NodeState& node : nodes) {
-    if (lacks_founder(node)) {
+    if (!node.is_awaiting_founder) {
+      continue;
+    }
+    ClusterMap map;
+    SLOTKV_ASSIGN_OR_RETURN(const client::Reply reply,
+                            cluster.get_connections().run_command(
+                                node.address.get_client_endpoint(), {"CLUSTER", "GETMAP"}));
+    SLOTKV_RETURN_IF_ERROR(map.merge_encoded(reply.text));
+    const auto has_not_started = [&](const NodeRecord& member) {
+      const auto state = std::ranges::find(nodes, member.address, &NodeState::address);
+      return state != nodes.end() && (state->is_awaiting_founder || is_unconfigured(*state));
+    };
+    // A node whose first entries are not durable yet has no map.
+    if (const ShardRecord* shard = map.find_shard(node.shard_id);
+        !map.get_cluster_id() || (shard != nullptr && shard->term == 0 &&
+                                  std::ranges::all_of(shard->nodes, has_not_started))) {
       members.push_back({.id = node.id, .address = node.address});
     }
   }
   return members;
 }
 
-// The stored map of a founder can lack the record that it has published, but its term is durable.
-bool may_have_served(const ShardRecord& shard, const NodeState& founder) {
-  return shard.term != 0 || founder.term > 1;
-}
-
-// A founder without slots may have missed a migration, which only a second member's log would show.
-// That log proves nothing if the founder has detected that it is an old copy.
-bool may_lack_writes(const ShardRecord& shard, const NodeState& founder,
-                     std::span<const NodeState> nodes) {
-  const auto has_second_log = [&](const NodeState& node) {
-    return node.id != founder.id && has_shard_log(node, shard.id);
-  };
-  return may_have_served(shard, founder) &&
-         (!founder.owned_slots.is_empty() || std::ranges::none_of(nodes, has_second_log) ||
-          founder.reason.starts_with("recovering: acknowledged writes may be missing"));
+// Returns once all `endpoints` have the first entries of their shards on disk.
+Status store_first_entries(ClusterClient& cluster, std::span<const Endpoint> endpoints,
+                           const client::Command& command) {
+  for (const auto& reply : cluster.get_connections().broadcast_command(endpoints, command)) {
+    SLOTKV_RETURN_IF_ERROR(reply);
+  }
+  return retry_until_success(cluster.get_timeout(), [&]() -> Status {
+    for (const Result<NodeState>& node : cluster.fetch_node_states(endpoints)) {
+      SLOTKV_RETURN_IF_ERROR(node);
+      if (node->commit_index == 0) {
+        return make_error("{} has not stored its new shard", format_address(node->address));
+      }
+    }
+    return {};
+  });
 }
 
 }  // namespace
@@ -132,16 +102,11 @@ Result<std::vector<NodeState>> fetch_distinct_nodes(ClusterClient& cluster,
 Result<NodeLock> prepare_new_nodes(ClusterClient& cluster, const std::vector<Endpoint>& endpoints) {
   {
     SLOTKV_ASSIGN_OR_RETURN(NodeLock lock, wait_for_node_lock(cluster, endpoints));
-    SLOTKV_ASSIGN_OR_RETURN(auto members, find_members_without_founder(cluster, endpoints));
-    if (!members.empty()) {
-      std::this_thread::sleep_for(kFirstAppendDelay);
-      SLOTKV_ASSIGN_OR_RETURN(members, find_members_without_founder(cluster, endpoints));
-    }
+    SLOTKV_ASSIGN_OR_RETURN(const auto members, find_abandoned_members(cluster, endpoints));
     if (members.empty()) {
       return lock;
     }
-    print_line("Restarting {} nodes that have joined a shard but received no data.",
-               members.size());
+    print_line("Emptying {} nodes of shards that have never started.", members.size());
     SLOTKV_ASSIGN_OR_RETURN(const auto processes, fetch_process_states(cluster, members));
     SLOTKV_RETURN_IF_ERROR(restart_processes(cluster, processes, /*should_erase_data=*/true));
   }
@@ -159,11 +124,9 @@ Result<std::vector<NodeRecord>> make_node_records(std::span<const NodeState> nod
       return make_error("{} is a spare; run 'slotkv cluster remove-spare' first",
                         format_address(node.address));
     }
-    if (node.format_version != nodes.front().format_version) {
-      return make_error(
-          "{} has format version {} and {} has {}; new nodes must run the same release",
-          format_address(node.address), node.format_version, format_address(nodes.front().address),
-          nodes.front().format_version);
+    if (!kTopologyChangesFeature.is_enabled(node.format_version)) {
+      return make_error("{} has format_version={}; the nodes of a new shard must run this release",
+                        format_address(node.address), node.format_version);
     }
     records.push_back(
         {.id = node.id, .address = node.address, .is_serving = false, .profile = node.profile});
@@ -212,54 +175,25 @@ Status bootstrap_shards(ClusterClient& cluster, ClusterMap map, std::span<const 
     }
   }
   MapDelta pending;
+  std::vector<Endpoint> replicas;
   std::vector<Endpoint> primaries;
   for (const auto& [id, planned] : map.get_shards()) {
     if (const auto shard = update_node_ids(planned, unconfigured_ids); shard && shard->term == 0) {
       pending.shards.push_back(*shard);
-      primaries.push_back(shard->get_primary().address.get_client_endpoint());
+      for (const NodeRecord& node : shard->nodes) {
+        (node.id == shard->primary_id ? primaries : replicas)
+            .push_back(node.address.get_client_endpoint());
+      }
     }
   }
   map.merge_delta(pending);
 
-  client::Command command{"CLUSTER", "BOOTSTRAP", map.encode_map(nodes.front().format_version)};
+  client::Command command{"CLUSTER", "BOOTSTRAP", map.encode_map()};
   if (!reserved_slots.is_empty()) {
     command.insert(command.end(), {"RESERVE", format_slot_set(reserved_slots)});
   }
-  for (const auto& reply : cluster.get_connections().broadcast_command(primaries, command)) {
-    SLOTKV_RETURN_IF_ERROR(reply);
-  }
-  return {};
-}
-
-Status resume_foundings(ClusterClient& cluster, std::span<const NodeState> nodes) {
-  if (std::ranges::none_of(nodes, is_recovering)) {
-    return {};
-  }
-  cluster.fetch_all_maps();
-  std::map<ShardId, SlotSet> slots_by_owner = cluster.get_map().group_slots_by_owner();
-  for (const NodeState& node : nodes) {
-    const ShardRecord* shard = cluster.get_map().find_shard(node.shard_id);
-    // The slots of a substitute stay out of the map until other shards have confirmed it.
-    if (!node.cluster_id || node.has_primary || shard == nullptr ||
-        (!is_recovering(node) && !has_only_empty_replicas(*shard, nodes)) ||
-        may_lack_writes(*shard, node, nodes) || shard->primary_id != node.id ||
-        node.owned_slots != slots_by_owner[shard->id]) {
-      continue;
-    }
-    client::Command command{"CLUSTER", "RECOVER"};
-    for (const NodeRecord& member : shard->nodes) {
-      command.push_back(format_identifier(member.id));
-    }
-    const Endpoint endpoint = node.address.get_client_endpoint();
-    if (const auto reply = cluster.get_connections().run_command(endpoint, command); !reply) {
-      // The shard may have elected a primary meanwhile.
-      SLOTKV_ASSIGN_OR_RETURN(const NodeState state, cluster.fetch_node_state(endpoint));
-      if (!state.has_primary) {
-        return reply.get_error();
-      }
-    }
-  }
-  return {};
+  SLOTKV_RETURN_IF_ERROR(store_first_entries(cluster, replicas, command));
+  return store_first_entries(cluster, primaries, command);
 }
 
 Result<ClusterMap> fetch_or_plan_map(ClusterClient& cluster, std::span<const Endpoint> endpoints,

@@ -17,7 +17,7 @@ Result<std::vector<NodeState>> fetch_distinct_nodes(ClusterClient& cluster,
                                                     std::span<const Endpoint> endpoints);
 
 // Waits until the nodes answer, and locks them. A plan is valid only for states that are fetched
-// under the lock. Members without a log whose founder has lost its own become unconfigured.
+// under the lock. The members of a shard that has never started become unconfigured.
 Result<NodeLock> prepare_new_nodes(ClusterClient& cluster, const std::vector<Endpoint>& endpoints);
 
 // Fails unless `nodes` are unconfigured and form whole shards.
@@ -35,13 +35,10 @@ Random derive_id_generator(std::span<const NodeRecord> nodes, const ClusterMap& 
                            PlacementPolicy policy);
 
 // Creates each shard of `map` that has never had a primary and whose members are all among the
-// unconfigured `nodes`.
+// unconfigured `nodes`. Its founder, the planned primary, starts only once the other members have
+// stored its first entries. So a started shard needs no forced recovery after an interruption.
 Status bootstrap_shards(ClusterClient& cluster, ClusterMap map, std::span<const NodeState> nodes,
                         const SlotSet& reserved_slots);
-
-// Recovers each shard among `nodes` whose founding restarts have interrupted. Such a shard
-// cannot tell its empty disks from lost ones. No member is discarded.
-Status resume_foundings(ClusterClient& cluster, std::span<const NodeState> nodes);
 
 // Returns the map of the cluster to which some of `nodes` belong, or else that of a new cluster.
 Result<ClusterMap> fetch_or_plan_map(ClusterClient& cluster, std::span<const Endpoint> endpoints,

@@ -199,6 +199,16 @@ std::vector<Endpoint> list_endpoints(const ClusterMap& map) {
   return endpoints;
 }
 
+std::set<ShardId> fetch_retiring_shards(ClusterClient& cluster) {
+  std::set<ShardId> ids;
+  for (const auto& node : cluster.fetch_node_states(list_endpoints(cluster.get_map()))) {
+    if (node && node->role == NodeRole::kPrimary && node->is_retiring) {
+      ids.insert(node->shard_id);
+    }
+  }
+  return ids;
+}
+
 Status check_feature_enabled(ClusterClient& cluster, const Feature& feature,
                              std::span<const Endpoint> new_nodes) {
   std::vector<Endpoint> endpoints = list_endpoints(cluster.get_map());

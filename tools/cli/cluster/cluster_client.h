@@ -62,6 +62,8 @@ Result<ShardRecord> copy_shard_record(const ClusterMap& map, ShardId shard_id);
 
 // The client endpoints of all nodes, in the order of the shards and of their nodes.
 std::vector<Endpoint> list_endpoints(const ClusterMap& map);
+// Returns the shards that `remove-shard` is draining, according to the primaries that answer.
+std::set<ShardId> fetch_retiring_shards(ClusterClient& cluster);
 
 // Fails if a member that answers, its shard, or one of `new_nodes` is too old for `feature`.
 Status check_feature_enabled(ClusterClient& cluster, const Feature& feature,

@@ -120,6 +120,10 @@ void collect_reported_problems(const ClusterSnapshot& snapshot, const ShardRecor
       if (state->awaits_other_shards()) {
         reported_problems.push_back(state->reason);
       }
+      if (state->is_retiring && state->role == NodeRole::kPrimary) {
+        reported_problems.emplace_back(
+            "the shard is being removed; if `remove-shard` has ended, repeat it or add --cancel");
+      }
       for (const std::string& problem : reported_problems) {
         problems.push_back(format_text("shard {}: {}: {}", abbreviate_id(shard.id),
                                        format_address(node.address), sanitize_text(problem, kKiB)));

@@ -11,10 +11,7 @@ namespace {
 
 // Commands that set their names at the same time all withdraw, and must not retry in step.
 constexpr Duration kMaxLockJitter = 50ms;
-
-std::string_view get_name_prefix(LockScope scope) {
-  return scope == LockScope::kMembership ? "slotkv-lock-" : "slotkv-removal-lock-";
-}
+constexpr std::string_view kNamePrefix = "slotkv-lock-";
 
 Status set_connection_names(ConnectionPool& connections, std::span<const Endpoint> endpoints,
                             const std::string& name) {
@@ -26,9 +23,9 @@ Status set_connection_names(ConnectionPool& connections, std::span<const Endpoin
 
 // Each command sets its name before it lists the names, so at least one of two sees the other.
 Status try_lock_nodes(ConnectionPool& connections, std::span<const Endpoint> endpoints,
-                      const std::string& name, LockScope scope) {
+                      const std::string& name) {
   SLOTKV_RETURN_IF_ERROR(set_connection_names(connections, endpoints, name));
-  const std::string lock_field = format_text(" name={}", get_name_prefix(scope));
+  const std::string lock_field = format_text(" name={}", kNamePrefix);
   const auto replies = connections.broadcast_command(endpoints, {"CLIENT", "LIST"});
   for (size_t index = 0; index < replies.size(); ++index) {
     SLOTKV_RETURN_IF_ERROR(replies[index]);
@@ -48,12 +45,11 @@ Status try_lock_nodes(ConnectionPool& connections, std::span<const Endpoint> end
 }  // namespace
 
 Result<NodeLock> NodeLock::acquire_nodes(ConnectionPool& connections,
-                                         const std::vector<Endpoint>& endpoints, Duration timeout,
-                                         LockScope scope) {
+                                         const std::vector<Endpoint>& endpoints, Duration timeout) {
   Random random = make_id_generator();
-  const std::string name = format_text("{}{:016x}", get_name_prefix(scope), random());
+  const std::string name = format_text("{}{:016x}", kNamePrefix, random());
   SLOTKV_RETURN_IF_ERROR(retry_until_success(timeout, [&] {
-    Status status = try_lock_nodes(connections, endpoints, name, scope);
+    Status status = try_lock_nodes(connections, endpoints, name);
     if (!status) {
       std::ignore = set_connection_names(connections, endpoints, "");
       std::this_thread::sleep_for(Duration(random.draw_below(kMaxLockJitter.count())));

@@ -6,20 +6,16 @@
 
 namespace slotkv::cli {
 
-// Locks of different scopes do not exclude each other, so a long drain delays no repair.
-enum class LockScope : uint8_t { kMembership, kShardRemoval };
-
 // Excludes other `slotkv` commands from a set of nodes, for steps that no server makes atomic.
 //
-// The lock is the name of the pool's connection to each node. So every release supports it, and it
+// The lock is the name of the pool's connection to each node. So it
 // ends with the process. It also ends with a failed request, which closes that connection.
 class NodeLock {
  public:
   // Locks all of `endpoints` or none. Fails if one does not answer or stays locked for `timeout`.
   // A pool holds one lock at a time.
   static Result<NodeLock> acquire_nodes(ConnectionPool& connections,
-                                        const std::vector<Endpoint>& endpoints, Duration timeout,
-                                        LockScope scope = LockScope::kMembership);
+                                        const std::vector<Endpoint>& endpoints, Duration timeout);
 
   NodeLock(NodeLock&&) = default;
   NodeLock& operator=(NodeLock&&) = delete;

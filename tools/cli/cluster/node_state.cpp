@@ -67,6 +67,8 @@ NodeState parse_node_state(const Reply& reply) {
       .shard_format_version = read_format_version(reply, "shard_format_version"),
       .role = parse_role(reply.get_field("role").text),
       .reason = reply.get_field("reason").text,
+      .is_awaiting_founder = read_count(reply, "is_awaiting_founder") != 0,
+      .is_retiring = read_count(reply, "is_retiring") != 0,
       .has_primary = read_count(reply, "has_primary") != 0,
       .term = read_count(reply, "term"),
       .commit_index = read_count(reply, "commit_index"),

@@ -37,7 +37,9 @@ struct NodeState {
   FormatVersion format_version = kFormatVersion1;  // The latest that the node reads.
   FormatVersion shard_format_version = kFormatVersion1;
   NodeRole role = NodeRole::kUnconfigured;
-  std::string reason;  // Why the node is not serving.
+  std::string reason;                // Why the node is not serving.
+  bool is_awaiting_founder = false;  // Its new shard has not started, as far as it knows.
+  bool is_retiring = false;          // `remove-shard` has begun to drain its shard.
   bool has_primary = false;
   uint64_t term = 0;
   uint64_t commit_index = 0;

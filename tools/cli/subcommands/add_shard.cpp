@@ -88,7 +88,6 @@ Status run_add_shard(ClusterClient& cluster, const std::vector<Endpoint>& endpoi
     SLOTKV_RETURN_IF_ERROR(check_feature_enabled(cluster, kTopologyChangesFeature, endpoints));
   }
   SLOTKV_RETURN_IF_ERROR(bootstrap_shards(cluster, map, nodes, /*reserved_slots=*/{}));
-  SLOTKV_RETURN_IF_ERROR(resume_foundings(cluster, nodes));
   const std::vector<ShardId> shard_ids = *find_added_shards(map, nodes);
   for (const ShardId id : shard_ids) {
     SLOTKV_RETURN_IF_ERROR(wait_until_shard_healthy(cluster, id));

@@ -51,7 +51,6 @@ Status run_create(ClusterClient& cluster, const std::vector<Endpoint>& endpoints
                           fetch_or_plan_map(cluster, endpoints, nodes, policy));
   SLOTKV_RETURN_IF_ERROR(check_same_nodes(map, nodes));
   SLOTKV_RETURN_IF_ERROR(bootstrap_shards(cluster, map, nodes, reserved_slots));
-  SLOTKV_RETURN_IF_ERROR(resume_foundings(cluster, nodes));
   SLOTKV_RETURN_IF_ERROR(wait_for_map(cluster, endpoints));
   SLOTKV_RETURN_IF_ERROR(wait_until_formed(cluster));
   if (const std::vector<Endpoint> surplus = list_surplus_endpoints(map, nodes); !surplus.empty()) {

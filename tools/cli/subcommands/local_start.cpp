@@ -87,6 +87,10 @@ class ClusterLauncher {
     const auto check_processes = [&] { return check_all_running(); };
     SLOTKV_RETURN_IF_ERROR(
         retry_until_success(timeout, [&] { return fetch_states(cluster); }, check_processes));
+    if (std::ranges::any_of(states_, &NodeState::is_awaiting_founder)) {
+      SLOTKV_RETURN_IF_ERROR(prepare_new_nodes(cluster, endpoints_));
+      SLOTKV_RETURN_IF_ERROR(fetch_states(cluster));
+    }
     SLOTKV_ASSIGN_OR_RETURN(const ClusterMap map, fetch_or_plan_map(cluster, endpoints_, states_,
                                                                     PlacementPolicy::kRoundRobin));
     created_directories_.clear();  // From here on they may hold acknowledged writes.

@@ -58,9 +58,15 @@ Result<RebalanceInput> prepare_input(ClusterClient& cluster, const RebalanceOpti
   SLOTKV_ASSIGN_OR_RETURN(
       RebalanceInput input,
       measure_slot_usage(cluster, options.metric, options.sample_duration, {{kAllSlots}}));
-  std::erase(input.shard_ids, drained_shard_id);
+  // Another retiring shard takes no slots, and its own removal moves those that it has.
+  const std::set<ShardId> retiring_ids = fetch_retiring_shards(cluster);
+  for (SlotUsage& usage : input.slots) {
+    usage.is_pinned |= usage.owner != drained_shard_id && retiring_ids.contains(usage.owner);
+  }
+  std::erase_if(input.shard_ids,
+                [&](ShardId id) { return id == drained_shard_id || retiring_ids.contains(id); });
   if (input.shard_ids.empty()) {
-    return make_error("shard {} is the only shard of the cluster", abbreviate_id(drained_shard_id));
+    return make_error("no shard can take slots: each one is being removed");
   }
   input.groups = options.groups;
   input.tolerance =

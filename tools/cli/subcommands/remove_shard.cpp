@@ -1,5 +1,5 @@
+#include <algorithm>
 #include <limits>
-#include <optional>
 
 #include "cli/cluster/member_survey.h"
 #include "cli/cluster/node_lock.h"
@@ -11,7 +11,7 @@
 namespace slotkv::cli {
 namespace {
 
-// Concurrent imports and migrations can move slots back to the shard.
+// Jobs that were open when the removal began can move slots back to the shard.
 constexpr int kMaxDrainCount = 5;
 
 // Omits the shards that `add-shard` has only planned.
@@ -153,51 +153,36 @@ Result<bool> retire_drained_shard(ClusterClient& cluster, ShardId id) {
   return !has_slots;
 }
 
-// Concurrent removals would each drain to the other's shard, which has the fewest slots. So all
-// lock the first two shards, of which one remains if the other is removed. Replicas are included,
-// since a failover can make them primaries.
-Result<NodeLock> acquire_removal_lock(ClusterClient& cluster) {
-  constexpr size_t kLockedShardCount = 2;
-  size_t shard_count = 0;
-  std::vector<Endpoint> endpoints;
-  for (const ShardId id : list_formed_shards(cluster.get_map())) {
-    if (cluster.fetch_primary_state(id)) {
-      SLOTKV_ASSIGN_OR_RETURN(const ShardRecord shard, copy_shard_record(cluster.get_map(), id));
-      for (const NodeRecord& node : shard.nodes) {
-        const Endpoint endpoint = node.address.get_client_endpoint();
-        if (node.id == shard.primary_id || (!node.is_down && cluster.fetch_node_state(endpoint))) {
-          endpoints.push_back(endpoint);
-        }
-      }
-      ++shard_count;
+Status set_retiring(ClusterClient& cluster, ShardId id, bool is_retiring) {
+  return retry_until_success(cluster.get_timeout(), [&]() -> Status {
+    SLOTKV_RETURN_IF_ERROR(cluster.refresh_map());
+    if (!cluster.get_map().is_shard_removed(id)) {
+      SLOTKV_RETURN_IF_ERROR(
+          cluster.run_on_primary(id, {"CLUSTER", "RETIRESHARD", is_retiring ? "BEGIN" : "CANCEL"}));
     }
-    if (shard_count == kLockedShardCount) {
-      break;
-    }
-  }
-  return NodeLock::acquire_nodes(cluster.get_connections(), endpoints, /*timeout=*/{},
-                                 LockScope::kShardRemoval);
+    return {};
+  });
 }
 
-Status drain_and_retire_shard(ClusterClient& cluster, ShardId id, RebalanceOptions options) {
-  std::optional<NodeLock> lock;
-  if (!options.is_dry_run) {
-    SLOTKV_RETURN_IF_ERROR(retry_until_success(cluster.get_timeout(), [&]() -> Status {
-      Result<NodeLock> acquired_lock = acquire_removal_lock(cluster);
-      SLOTKV_RETURN_IF_ERROR(cluster.refresh_map());  // Also for the next attempt.
-      SLOTKV_RETURN_IF_ERROR(acquired_lock);
-      lock.emplace(std::move(*acquired_lock));
-      return {};
-    }));
-  }
-  // No slot moves between the remaining shards for the sake of balance.
-  options.tolerance_percent = std::numeric_limits<double>::max();
+// Returns the shards that are retiring or removed.
+std::set<ShardId> list_leaving_shards(ClusterClient& cluster) {
+  std::ignore = cluster.refresh_map();
+  std::set<ShardId> ids = fetch_retiring_shards(cluster);
+  ids.merge(std::set(cluster.get_map().get_removed_shard_ids()));
+  return ids;
+}
+
+Status drain_and_retire_shard(ClusterClient& cluster, ShardId id, const RebalanceOptions& options) {
   for (int drain_count = 0; drain_count < kMaxDrainCount; ++drain_count) {
+    const std::set<ShardId> leaving_ids = list_leaving_shards(cluster);
     if (!cluster.get_map().is_shard_removed(id)) {
-      SLOTKV_RETURN_IF_ERROR(run_rebalance(cluster, options, id));
-    }
-    if (options.is_dry_run) {
-      return {};
+      if (const Status status = run_rebalance(cluster, options, id); !status) {
+        // A concurrent removal of a target invalidates the plan.
+        if (std::ranges::includes(leaving_ids, list_leaving_shards(cluster))) {
+          return status;
+        }
+        continue;
+      }
     }
     SLOTKV_ASSIGN_OR_RETURN(const bool is_retired, retire_drained_shard(cluster, id));
     if (is_retired) {
@@ -205,9 +190,26 @@ Status drain_and_retire_shard(ClusterClient& cluster, ShardId id, RebalanceOptio
     }
   }
   return make_error(
-      "slots have moved back to shard {} {} times; end the imports and migrations, and repeat the "
+      "shard {} still has slots after {} drains; end the imports and other removals, and repeat "
+      "the "
       "command",
       abbreviate_id(id), kMaxDrainCount);
+}
+
+// A retiring shard refuses slots, so concurrent removals cannot drain into each other.
+Status remove_formed_shard(ClusterClient& cluster, ShardId id, RebalanceOptions options) {
+  // No slot moves between the remaining shards for the sake of balance.
+  options.tolerance_percent = std::numeric_limits<double>::max();
+  if (options.is_dry_run) {
+    return cluster.get_map().is_shard_removed(id) ? Status() : run_rebalance(cluster, options, id);
+  }
+  SLOTKV_RETURN_IF_ERROR(set_retiring(cluster, id, /*is_retiring=*/true));
+  Status status = drain_and_retire_shard(cluster, id, options);
+  if (!status) {
+    // If this fails too, `cluster check` reports the retiring shard.
+    std::ignore = cluster.run_on_primary(id, {"CLUSTER", "RETIRESHARD", "CANCEL"});
+  }
+  return status;
 }
 
 }  // namespace
@@ -221,7 +223,7 @@ Status run_remove_shard(ClusterClient& cluster, std::string_view selector,
   }
   // A primary delays its first record while a member is missing.
   if (!is_only_planned(cluster.get_map(), id) || cluster.fetch_primary_state(id)) {
-    SLOTKV_RETURN_IF_ERROR(drain_and_retire_shard(cluster, id, options));
+    SLOTKV_RETURN_IF_ERROR(remove_formed_shard(cluster, id, options));
   } else if (options.is_dry_run) {
     SLOTKV_RETURN_IF_ERROR(check_shard_not_awaited(cluster, id));
     SLOTKV_RETURN_IF_ERROR(check_formed_shards_own_all_slots(cluster));
@@ -232,6 +234,16 @@ Status run_remove_shard(ClusterClient& cluster, std::string_view selector,
   if (!options.is_dry_run) {
     print_line("Shard {} is removed. Its nodes can be stopped.", abbreviate_id(id));
   }
+  return {};
+}
+
+Status run_cancel_removal(ClusterClient& cluster, std::string_view selector) {
+  SLOTKV_ASSIGN_OR_RETURN(const ShardId id, select_shard(cluster, selector));
+  SLOTKV_RETURN_IF_ERROR(set_retiring(cluster, id, /*is_retiring=*/false));
+  if (cluster.get_map().is_shard_removed(id)) {
+    return make_error("shard {} is already removed", abbreviate_id(id));
+  }
+  print_line("Shard {} accepts slots again.", abbreviate_id(id));
   return {};
 }
 

@@ -104,6 +104,7 @@ Status run_rebalance(ClusterClient& cluster, const RebalanceOptions& options,
                      ShardId drained_shard_id = {});
 Status run_remove_shard(ClusterClient& cluster, std::string_view selector,
                         const RebalanceOptions& options, bool is_fenced);
+Status run_cancel_removal(ClusterClient& cluster, std::string_view selector);
 
 // See plan_gathering for `preferred_owner`.
 Status run_group_add(ClusterClient& cluster, const SlotGroup& group, ShardId preferred_owner = {});
