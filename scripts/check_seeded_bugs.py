@@ -105,6 +105,12 @@ SEEDED_BUGS = (
         "",
     ),
     SeededBug(
+        "commit-without-claim",
+        "src/transfer/slot_imports.cpp",
+        "run.run_id == run_id && !run.is_done",
+        "run_id != 0",
+    ),
+    SeededBug(
         "leaked-import-staging",
         "src/transfer/import_records.cpp",
         "context.keyspace.drop_staging(get_staging_id(job.number));",

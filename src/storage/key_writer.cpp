@@ -387,6 +387,7 @@ void KeyWriter::delete_all_keys() {
   SLOTKV_CHECK(!get_staging_id() && keyspace_.count_slots(SlotState::kMigrating) == 0);
   keyspace_.execute_structural_effect({.kind = EffectKind::kDeleteAllKeys});
   keyspace_.delete_record(kKeyOriginsRecordName);
+  keyspace_.set_record(kSlotImportsRecordName, "");  // An absent one is derived from old jobs.
 }
 
 }  // namespace slotkv

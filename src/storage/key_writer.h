@@ -16,7 +16,8 @@ struct UnitLimits {
 };
 
 // The control record that says where served keys came from. delete_all_keys deletes it with them.
-inline constexpr std::string_view kKeyOriginsRecordName = "transfer/origins";
+inline constexpr std::string_view kKeyOriginsRecordName = "transfer/origins";  // Format version 3.
+inline constexpr std::string_view kSlotImportsRecordName = "transfer/slot-imports";
 
 // The primitives that change keys. Each one records an effect and an undo record in the Keyspace,
 // and aborts the process if a served key's slot is not stable. Arguments may point into entries.

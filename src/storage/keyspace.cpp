@@ -86,6 +86,24 @@ void Keyspace::publish_staged_slot(StagingId staging_id, Slot slot, MergePolicy 
   }
 }
 
+void Keyspace::find_conflicts(StagingId staging_id, Slot slot, StagingId base_id, UnixTime now,
+                              MergeConflicts& conflicts) const {
+  const EntryTable* candidates =
+      state_.tables.find_conflict_candidates({slot, staging_id}, base_id);
+  if (candidates == nullptr) {
+    return;
+  }
+  candidates->visit_entries([&](const Entry& entry) {
+    const SlotKey key = get_hasher().make_key(entry.get_key());
+    if (const Entry* base = state_.tables.find_entry(base_id, key);
+        base != nullptr && !base->is_expired(now) &&
+        state_.tables.find_entry(staging_id, key) != nullptr) {
+      ++conflicts.key_count;
+      conflicts.add_sample(key.get_name());
+    }
+  });
+}
+
 bool Keyspace::delete_expired_replacements(StagingId staging_id, const SlotSet& slots, UnixTime now,
                                            size_t max_effect_bytes, StagingId base_id) {
   for (const Slot slot : slots.list_slots()) {

@@ -125,6 +125,10 @@ class Keyspace {
   // `now` never wins. Adds the staged keys that lose to `conflicts`, unless that is null.
   void publish_staged_slot(StagingId staging_id, Slot slot, MergePolicy policy, UnixTime now,
                            MergeConflicts* conflicts = nullptr);
+  // Adds to `conflicts` the staged keys of `slot` that have the name of a live served key, or of a
+  // live key of a nonzero `base_id`. Takes as long as publish_staged_slot, and changes nothing.
+  void find_conflicts(StagingId staging_id, Slot slot, StagingId base_id, UnixTime now,
+                      MergeConflicts& conflicts) const;
   // Deletes the staged keys of `slots` that are expired at `now` and have the name of a live served
   // key, or of a live key of a nonzero `base_id`. Returns false if it has stopped because the open
   // batch exceeds `max_effect_bytes`.

@@ -1,9 +1,9 @@
 #include "transfer/import_jobs.h"
 
 #include "transfer/import_fingerprints.h"
-#include "transfer/import_origins.h"
 #include "transfer/import_records.h"
 #include "transfer/import_supervisor.h"
+#include "transfer/slot_imports.h"
 #include "util/features.h"
 #include "util/slot_filter.h"
 
@@ -20,21 +20,40 @@ Status add_full_code(Status status) {
   return status;
 }
 
-Status check_name(std::string_view kind, std::string_view name,
-                  size_t max_bytes = kMaxImportNameBytes) {
-  if (name.empty() || name.size() > max_bytes) {
-    return make_error("ERR the {} must have 1 to {} bytes, but has {}", kind, max_bytes,
+Status check_name(std::string_view kind, std::string_view name) {
+  if (name.empty() || name.size() > kMaxImportNameBytes) {
+    return make_error("ERR the {} must have 1 to {} bytes, but has {}", kind, kMaxImportNameBytes,
                       name.size());
   }
   return {};
 }
 
-Status check_origin(const ImportOrigin& origin) {
-  if (origin.value.size() > kMaxOriginValueBytes) {
-    return make_error("ERR the origin value must have at most {} bytes, but has {}",
-                      kMaxOriginValueBytes, origin.value.size());
+Status check_runs(const std::vector<SlotRun>& runs, const SlotSet& slots) {
+  for (const SlotRun& run : runs) {
+    if (run.value.size() > kMaxRunValueBytes) {
+      return make_error("ERR the value of run {} must have at most {} bytes, but has {}",
+                        run.run_id, kMaxRunValueBytes, run.value.size());
+    }
+    if (intersect_slots(run.slots, slots) != run.slots) {
+      return make_error("ERR the slots of run {} must be among slots {}", run.run_id,
+                        sanitize_text(format_slot_set(slots)));
+    }
   }
-  return check_name("origin name", origin.name, kMaxOriginNameBytes);
+  return {};
+}
+
+Status check_finished_runs(const std::vector<SlotRun>& runs, const ImportJob& job) {
+  SLOTKV_RETURN_IF_ERROR(check_runs(runs, job.slots));
+  SlotSet slots;
+  size_t slot_count = 0;
+  for (const SlotRun& run : runs) {
+    slots.insert_set(run.slots);
+    slot_count += run.slots.count_slots();
+  }
+  if (!runs.empty() && (slots != job.slots || slot_count != slots.count_slots())) {
+    return make_error("ERR RUN must name each slot of import '{}' once", sanitize_text(job.id));
+  }
+  return {};
 }
 
 Status check_keys(const ImportJob& job, std::span<const SlotKey> keys) {
@@ -62,13 +81,14 @@ ImportSummary summarize_ended_job(const EndedImport& job) {
           .keys = job.published,
           .reason = job.reason,
           .slots = job.slots,
-          .conflicts = job.is_committed ? job.conflicts : MergeConflicts{}};
+          .conflicts = job.is_committed ? job.conflicts : MergeConflicts{},
+          .reason_code = job.reason_code};
 }
 
 }  // namespace
 
 Status ImportJobs::begin_import(ClientId client_id, std::string_view id, SlotSet slots,
-                                MergePolicy policy) {
+                                MergePolicy policy, bool refuses_conflicts) {
   SLOTKV_RETURN_IF_ERROR(check_name("import ID", id));
   const ImportJob* job = context_.jobs.imports.find_by_id(id);
   if ((job && job->is_committing) || context_.jobs.ended_imports.find_by_id(id)) {
@@ -79,13 +99,17 @@ Status ImportJobs::begin_import(ClientId client_id, std::string_view id, SlotSet
       return Error{"ERR " + status.get_error().message};
     }
     SLOTKV_RETURN_IF_ERROR(check_slots(slots));
-    ImportJob new_job{.id = std::string(id), .slots = std::move(slots), .policy = policy};
+    ImportJob new_job{.id = std::string(id),
+                      .slots = std::move(slots),
+                      .policy = policy,
+                      .refuses_conflicts = refuses_conflicts};
     const uint64_t record_bytes = compute_record_bytes(new_job);
     SLOTKV_RETURN_IF_ERROR(add_full_code(check_space_for_job(record_bytes)));
     new_job.number = context_.jobs.allocate_number();
     job = &context_.jobs.imports.store_record(std::move(new_job));
     context_.budget.charge_record(record_bytes);
-  } else if (job->slots != slots || job->policy != policy) {
+  } else if (job->slots != slots || job->policy != policy ||
+             job->refuses_conflicts != refuses_conflicts) {
     return make_error("ERR import '{}' is already open with other slots or options",
                       sanitize_text(id));
   }
@@ -211,6 +235,7 @@ Status ImportJobs::stage_command(const ImportJob& job, ImportSession& session,
       subtract_saturating(keyspace.get_memory_usage().staged_bytes, previous_staged_bytes));
   if (requested_bytes > 0 && budget.is_overcommitted(record_bytes)) {
     discard_changes();
+    session.lacks_serving_memory = false;
     if (requested_bytes <= budget.get_staging_limit()) {
       session.refused_bytes = requested_bytes;
       context_.request_wakeup(context_.environment.now);
@@ -227,18 +252,16 @@ Status ImportJobs::stage_command(const ImportJob& job, ImportSession& session,
   if (Status status = budget.check_serving_headroom(get_staged_bytes(keyspace, job.number));
       !status) {
     discard_changes();
+    session.lacks_serving_memory = true;
     return add_full_code(std::move(status));
   }
+  session.lacks_serving_memory = false;
   session.refused_bytes = 0;
   return {};
 }
 
 Result<StepProgress> ImportJobs::commit_import(std::string_view id, uint64_t command_count,
-                                               const std::optional<ImportOrigin>& origin,
-                                               std::optional<uint64_t> expected_origins_digest) {
-  if (origin) {
-    SLOTKV_RETURN_IF_ERROR(check_origin(*origin));
-  }
+                                               const std::vector<SlotRun>& finished_runs) {
   const ImportJob* job = context_.jobs.imports.find_by_id(id);
   if (!job) {
     const EndedImport* ended = context_.jobs.ended_imports.find_by_id(id);
@@ -258,12 +281,12 @@ Result<StepProgress> ImportJobs::commit_import(std::string_view id, uint64_t com
       check_command_count(id, sessions_.count_applied_commands(*job), command_count));
   if (!job->is_committing) {
     SLOTKV_RETURN_IF_ERROR(kTransfersFeature.check_enabled(context_.environment.format_version));
+    SLOTKV_RETURN_IF_ERROR(check_finished_runs(finished_runs, *job));
     const uint64_t staged_bytes = get_staged_bytes(context_.keyspace, job->number);
     SLOTKV_RETURN_IF_ERROR(add_full_code(context_.budget.check_serving_headroom(staged_bytes)));
     context_.jobs.imports.modify_record(*job, [&](ImportJob& record) {
       record.is_committing = true;
-      record.origin = origin;
-      record.expected_origins_digest = expected_origins_digest;
+      record.finished_runs = finished_runs;
     });
     context_.budget.reserve_serving_bytes(staged_bytes);
     session.last_progress_time = context_.environment.now;
@@ -287,10 +310,36 @@ Status ImportJobs::abort_import(std::string_view id) {
   return {};
 }
 
+Status ImportJobs::replace_runs(const SlotSet& slots, uint64_t expected_digest,
+                                const std::vector<SlotRun>& runs) {
+  SLOTKV_RETURN_IF_ERROR(kTransfersFeature.check_enabled(context_.environment.format_version));
+  SLOTKV_RETURN_IF_ERROR(check_runs(runs, slots));
+  const JobTable& jobs = context_.jobs;
+  // A commit that pulls slots has its claims checked before it publishes, so they must not change.
+  const bool is_committing = jobs.incoming.find_record([&](const IncomingMigration& pull) {
+    return pull.import_number &&
+           jobs.imports.find_by_number(*pull.import_number)->slots.overlaps(slots);
+  }) != nullptr || jobs.outgoing.find_record([&](const OutgoingMigration& job) {
+    return (job.request_id || job.is_frozen()) && !job.is_decided() && job.slots.overlaps(slots);
+  }) != nullptr;
+  if (is_committing || std::ranges::any_of(slots.list_slots(), [this](Slot slot) {
+        return context_.keyspace.get_slot_state(slot) == SlotState::kAbsent;
+      })) {
+    return Error{"TRYAGAIN the slots are changing their owner, or belong to another shard"};
+  }
+  if (expected_digest != compute_slot_imports_digest(read_records(slots), slots)) {
+    return Error{"TRYAGAIN the import records of the slots have changed since they were read"};
+  }
+  if (const Status status = replace_slot_runs(context_.keyspace, slots, runs); !status) {
+    return Error{"ERR " + status.get_error().message};
+  }
+  return {};
+}
+
 void ImportJobs::forget_old_imports() {
+  convert_legacy_imports(context_.keyspace);
   delete_import_fingerprints(context_.keyspace);
   context_.jobs.restore_listed_fingerprints();
-  delete_unnamed_import_origin(context_.keyspace);
 }
 
 Result<ImportSummary> ImportJobs::describe_import(std::string_view id) const {
@@ -314,8 +363,8 @@ std::vector<ImportSummary> ImportJobs::list_imports() const {
   return summaries;
 }
 
-uint64_t ImportJobs::compute_digest(const SlotSet& slots) const {
-  return compute_origins_digest(context_.keyspace, context_.jobs, slots);
+SlotImports ImportJobs::read_records(const SlotSet& slots) const {
+  return read_slot_imports(context_.keyspace, slots);
 }
 
 StagingId ImportJobs::find_staging_id(std::string_view id) const {
@@ -329,7 +378,9 @@ ImportSummary ImportJobs::summarize_job(const ImportJob& job) const {
           .command_count = sessions_.count_applied_commands(job),
           .keys = context_.keyspace.get_staging_counters(get_staging_id(job.number)),
           .source_count = sessions_.get_connections().count_sources(job.number),
-          .slots = job.slots};
+          .slots = job.slots,
+          .reason_code = sessions_.lacks_serving_memory(job) ? ImportReasonCode::kServingMemory
+                                                             : ImportReasonCode::kOther};
 }
 
 Error ImportJobs::describe_closed_import(std::string_view id) const {

@@ -34,6 +34,7 @@ struct ImportSummary {
   SlotSet slots;
   // Empty until the commit. Absent if the shard committed in format version 1, which has no count.
   std::optional<MergeConflicts> conflicts = MergeConflicts{};
+  ImportReasonCode reason_code = ImportReasonCode::kOther;
 };
 
 // The operations of the IMPORT command. Only a primary calls the non-const ones. An operation that
@@ -43,21 +44,24 @@ class ImportJobs {
   ImportJobs(TransferContext& context, ImportSessions& sessions, ImportSupervisor& supervisor)
       : context_(context), sessions_(sessions), supervisor_(supervisor) {}
 
-  Status begin_import(ClientId client_id, std::string_view id, SlotSet slots, MergePolicy policy);
+  Status begin_import(ClientId client_id, std::string_view id, SlotSet slots, MergePolicy policy,
+                      bool refuses_conflicts = false);
   Status apply_command(ClientId client_id, const ImportCommand& command);
-  Result<StepProgress> commit_import(
-      std::string_view id, uint64_t command_count,
-      const std::optional<ImportOrigin>& origin = std::nullopt,
-      std::optional<uint64_t> expected_origins_digest = std::nullopt);
+  // `finished_runs` is empty, or has one run ID and divides the slots of the job.
+  Result<StepProgress> commit_import(std::string_view id, uint64_t command_count,
+                                     const std::vector<SlotRun>& finished_runs = {});
   Status abort_import(std::string_view id);
+  // Replaces the runs in the records of `slots`, if those records have `expected_digest`.
+  Status replace_runs(const SlotSet& slots, uint64_t expected_digest,
+                      const std::vector<SlotRun>& runs);
   // Makes the IDs of the committed imports that have left the history usable again.
   void forget_old_imports();
 
   Result<ImportSummary> describe_import(std::string_view id) const;
   // Running imports, then ended ones, each newest first.
   std::vector<ImportSummary> list_imports() const;
-  // Of the origins of `slots`.
-  uint64_t compute_digest(const SlotSet& slots) const;
+  // The shard must own `slots`.
+  SlotImports read_records(const SlotSet& slots) const;
   // Returns zero unless the import is running.
   StagingId find_staging_id(std::string_view id) const;
 

@@ -1,7 +1,8 @@
 #include "transfer/import_records.h"
 
 #include "transfer/control_records.h"
-#include "transfer/import_origins.h"
+#include "transfer/slot_imports.h"
+#include "util/features.h"
 #include "util/log.h"
 #include "util/serialization.h"
 
@@ -52,6 +53,25 @@ StepProgress advance_replacement_deletions(TransferContext& context, const Impor
   return StepProgress::kPending;
 }
 
+Status check_no_conflicts(const TransferContext& context, const ImportJob& job,
+                          const IncomingMigration* pull) {
+  if (!job.refuses_conflicts) {
+    return {};
+  }
+  MergeConflicts conflicts;
+  for (const Slot slot : job.slots.list_slots()) {
+    const StagingId base_id =
+        pull != nullptr && pull->slots.contains(slot) ? get_staging_id(pull->number) : StagingId{};
+    context.keyspace.find_conflicts(get_staging_id(job.number), slot, base_id,
+                                    context.environment.shard_time, conflicts);
+  }
+  if (conflicts.key_count > 0) {
+    return make_error("{} of its keys already exist, such as '{}'", conflicts.key_count,
+                      sanitize_text(conflicts.samples.front()));
+  }
+  return {};
+}
+
 void publish_import(TransferContext& context, const ImportJob& job) {
   Keyspace& keyspace = context.keyspace;
   const StagingId staging_id = get_staging_id(job.number);
@@ -64,7 +84,7 @@ void publish_import(TransferContext& context, const ImportJob& job) {
       !keyspace.isolate_expiry_backlog(staging_id, job.slots, now)) {
     keyspace.suppress_staged_expiries(job.slots, now);
   }
-  add_import_origin(keyspace, job);
+  finish_slot_runs(keyspace, job);
   MergeConflicts conflicts;
   for (const Slot slot : job.slots.list_slots()) {
     if (const SlotStatus status = keyspace.get_slot_status(slot);
@@ -80,9 +100,13 @@ void publish_import(TransferContext& context, const ImportJob& job) {
              {.is_committed = true, .published = counters, .conflicts = std::move(conflicts)});
 }
 
-void roll_back_import(TransferContext& context, const ImportJob& job, std::string reason) {
+void roll_back_import(TransferContext& context, const ImportJob& job, std::string reason,
+                      ImportReasonCode reason_code) {
   log_info("import '{}' rolls back: {}", job.id, reason);
-  end_import(context, job, {.reason = std::move(reason)});
+  const bool stores_code = kTransfersFeature.is_enabled(context.environment.format_version);
+  end_import(context, job,
+             {.reason = std::move(reason),
+              .reason_code = stores_code ? reason_code : ImportReasonCode::kOther});
 }
 
 }  // namespace slotkv

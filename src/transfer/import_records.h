@@ -17,10 +17,15 @@ void write_source_sequence(Keyspace& keyspace, JobNumber number, std::string_vie
 StepProgress advance_replacement_deletions(TransferContext& context, const ImportJob& job,
                                            const IncomingMigration* pull = nullptr);
 
+// Fails if `job` refuses conflicts and has any. `pull` holds the keys of arriving slots.
+Status check_no_conflicts(const TransferContext& context, const ImportJob& job,
+                          const IncomingMigration* pull = nullptr);
+
 // The two ways in which an import ends. Both erase `job`.
 
 // Merges the staged keys into the job's slots, all of which must be stable or reserved.
 void publish_import(TransferContext& context, const ImportJob& job);
-void roll_back_import(TransferContext& context, const ImportJob& job, std::string reason);
+void roll_back_import(TransferContext& context, const ImportJob& job, std::string reason,
+                      ImportReasonCode reason_code);
 
 }  // namespace slotkv

@@ -22,6 +22,7 @@ struct ImportSession {
   uint64_t refused_bytes = 0;        // What the budget refused, if nothing was staged since.
   uint64_t observed_used_bytes = 0;  // Of the budget, when a waiting commit last checked it.
   bool awaits_expiry_backlog = false;
+  bool lacks_serving_memory = false;  // That has refused the latest command that takes memory.
   BatchProgress batch;
 };
 
@@ -38,6 +39,10 @@ class ImportSessions {
   // Includes the commands of the open batch.
   uint64_t count_applied_commands(const ImportJob& job) const;
   uint64_t compute_max_refused_bytes() const;
+  bool lacks_serving_memory(const ImportJob& job) const {
+    const auto position = sessions_.find(job.number);
+    return position != sessions_.end() && position->second.lacks_serving_memory;
+  }
 
   void handle_client_closed(ClientId client_id) { connections_.remove_client(client_id); }
   // Must follow each change of the node's role or term. Leases start again.

@@ -3,8 +3,8 @@
 #include <functional>
 
 #include "transfer/import_fingerprints.h"
-#include "transfer/import_origins.h"
 #include "transfer/import_records.h"
+#include "transfer/slot_imports.h"
 #include "util/slot_filter.h"
 
 namespace slotkv {
@@ -65,15 +65,17 @@ void ImportSupervisor::advance_commit(const ImportJob& job) {
       !status) {
     return roll_back_job(job, status.get_error().message);
   }
-  // Only a shard that owns all of the slots can compare their digest.
-  if (job.expected_origins_digest && !foreign_slots.is_empty() && foreign_slots != job.slots) {
-    return roll_back_job(job, "its slots no longer have one owner");
+  if (job.legacy_origin) {
+    return roll_back_job(job, "the upgrade has replaced the origins on which its commit relies");
   }
-  if (const Status status = check_import_not_superseded(
-          context_.keyspace, context_.jobs, job.id, job.slots, job.origin,
-          foreign_slots.is_empty() ? job.expected_origins_digest : std::nullopt);
-      !status) {
-    return roll_back_job(job, status.get_error().message);
+  // The owner of `foreign_slots` checks their claims when it receives the request.
+  if (const std::optional<uint64_t> run_id = job.get_run_id()) {
+    SlotSet owned_slots = job.slots;
+    owned_slots.erase_set(foreign_slots);
+    if (const Status status = check_slots_claimed(context_.keyspace, owned_slots, *run_id);
+        !status) {
+      return roll_back_job(job, status.get_error().message);
+    }
   }
   if (foreign_slots.is_empty()) {
     // A publication that cannot isolate the backlog announces it at once, at any pace of the
@@ -88,6 +90,9 @@ void ImportSupervisor::advance_commit(const ImportJob& job) {
     }
     if (advance_replacement_deletions(context_, job) == StepProgress::kPending) {
       return;
+    }
+    if (const Status status = check_no_conflicts(context_, job); !status) {
+      return roll_back_job(job, status.get_error().message, ImportReasonCode::kConflict);
     }
     return publish_import(context_, job);
   }
@@ -109,10 +114,12 @@ void ImportSupervisor::check_awaited_migration(const ImportJob& job,
       staged_bytes + migration.offered_bytes > budget.get_staging_limit()) {
     context_.request_wakeup(context_.environment.now);
     return roll_back_job(
-        job, format_text("its {} bytes and the {} bytes of its slots exceed staging_limit_bytes={} "
-                         "of import_budget_bytes={}",
-                         staged_bytes, migration.offered_bytes, budget.get_staging_limit(),
-                         budget_bytes));
+        job,
+        format_text("its {} bytes and the {} bytes of its slots exceed staging_limit_bytes={} "
+                    "of import_budget_bytes={}",
+                    staged_bytes, migration.offered_bytes, budget.get_staging_limit(),
+                    budget_bytes),
+        ImportReasonCode::kBudget);
   }
   // A queued migration can wait indefinitely for an idle import.
   ImportSession& session = sessions_.get_session(job);
@@ -134,8 +141,10 @@ void ImportSupervisor::check_awaited_migration(const ImportJob& job,
   }
   if (context_.poll_deadline(session.last_progress_time + timeout) && can_roll_back(job)) {
     context_.request_wakeup(context_.environment.now);
-    roll_back_job(job, format_text("its slots got no share of import_budget_bytes={} within {} ms",
-                                   budget_bytes, timeout / 1ms));
+    roll_back_job(job,
+                  format_text("its slots got no share of import_budget_bytes={} within {} ms",
+                              budget_bytes, timeout / 1ms),
+                  ImportReasonCode::kBudget);
   }
 }
 
@@ -165,7 +174,8 @@ void ImportSupervisor::resolve_budget_deadlock() {
     roll_back_job(
         *youngest,
         format_text("an older import or a migration needs its share of import_budget_bytes={}",
-                    context_.environment.memory_limits.import_budget_bytes));
+                    context_.environment.memory_limits.import_budget_bytes),
+        ImportReasonCode::kBudget);
     context_.request_wakeup(context_.environment.now);
   }
 }
@@ -183,11 +193,12 @@ bool ImportSupervisor::can_roll_back(const ImportJob& job) const {
   return !pull || pull->state != TargetState::kPrepared;
 }
 
-void ImportSupervisor::roll_back_job(const ImportJob& job, const std::string& reason) {
+void ImportSupervisor::roll_back_job(const ImportJob& job, const std::string& reason,
+                                     ImportReasonCode reason_code) {
   if (const IncomingMigration* pull = find_pull(job)) {
-    target_.abort_job(*pull, reason);
+    target_.fail_job(*pull, reason, reason_code);
   } else {
-    roll_back_import(context_, job, reason);
+    roll_back_import(context_, job, reason, reason_code);
   }
   sessions_.remove_ended_sessions();
 }

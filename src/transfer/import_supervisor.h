@@ -21,7 +21,8 @@ class ImportSupervisor {
   // False once the migration that pulls the slots of `job` is prepared.
   bool can_roll_back(const ImportJob& job) const;
   // Requires can_roll_back. Erases `job` and its session.
-  void roll_back_job(const ImportJob& job, const std::string& reason);
+  void roll_back_job(const ImportJob& job, const std::string& reason,
+                     ImportReasonCode reason_code = ImportReasonCode::kOther);
 
  private:
   void check_leases(const ImportJob& job);

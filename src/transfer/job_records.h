@@ -40,32 +40,48 @@ struct ImportFingerprintPage {
   std::string fingerprints;
 };
 
-// What a loader says about the data of an import. See import_origins.h.
+// Format version 3 stored these two. Only their slots still have a meaning: see slot_imports.h.
 struct ImportOrigin {
-  std::string name;       // Aliases, separated by spaces. The runs of one import share one.
-  uint64_t sequence = 0;  // Orders those runs.
+  std::string name;
+  uint64_t sequence = 0;
   std::string value;
-
-  friend bool operator==(const ImportOrigin&, const ImportOrigin&) = default;
 };
 
 struct SlotOrigin {
   ImportOrigin origin;
   SlotSet slots;
-  SlotSet populated_slots;  // Those of `slots` for which the import had keys.
-  // If set, the slots may or may not have the import's data. `populated_slots` and the origin's
-  // value are then empty.
+  SlotSet populated_slots;
   bool is_uncertain = false;
+};
+
+// One run of a loader, in the import record of each of `slots`.
+struct SlotRun {
+  uint64_t run_id = 0;
+  bool is_done = false;  // Otherwise the run has claimed the slots, and may publish them once.
+  std::string value;
+  SlotSet slots;
+
+  friend bool operator==(const SlotRun&, const SlotRun&) = default;
+};
+
+// The import records of some slots. See slot_imports.h.
+struct SlotImports {
+  std::vector<SlotRun> runs;
+  SlotSet imported_slots;  // Any run has published keys in them.
+
+  friend bool operator==(const SlotImports&, const SlotImports&) = default;
 };
 
 // The control records that belong to slots, and change their owner with them.
 struct SlotRecords {
   static constexpr size_t kVersion2FieldCount = 2;
+  static constexpr size_t kVersion3FieldCount = 4;
 
   std::vector<SlotGroup> groups;
   std::vector<ImportFingerprintPage> fingerprint_pages;
-  std::vector<SlotOrigin> import_origins;
+  std::vector<SlotOrigin> legacy_origins;
   MessageDependencies message_dependencies;
+  SlotImports imports;
 };
 
 // Occupies the position of a field that format version 3 and earlier used for stepped migrations.
@@ -165,6 +181,7 @@ struct EndedMigration {
 
 struct ImportJob {
   static constexpr size_t kVersion2FieldCount = 7;
+  static constexpr size_t kVersion3FieldCount = 9;
 
   JobNumber number;
   std::string id;
@@ -173,15 +190,24 @@ struct ImportJob {
   bool is_committing = false;
   uint64_t command_count = 0;
   uint64_t source_name_count = 0;
-  // The arguments of IMPORT COMMIT.
-  std::optional<ImportOrigin> origin;
-  std::optional<uint64_t> expected_origins_digest;
+  // The arguments of an IMPORT COMMIT of format version 3.
+  std::optional<ImportOrigin> legacy_origin;
+  std::optional<uint64_t> legacy_origins_digest;
+  bool refuses_conflicts = false;  // A live key with the name of a staged one rolls the job back.
+  std::vector<SlotRun> finished_runs;  // From IMPORT COMMIT: one run ID, and disjoint slots.
 
+  std::optional<uint64_t> get_run_id() const {
+    return finished_runs.empty() ? std::nullopt : std::optional(finished_runs.front().run_id);
+  }
   bool is_valid() const { return policy <= MergePolicy::kReplaceLiveKeys; }
 };
 
+// Why an import has rolled back or stalls, as far as a loader acts on it.
+enum class ImportReasonCode : uint8_t { kOther, kBudget, kServingMemory, kConflict };
+
 struct EndedImport {
   static constexpr size_t kVersion1FieldCount = 7;
+  static constexpr size_t kVersion3FieldCount = 8;
 
   JobNumber number;  // Drawn when the job ended.
   std::string id;
@@ -191,6 +217,9 @@ struct EndedImport {
   std::string reason;
   SlotSet slots;
   std::optional<MergeConflicts> conflicts;  // Of a commit in format version 2 or later.
+  ImportReasonCode reason_code = ImportReasonCode::kOther;
+
+  bool is_valid() const { return reason_code <= ImportReasonCode::kConflict; }
 };
 
 }  // namespace slotkv

@@ -1,6 +1,7 @@
 #include "transfer/job_table.h"
 
 #include "transfer/import_fingerprints.h"
+#include "transfer/slot_imports.h"
 #include "util/serialization.h"
 
 namespace slotkv {
@@ -27,8 +28,8 @@ JobTable::JobTable(Keyspace& keyspace)
     : outgoing(keyspace, "transfer/outgoing/"),
       incoming(keyspace, "transfer/incoming/"),
       imports(keyspace, "transfer/import/"),
-      ended_migrations(keyspace, "transfer/ended_migration/"),
-      ended_imports(keyspace, "transfer/ended_import/"),
+      ended_migrations(keyspace, kEndedMigrationPrefix),
+      ended_imports(keyspace, kEndedImportPrefix),
       retained_copies(keyspace, "transfer/retained/"),
       keyspace_(keyspace) {}
 
@@ -42,6 +43,7 @@ void JobTable::reload_record(std::string_view name) {
 }
 
 JobNumber JobTable::allocate_number() {
+  convert_legacy_imports(keyspace_);
   const uint64_t number = read_counter_record(keyspace_, kLastNumberRecord) + 1;
   keyspace_.set_record(kLastNumberRecord, encode_value(number));
   return {number};

@@ -8,6 +8,9 @@ namespace slotkv {
 inline constexpr size_t kMaxRunningJobCount = 1024;
 inline constexpr size_t kMaxEndedJobCount = 1000;
 
+inline constexpr std::string_view kEndedMigrationPrefix = "transfer/ended_migration/";
+inline constexpr std::string_view kEndedImportPrefix = "transfer/ended_import/";
+
 // All transfer jobs of a shard. Slot phases, gauges and budget reservations are derived from it, so
 // none of them can outlive its job.
 class JobTable {

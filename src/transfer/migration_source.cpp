@@ -3,7 +3,7 @@
 #include "transfer/discoverable_shards.h"
 #include "transfer/group_records.h"
 #include "transfer/import_fingerprints.h"
-#include "transfer/import_origins.h"
+#include "transfer/slot_imports.h"
 #include "util/features.h"
 #include "util/log.h"
 #include "util/recovery_epoch.h"
@@ -167,11 +167,11 @@ void MigrationSource::decide_job(const OutgoingMigration& job, MigrationOutcome 
     slot_records = {
         extract_slot_groups(context_.keyspace, job.slots),
         extract_import_fingerprints(context_.keyspace, job.slots),
-        extract_import_origins(context_.keyspace, job.slots),
+        /*legacy_origins=*/{},
         select_dependencies(read_dependencies(context_.keyspace.get_records()), UINT64_MAX)};
     slot_records.message_dependencies.push_back(
         {environment.shard_id, environment.primary_term, environment.next_log_index});
-    derive_import_origins(context_.jobs, job.slots, slot_records.import_origins);
+    extract_slot_imports(context_.keyspace, job.slots, environment.format_version, slot_records);
   } else {
     change_slot_states(job.slots, SlotState::kMigrating, SlotState::kStable);
   }
@@ -190,12 +190,12 @@ void MigrationSource::restore_lost_handoffs(const SlotSet& restored_slots) {
     restore_lost_handoff(slot, context_.cluster_map.get_assignment(slot));
   }
   if (!restored_slots.is_empty()) {
-    // The new owner has received the groups and origins with the lost handoff.
+    // The new owner has received the groups and import records with the lost handoff.
     const SlotSet absent_slots = filter_slots(restored_slots, [this](Slot slot) {
       return context_.keyspace.get_slot_state(slot) == SlotState::kAbsent;
     });
     extract_slot_groups(context_.keyspace, absent_slots);
-    extract_import_origins(context_.keyspace, absent_slots);
+    clear_slot_imports(context_.keyspace, absent_slots);
     log_warning("restored the handoff of slots {}, which a forced recovery had lost",
                 format_slot_set(restored_slots));
   }
@@ -479,9 +479,9 @@ Status MigrationSource::check_pull_request(const PullRequest& request) const {
   // Both still hold at the handoff, since no import publishes slots that are migrating.
   SLOTKV_RETURN_IF_ERROR(
       check_import_not_committed(context_.keyspace, request.import_id, request.slots));
-  return check_import_not_superseded(context_.keyspace, context_.jobs, request.import_id,
-                                     request.slots, request.import_origin,
-                                     request.expected_origins_digest);
+  return request.import_run_id
+             ? check_slots_claimed(context_.keyspace, request.slots, *request.import_run_id)
+             : Status{};
 }
 
 void MigrationSource::handle_message(const TransferSender& sender, const PullRequest& request) {

@@ -2,8 +2,8 @@
 
 #include "transfer/group_records.h"
 #include "transfer/import_fingerprints.h"
-#include "transfer/import_origins.h"
 #include "transfer/import_records.h"
+#include "transfer/slot_imports.h"
 #include "util/log.h"
 #include "util/recovery_epoch.h"
 #include "util/serialization.h"
@@ -30,14 +30,10 @@ MigrationProgress make_progress(const TransferContext& context, const IncomingMi
 }
 
 PullRequest make_pull_request(const IncomingMigration& job, const ImportJob& import_job) {
-  PullRequest request{.request_id = job.id,
-                      .slots = job.slots,
-                      .import_id = import_job.id,
-                      .expected_origins_digest = import_job.expected_origins_digest};
-  if (import_job.origin) {
-    request.import_origin = {import_job.origin->name, import_job.origin->sequence};
-  }
-  return request;
+  return {.request_id = job.id,
+          .slots = job.slots,
+          .import_id = import_job.id,
+          .import_run_id = import_job.get_run_id()};
 }
 
 void store_slot_records(Keyspace& keyspace, const SlotRecords& records) {
@@ -107,6 +103,12 @@ void MigrationTarget::abort_job(const IncomingMigration& job, const std::string&
   context_.messenger.send_to_primary(
       job.peer_shard_id, MigrationRefusal{job.id, reason, outcome == MigrationOutcome::kCancelled});
   end_job(job, {outcome, reason, context_.environment.shard_time});
+}
+
+void MigrationTarget::fail_job(const IncomingMigration& job, const std::string& reason,
+                               ImportReasonCode reason_code) {
+  get_session(job).import_reason_code = reason_code;
+  abort_job(job, reason);
 }
 
 void MigrationTarget::cancel_job(const IncomingMigration& job, const std::string& reason) {
@@ -212,8 +214,9 @@ StepProgress MigrationTarget::admit_queued_jobs() {
     }
     budget.recompute_reservations();
     if (const Status status = check_capacity(job); !status) {
-      return abort_job(job,
-                       "the slots do not fit on the target shard: " + status.get_error().message);
+      return fail_job(job,
+                      "the slots do not fit on the target shard: " + status.get_error().message,
+                      ImportReasonCode::kBudget);
     }
     if (preparer_.delays_migration(job)) {
       progress = StepProgress::kPending;
@@ -328,6 +331,7 @@ Result<MigrationTarget::ChunkOutcome> MigrationTarget::stage_chunk(const Incomin
     if (progress.get_error().code == ErrorCode::kUnavailable && is_freeing_memory) {
       return ChunkOutcome::kAwaitsMemory;
     }
+    get_session(job).import_reason_code = ImportReasonCode::kBudget;
     return progress.get_error();
   }
 
@@ -339,6 +343,7 @@ Result<MigrationTarget::ChunkOutcome> MigrationTarget::stage_chunk(const Incomin
     if (is_freeing_memory) {
       return ChunkOutcome::kAwaitsMemory;
     }
+    get_session(job).import_reason_code = ImportReasonCode::kBudget;
     return make_error(
         "the slots grew to {} bytes during the copy, beyond reserved_bytes={}, and "
         "import_budget_bytes={} is used up",
@@ -353,6 +358,14 @@ Result<MigrationTarget::ChunkOutcome> MigrationTarget::stage_chunk(const Incomin
   if (chunk.seal && (chunk.seal->key_count != staged.key_count || chunk.seal->digest != digest)) {
     return make_error("the copy has key_count={} and digest={:x}, but the source has {} and {:x}",
                       staged.key_count, digest, chunk.seal->key_count, chunk.seal->digest);
+  }
+  // Once the job is prepared, its import can no longer roll back.
+  if (chunk.seal && job.import_number) {
+    const ImportJob& import_job = *context_.jobs.imports.find_by_number(*job.import_number);
+    if (const Status status = check_no_conflicts(context_, import_job, &job); !status) {
+      get_session(job).import_reason_code = ImportReasonCode::kConflict;
+      return status.get_error();
+    }
   }
   update_job(job, [&](IncomingMigration& record) {
     ++record.chunk_count;
@@ -495,7 +508,7 @@ void MigrationTarget::activate_slots(const IncomingMigration& job) {
   store_slot_records(context_.keyspace, get_session(job).slot_records);
   context_.needs_fingerprint_compaction = true;
   store_dependencies(context_, get_session(job).slot_records.message_dependencies);
-  merge_import_origins(context_.keyspace, get_session(job).slot_records.import_origins);
+  merge_slot_imports(context_.keyspace, job.slots, get_session(job).slot_records);
   context_.messenger.send_to_primary(job.peer_shard_id,
                                      DecisionConfirmation{job.id, /*is_activated=*/true});
   end_job(job, {.outcome = MigrationOutcome::kSuccess, .time = environment.shard_time});
@@ -516,7 +529,7 @@ void MigrationTarget::end_job(const IncomingMigration& job, const MigrationDecis
     if (decision.is_handoff()) {
       publish_import(context_, *import_job);
     } else {
-      roll_back_import(context_, *import_job, decision.reason);
+      roll_back_import(context_, *import_job, decision.reason, get_session(job).import_reason_code);
     }
   }
   stager_.drop_staging(job);

@@ -23,6 +23,9 @@ class MigrationTarget {
   // Rolls back without the source's decision, and erases `job`, which must not be prepared.
   void abort_job(const IncomingMigration& job, const std::string& reason,
                  MigrationOutcome outcome = MigrationOutcome::kFailed);
+  // Aborts `job`. Its import, if any, rolls back with `reason_code`.
+  void fail_job(const IncomingMigration& job, const std::string& reason,
+                ImportReasonCode reason_code);
   // Aborts `job`. If it is prepared, only asks the source once, which may still hand off.
   void cancel_job(const IncomingMigration& job, const std::string& reason);
   // Whether, in this term, a source with a forced recovery has aborted a prepared copy of `slot`.
@@ -63,6 +66,7 @@ class MigrationTarget {
     bool is_acknowledgement_delayed = false;
     std::optional<UnixTime> handoff_time;  // Present once the source has handed the slots off.
     SlotRecords slot_records;              // Of that handoff.
+    ImportReasonCode import_reason_code = ImportReasonCode::kOther;  // For a pull that fails.
     // The job's next chunks, which wait for a commit. The source's window bounds them.
     std::deque<DeferredChunk> deferred_chunks;
   };

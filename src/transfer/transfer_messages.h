@@ -97,13 +97,15 @@ struct DecisionConfirmation {
 struct PullRequest {
   static constexpr size_t kVersion1FieldCount = 3;
   static constexpr size_t kVersion2FieldCount = 4;
+  static constexpr size_t kVersion3FieldCount = 6;
 
   MigrationId request_id;
   SlotSet slots;
   RetiredField retired;
   std::string import_id;
-  std::optional<ImportOrigin> import_origin;  // Without its value.
-  std::optional<uint64_t> expected_origins_digest;
+  std::optional<ImportOrigin> legacy_origin;  // Only format version 3 sets these two.
+  std::optional<uint64_t> legacy_origins_digest;
+  std::optional<uint64_t> import_run_id;  // It must have claimed the slots.
 
   bool is_valid() const { return request_id && !slots.is_empty() && !import_id.empty(); }
 };

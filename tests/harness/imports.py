@@ -1,5 +1,6 @@
 """Runs `slotkv import`."""
 
+import signal
 import subprocess
 from collections.abc import Callable
 from pathlib import Path
@@ -76,6 +77,9 @@ class ImportRun:
         """Returns the output."""
         assert self.process.wait(120) == expected_status, self.read_output()
         return self.read_output()
+
+    def resume(self) -> None:
+        self.process.send_signal(signal.SIGCONT)
 
     def kill(self) -> None:
         self.process.kill()

@@ -208,7 +208,7 @@ def test_restore_recreates_slot_groups(start_cluster, cleanup, tmp_path):
     for name in ("taken", "partial"):
         assert f"slot group '{name}' is not restored" in result.stderr
 
-    restore_backup("--to-shard", seed, "--restart")
+    restore_backup("--to-shard", seed, "--restart", "--merge")
     assert list_groups() == groups | {"taken": "21"}
 
 
@@ -245,9 +245,8 @@ def test_refused_resumption_restores_the_groups_of_finished_slots(start_cluster,
     back_up_groups(source, tmp_path, [[0, 1]], key_count=2)
     run_import(target, tmp_path, "--slots", "0-1")
     run_operation(target, "group remove", "tour0")  # As if the run had stopped before adding it.
-    target.execute("DEL", next(iter(read_cluster_contents(target))))
 
-    assert "use --slots 2-16383" in run_failing_import(target, tmp_path)
+    assert "finished all" in run_failing_import(target, tmp_path, "--resume", "--slots", "0-1")
 
     assert "tour0" in run_operation(target, "group list").stdout
 

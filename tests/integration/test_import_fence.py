@@ -81,7 +81,7 @@ def test_cluster_stays_fenced_after_a_failover(cluster, start_reference, name):
     unfence_source(primary)
     assert replica.execute("CONFIG", "GET", "min-replicas-to-write")[1] == "0"
 
-    run_import(cluster, primary.url, *FOLLOW_FLAGS)
+    run_import(cluster, primary.url, *FOLLOW_FLAGS, "--resume")
     replica.execute("CLUSTER", "FAILOVER", "TAKEOVER")
 
     wait_until(lambda: "cluster_state:ok" in replica.execute("CLUSTER", "INFO"), "it serves")

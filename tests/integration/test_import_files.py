@@ -78,7 +78,7 @@ def test_every_path_of_a_log_gives_its_final_state(
 
     copied_path = shutil.copy(base_path, tmp_path / ("dump.rdb" if preamble == "yes" else ""))
     for path in (copied_path, *directory.glob("*.1.base.*")):
-        assert "without the incremental files" in run_failing_import(cluster, path)
+        assert "without the incremental files" in run_failing_import(cluster, path, "--restart")
     assert import_values(cluster, copied_path, "--allow-incomplete")["seat"] == "free"
     moved_path = shutil.move(incremental_path, tmp_path)
     assert "is an incremental part" in run_failing_import(cluster, moved_path)
@@ -163,7 +163,7 @@ def test_result_that_cannot_be_replayed_is_refused_or_skipped_whole(cluster, tmp
     for command in ("EVAL", "JSON.SET"):
         path = write_log(tmp_path / "unknown.aof", f"{command} a 0")
         assert f"the source ran {command}" in run_failing_import(
-            cluster, path, "--skip-unsupported"
+            cluster, path, "--skip-unsupported", "--restart"
         )
 
 
@@ -253,7 +253,7 @@ def test_partial_copy_of_a_migrating_slot_is_never_published(
     if name == "valkey":
         assert import_values(cluster, *log_paths, "--stable-slots") == {keys[0]: "final"}
     else:
-        assert "unfinished slot migration" in run_failing_import(cluster, *log_paths)
+        assert "unfinished slot migration" in run_failing_import(cluster, *log_paths, "--restart")
 
     initiator.execute_script(cancel)
     wait_until(lambda: "connected_slaves:0" in owner.execute("INFO"), "the migration has ended")
@@ -263,7 +263,7 @@ def test_partial_copy_of_a_migrating_slot_is_never_published(
 
     assert import_values(cluster, *log_paths, "--stable-slots") == {keys[0]: "final"}
     later_path = wait_until(owner.save_snapshot, "the child process of the migration has exited")
-    error = run_failing_import(cluster, later_path, partial_path)
+    error = run_failing_import(cluster, later_path, partial_path, "--restart")
     assert "slots 0 were migrating" in error
 
 

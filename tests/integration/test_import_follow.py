@@ -306,7 +306,7 @@ def test_write_during_the_cutover_fails_the_import(stopped_cutover, command):
 
     assert "fence has ended" in run.wait_for_exit(1)
     assert cluster.shards[0].wait_for_primary().execute("DBSIZE") < 20_000
-    assert "may be stale" in run_failing_import(cluster, source.url, "--follow")
+    assert "may be stale" in run_failing_import(cluster, source.url, "--follow", "--resume")
 
 
 def test_expiry_on_the_fenced_source_is_no_write(
@@ -324,7 +324,7 @@ def test_expiry_on_the_fenced_source_is_no_write(
     key_count = source.execute("DBSIZE")
     wait_until(lambda: source.execute("DBSIZE") < key_count, "a key expires on the source")
     assert is_fenced(source) and cluster.execute("EXISTS", "key:4999")
-    run_import(cluster, source.url, "--follow")
+    run_import(cluster, source.url, "--follow", "--resume")
 
 
 def test_second_run_finishes_a_killed_cutover(stopped_cutover):
@@ -332,9 +332,9 @@ def test_second_run_finishes_a_killed_cutover(stopped_cutover):
 
     run.kill()
     assert is_fenced(source)
-    result = run_import(cluster, source.url, "--follow")
+    result = run_import(cluster, source.url, "--follow", "--resume")
 
-    assert "slots that an earlier run has finished" in result.stderr
+    assert "that an earlier run has finished" in result.stderr
     assert_equal_contents(read_cluster_contents(cluster), read_contents(source))
 
 
@@ -347,9 +347,9 @@ def test_second_run_refuses_stale_slots_of_a_killed_cutover(stopped_cutover):
     unfence_source(source)
     source.execute_all([["SET", make_key(0), "late"]])
 
-    error = run_failing_import(cluster, source.url, "--follow")
+    error = run_failing_import(cluster, source.url, "--follow", "--resume")
 
-    assert re.search(r"slots 0-\d+, .* may be stale: .* accepted SET .* add --restart", error)
+    assert re.search(r"slots 0-\d+, .* may be stale: .* accepted SET .* by --restart", error)
     assert primary.execute("DBSIZE") == published_key_count
     assert not is_fenced(source)
 
@@ -368,10 +368,10 @@ def test_second_run_pauses_and_verifies_finished_source_shards(
     run_import(cluster, servers[0].url, "--follow", "--slots", "0-8191")
     servers[0].execute("CLIENT", "UNPAUSE")
 
-    run_import(cluster, servers[0].url, "--follow")
+    run_import(cluster, servers[0].url, "--follow", "--resume")
     assert is_fenced(servers[0])
 
-    run = start_following(cluster, servers[0])
+    run = start_following(cluster, servers[0], "--resume")
     unfence_source(servers[0])
     servers[0].execute_all([["SET", make_key(0), "late"]])
     cutover_path.touch()
@@ -385,12 +385,12 @@ def test_second_run_needs_the_replication_history(cluster, start_reference, name
     # PUBLISH advances the replication offset without a write.
     unfence_source(source)
     source.execute_all([["PUBLISH", "channel", "message"]])
-    run_import(cluster, source.url, "--follow")
+    run_import(cluster, source.url, "--follow", "--resume")
 
     source.execute("DEBUG", "CHANGE-REPL-ID")
 
     for url in (source.url, start_reference(name).url):
-        error = run_failing_import(cluster, url, "--follow")
+        error = run_failing_import(cluster, url, "--follow", "--resume")
         assert re.search(r"slots 0-16383, .* may be stale: .* no drained offset", error)
 
 

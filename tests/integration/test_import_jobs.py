@@ -1,7 +1,6 @@
 """`slotkv import` fits its jobs into the budget, and finishes through faults of the target."""
 
 import signal
-from collections import Counter
 
 import pytest
 
@@ -91,7 +90,7 @@ def test_slot_larger_than_the_budget_is_refused_until_it_is_raised(start_cluster
         node.execute("CONFIG", "SET", "import-budget", 2**23)
     primary = cluster.shards[0].wait_for_primary()
     wait_until(lambda: primary.get_info()["import_budget_bytes"] == 2**23, "the budget is raised")
-    run_import(cluster, source.url)
+    run_import(cluster, source.url, "--resume")
     assert_equal_contents(read_cluster_contents(cluster), read_contents(source))
 
 
@@ -128,18 +127,16 @@ def test_second_run_skips_the_slots_of_a_killed_one(
     run = start_import(cluster, location)
     stop_during_a_job(run, cluster.shards[0])
     run.kill()
-    # Deleting a slot's only key would make that slot uncertain.
-    keys = list(read_cluster_contents(cluster))
-    key_counts = Counter(map(compute_slot, keys))
-    deleted_key = next(key for key in keys if key_counts[compute_slot(key)] > 1)
+    deleted_key = next(iter(read_cluster_contents(cluster)))
     cluster.execute("DEL", deleted_key)
 
-    assert "slots that an earlier run has finished" in run_import(cluster, location).stderr
+    assert "is running or was interrupted" in run_failing_import(cluster, location)
+    assert "that an earlier run has finished" in run_import(cluster, location, "--resume").stderr
 
     remaining = {key: value for key, value in expected.items() if key != deleted_key}
     assert_equal_contents(read_cluster_contents(cluster), remaining)
-    assert "nothing was copied" in run_failing_import(cluster, location)
-    run_import(cluster, location, "--restart")
+    assert "nothing was copied" in run_failing_import(cluster, location, "--resume")
+    run_import(cluster, location, "--restart", "--merge")
     assert_equal_contents(read_cluster_contents(cluster), expected)
 
 
@@ -192,18 +189,18 @@ def test_finished_slot_that_is_reserved_again_is_imported_again(cluster, source)
         *("--fenced", "--shard", lost.nodes[0].address, "--reserve", 0, *addresses),
     )
 
-    run_import(cluster, source.url)
+    run_import(cluster, source.url, "--resume")
 
     assert cluster.execute("GET", make_key(0)) == "moved"
 
 
-def test_live_keys_win_unless_replaced(cluster, source):
+def test_live_keys_win_with_merge_and_lose_with_replace(cluster, source):
     source.execute("MSET", "shared", "imported", "new", "imported")
     cluster.execute("SET", "shared", "live")
 
-    assert "win over imported ones" in run_import(cluster, source.url).stdout
+    run_import(cluster, source.url, "--merge")
     assert [cluster.execute("GET", key) for key in ("shared", "new")] == ["live", "imported"]
-    assert "Add --restart" in run_failing_import(cluster, source.url, "--replace")
+    assert "--restart" in run_failing_import(cluster, source.url, "--replace")
     assert cluster.execute("GET", "shared") == "live"
     run_import(cluster, source.url, "--replace", "--restart")
     assert cluster.execute("GET", "shared") == "imported"

@@ -1,13 +1,15 @@
-"""No run of `slotkv import` overwrites or revives what has followed another one."""
+"""Of concurrent runs of `slotkv import`, none overwrites or revives what has followed another."""
 
+import os
 import signal
 
 import pytest
 
-from harness import ReplyError, convert_to_dict, encode_command, make_key, wait_until
+from harness import encode_command, make_key, wait_until
 from harness.datasets import read_cluster_contents
-from harness.imports import KnownIssueError, mark_known_issue, run_failing_import, run_import
+from harness.imports import run_failing_import, run_import
 from harness.operations import run_operation
+from harness.transfers import migrate_slots
 
 HOLD_KEY, COUNTER_KEY = make_key(16383, "hold"), make_key(16383, "sold")
 SOURCE_COMMAND = ["MSET", HOLD_KEY, "cart", COUNTER_KEY, "10"]
@@ -22,7 +24,7 @@ def source(start_reference):
 
 @pytest.fixture
 def log_path(tmp_path):
-    """A file with the keys of `source`, and an unrelated identity."""
+    """A file with the keys of `source`."""
     path = tmp_path / "source.aof"
     path.write_bytes(encode_command(SOURCE_COMMAND))
     return path
@@ -34,32 +36,40 @@ def sell_seat(cluster):
 
 
 def assert_run_is_superseded(cluster, run):
-    run.process.send_signal(signal.SIGCONT)
-    assert "another run has finished slots" in run.wait_for_exit(1)
+    run.resume()
+    assert "another run has taken over slots" in run.wait_for_exit(1)
     assert cluster.execute("MGET", HOLD_KEY, COUNTER_KEY) == [None, "11"]
 
 
 @pytest.mark.parametrize(
-    ("stalled_flags", "later_flags"),
-    [("", "--replace"), ("--restart", "--replace"), ("--restart --replace", "")],
+    ("stalled_flag", "later_flags"),
+    [("--replace", "--resume"), ("--merge", "--restart"), ("--replace", "--restart --merge")],
 )
 def test_stalled_run_does_not_publish_after_another(
-    cluster, source, log_path, start_stopped_import, stalled_flags, later_flags
+    cluster, source, log_path, start_stopped_import, stalled_flag, later_flags
 ):
-    run = start_stopped_import(cluster, source, *stalled_flags.split())
+    run = start_stopped_import(cluster, source, stalled_flag)
+    assert "is running or was interrupted" in run_failing_import(cluster, log_path)
     run_import(cluster, log_path, *later_flags.split())
     sell_seat(cluster)
 
     assert_run_is_superseded(cluster, run)
 
 
-@pytest.mark.parametrize("flag", ["--replace", "--follow"])
-def test_run_with_other_options_revives_nothing(cluster, source, start_stopped_import, flag):
-    run = start_stopped_import(cluster, source)
-    run_import(cluster, source.url, flag)
-    sell_seat(cluster)
+def test_run_that_stalls_while_reading_a_pipe_revives_nothing(
+    cluster, source, start_import, tmp_path
+):
+    pipe_path = tmp_path / "pipe"
+    os.mkfifo(pipe_path)
+    run = start_import(cluster, pipe_path, "--replace")
 
-    assert "nothing was copied" in run_failing_import(cluster, source.url)
+    with pipe_path.open("wb") as pipe:
+        content = source.save_snapshot().read_bytes()
+        primary = cluster.shards[-1].wait_for_primary()
+        wait_until(lambda: "claimed" in str(primary.execute("IMPORT", "RECORDS")), "it claims")
+        run_import(cluster, source.url, "--restart")
+        sell_seat(cluster)
+        pipe.write(content)
 
     assert_run_is_superseded(cluster, run)
 
@@ -68,7 +78,7 @@ def test_stalled_replace_does_not_publish_after_the_removal_of_a_shard(
     cluster, source, log_path, start_stopped_import
 ):
     run = start_stopped_import(cluster, source, "--replace", "--slots", 16383)
-    run_import(cluster, log_path, "--slots", 16383)
+    run_import(cluster, log_path, "--restart", "--slots", 16383)
     sell_seat(cluster)
 
     run_operation(cluster, "remove-shard", cluster.shards.pop().nodes[0].address)
@@ -76,19 +86,14 @@ def test_stalled_replace_does_not_publish_after_the_removal_of_a_shard(
     assert_run_is_superseded(cluster, run)
 
 
-def test_open_replace_job_does_not_commit_after_a_later_run(cluster, log_path):
-    with cluster.shards[-1].wait_for_primary().connect() as client:
-        client.execute("CONFIG", "SET", "import-idle-timeout-ms", 600_000)
-        client.execute("IMPORT", "BEGIN", "job", "SLOTSRANGE", 16383, 16383, "REPLACE")
-        client.execute("IMPORT", "APPLY", "job", "source", 1, *SOURCE_COMMAND)
-        digest = convert_to_dict(client.execute("IMPORT", "ORIGINS", 16383))["digest"]
-        run_import(cluster, log_path, "--slots", 16383)
-        sell_seat(cluster)
+def test_claim_moves_with_its_slot(cluster, source, start_stopped_import):
+    run = start_stopped_import(cluster, source)
 
-        with pytest.raises(ReplyError, match="have changed"):
-            client.execute("IMPORT", "COMMIT", "job", 1, "ORIGIN", "late", 1, "", digest)
+    migrate_slots(*reversed(cluster.shards), range(16383, 16384))
+    run.resume()
 
-    assert cluster.execute("MGET", HOLD_KEY, COUNTER_KEY) == [None, "11"]
+    run.wait_for_exit()
+    assert cluster.execute("GET", HOLD_KEY) == "cart"
 
 
 def test_delayed_commit_does_not_pull_what_a_later_run_has_published(
@@ -104,7 +109,7 @@ def test_delayed_commit_does_not_pull_what_a_later_run_has_published(
         "the job waits for its slot",
     )
     run.process.send_signal(signal.SIGSTOP)
-    run_import(cluster, log_path, "--slots", 16383)
+    run_import(cluster, log_path, "--restart", "--slots", 16383)
     sell_seat(cluster)
 
     cluster.network.heal_links()
@@ -112,43 +117,88 @@ def test_delayed_commit_does_not_pull_what_a_later_run_has_published(
     assert_run_is_superseded(cluster, run)
 
 
-@pytest.mark.parametrize(
-    ("flags", "slots"), [(["--replace"], [0, 1, 2, 3]), ([], [0] * 4)], ids=["replace", "keep"]
-)
-def test_independent_sources_are_imported_concurrently(
-    cluster, start_reference, start_stopped_import, flags, slots
+def test_superseded_cutover_leaves_its_source_writable(
+    cluster, source, log_path, start_following, cutover_path
 ):
-    sources = [start_reference("valkey") for _ in slots]
-    keys = [make_key(slot, str(index)) for index, slot in enumerate(slots)]
-    for server, key in zip(sources, keys, strict=True):
-        server.execute("SET", key, 1)
-    runs = [start_stopped_import(cluster, server, *flags) for server in sources[:-1]]
+    run = start_following(cluster, source, "--merge")
+    run_import(cluster, log_path, "--restart")
+    sell_seat(cluster)
 
-    for run in runs:
-        run.process.send_signal(signal.SIGCONT)
-    for run in runs:
-        run.wait_for_exit()
-    run_import(cluster, sources[-1].url, *flags)
+    cutover_path.touch()
 
-    assert set(read_cluster_contents(cluster)) == set(keys)
+    assert_run_is_superseded(cluster, run)
+    assert "Cut-over" not in run.read_output() and source.execute("SET", "key", 1) == "OK"
 
 
-@mark_known_issue("each run can be the first on another shard", strict=False)
-def test_one_of_concurrent_replacing_runs_succeeds(
-    start_cluster, start_reference, start_stopped_import
+def test_merging_run_supersedes_only_that_of_its_source(
+    cluster, source, start_reference, start_stopped_import
 ):
-    cluster = start_cluster(4)
+    other_source = start_reference("valkey")
+    other_source.execute("SET", "other", 1)
+    run = start_stopped_import(cluster, source, "--merge")
+    other_run = start_stopped_import(cluster, other_source, "--merge")
+    run_import(cluster, source.url, "--merge", "--resume", "--scan")
+    sell_seat(cluster)
+
+    other_run.resume()
+
+    other_run.wait_for_exit()
+    assert cluster.execute("GET", "other") == "1"
+    assert_run_is_superseded(cluster, run)
+
+
+def test_merging_run_resumes_after_another_has_finished_its_slots(
+    cluster, source, start_reference, start_stopped_import
+):
+    other_source = start_reference("valkey")
+    other_source.execute("SET", "other", 1)
+    start_stopped_import(cluster, source, "--merge").kill()
+    run_import(cluster, other_source.url, "--merge")
+
+    run_import(cluster, source.url, "--merge", "--resume")
+
+    assert set(read_cluster_contents(cluster)) == {"other", HOLD_KEY, COUNTER_KEY}
+
+
+@pytest.mark.parametrize("flags", [[], ["--restart"]])
+def test_concurrent_merging_cutovers_all_succeed(
+    cluster, start_reference, start_import, cutover_path, flags
+):
     sources = [start_reference("valkey") for _ in range(3)]
     for server in sources:
-        for slot in range(0, 16384, 4096):
-            server.execute("SET", make_key(slot, str(server.port)), 1)
-    runs = [start_stopped_import(cluster, server, "--replace") for server in sources]
+        server.execute_all([["SET", f"{server.port}:{index}", "held"] for index in range(100)])
+    flags = [*flags, "--follow", "--merge", "--cutover-file", cutover_path]
+    runs = [start_import(cluster, server.url, *flags) for server in sources]
+    for run in runs:
+        run.wait_for_output("Following the source")
+
+    cutover_path.touch()
 
     for run in runs:
-        run.process.send_signal(signal.SIGCONT)
+        assert "Imported 100 keys" in run.wait_for_exit()
+    assert len(read_cluster_contents(cluster)) == 300
 
-    failed_runs = [run for run in runs if run.process.wait(120) != 0]
-    for run in failed_runs:
-        assert "another run has finished slots" in run.wait_for_exit(1)
-    if failed_runs == runs:
-        raise KnownIssueError("each run has been superseded by another")
+
+@pytest.mark.parametrize("flags", [[], ["--restart"]])
+def test_one_of_concurrent_replacing_runs_succeeds(
+    start_cluster, start_reference, start_import, cutover_path, flags
+):
+    cluster = start_cluster(4)
+    keys = [make_key(slot) for slot in range(0, 16384, 4096)]
+    sources = [start_reference("valkey") for _ in range(3)]
+    for server in sources:
+        server.execute_all([["SET", key, server.port] for key in keys])
+    flags = [*flags, "--replace", "--follow", "--cutover-file", cutover_path]
+    runs = [start_import(cluster, server.url, *flags) for server in sources]
+    wait_until(
+        lambda: all(run.process.poll() or "Following" in run.read_output() for run in runs),
+        "each run has claimed the slots or failed",
+    )
+
+    cutover_path.touch()
+
+    statuses = [run.process.wait(120) for run in runs]
+    assert sorted(statuses) == [0, 1, 1], [run.read_output() for run in runs]
+    winner = sources.pop(statuses.index(0))
+    assert [cluster.execute("GET", key) for key in keys] == [str(winner.port)] * 4
+    assert [server.execute("SET", "key", 1) for server in sources] == ["OK", "OK"]

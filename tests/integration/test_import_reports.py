@@ -1,4 +1,4 @@
-"""`slotkv import` reports what it drops, and with --dry-run what it would need."""
+"""`slotkv import` reports with --dry-run what it would need."""
 
 import re
 
@@ -7,22 +7,6 @@ import pytest
 from harness import make_key
 from harness.datasets import read_cluster_contents
 from harness.imports import run_import
-
-
-def test_dropped_values_are_counted_and_sampled(cluster, start_reference):
-    source = start_reference("valkey")
-    source.execute("DEBUG", "POPULATE", 100)
-    live_keys = {f"key:{index}" for index in range(25)}
-    for key in live_keys:
-        cluster.execute("SET", key, "live")
-
-    result = run_import(cluster, source.url)
-
-    assert "Imported 75 keys" in result.stdout and "Conflicts: 25 keys" in result.stdout
-    samples = set(re.findall(r"'(key:\d+)'", result.stdout))
-    assert len(samples) == 10 and samples <= live_keys
-    result = run_import(cluster, source.url, "--restart", "--replace")
-    assert "Imported 100 keys" in result.stdout and "Conflicts" not in result.stdout
 
 
 @pytest.mark.parametrize("flags", [[], ["--follow"], ["--scan"]])

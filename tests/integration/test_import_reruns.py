@@ -9,9 +9,9 @@ from harness.operations import run_operation
 
 
 @pytest.mark.parametrize(
-    "change", ["replace", "to_shard", "restart", "follow", "evicted_jobs", "removed_shard"]
+    "change", ["replace", "to_shard", "follow", "evicted_jobs", "removed_shard"]
 )
-def test_keys_of_an_unrecognized_earlier_run_fail_the_import(cluster, start_reference, change):
+def test_keys_of_an_earlier_run_fail_the_import(cluster, start_reference, change):
     source = start_reference("debian-redis")
     updated_key, deleted_key = make_key(16382), make_key(16383)
     source.execute("MSET", updated_key, "stale", deleted_key, "stale")
@@ -30,13 +30,12 @@ def test_keys_of_an_unrecognized_earlier_run_fail_the_import(cluster, start_refe
     changed_flags = {
         "replace": ["--replace"],
         "to_shard": ["--to-shard", cluster.nodes[0].address],
-        "restart": ["--restart"],
     }
     flags = ["--follow", *slot_flags, *changed_flags.get(change, [])]
-    if change in ("evicted_jobs", "removed_shard"):  # The slots still have their origin.
-        error = run_failing_import(cluster, source.url, *flags)
-        assert "slots 16382-16383, which an earlier run has published, may be stale" in error
-        flags.append("--restart")
+    assert "nothing was copied" in run_failing_import(cluster, source.url, *flags)
+    error = run_failing_import(cluster, source.url, *flags, "--resume")
+    assert ("had another" if change in ("follow", "to_shard") else "may be stale") in error
+    flags.append("--restart")
 
     assert "(16382-16383) may hold stale keys" in run_failing_import(cluster, source.url, *flags)
 
@@ -44,22 +43,6 @@ def test_keys_of_an_unrecognized_earlier_run_fail_the_import(cluster, start_refe
     cluster.execute("DEL", updated_key, deleted_key)
     run_import(cluster, source.url, *flags)
     assert read_cluster_contents(cluster) == {updated_key: ("string", "new", -1)}
-
-
-def test_keys_imported_while_following_fail_the_cutover(
-    cluster, start_reference, start_import, tmp_path
-):
-    source = start_reference("debian-redis")
-    source.execute("SET", "key", "stale")
-    cutover_path = tmp_path / "cutover"
-    run = start_import(cluster, source.url, "--follow", "--cutover-file", cutover_path)
-    run.wait_for_output("Following the source")
-    run_import(cluster, source.url)
-    source.execute("SET", "key", "new")
-
-    cutover_path.touch()
-
-    assert "may hold stale keys" in run.wait_for_exit(1)
 
 
 def test_only_keys_of_another_import_need_the_merge_flag(cluster, start_reference):
@@ -76,9 +59,9 @@ def test_only_keys_of_another_import_need_the_merge_flag(cluster, start_referenc
 def test_restart_does_not_hide_the_keys_of_an_earlier_run(cluster, start_reference):
     source = start_reference("debian-redis")
     source.execute("SET", "hold", "stale")
-    for flags in (["--dry-run"], []):  # The first PSYNC changes the source's replication ID.
-        run_import(cluster, source.url, "--replace", *flags)
+    run_import(cluster, source.url, "--replace")
     source.execute("DEL", "hold")
     run_import(cluster, source.url, "--replace", "--restart")
 
-    assert "may hold stale keys" in run_failing_import(cluster, source.url, "--replace", "--follow")
+    error = run_failing_import(cluster, source.url, "--replace", "--follow", "--restart")
+    assert "may hold stale keys" in error

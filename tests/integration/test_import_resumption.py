@@ -1,34 +1,38 @@
-"""An interrupted `slotkv import` resumes despite expiry, a changing source and a rehearsal."""
+"""A run that meets the import record of an earlier one changes nothing without a flag."""
 
-import time
-from collections.abc import Callable
+import shutil
 
 import pytest
 
-from harness import make_key, wait_until
-from harness.cluster import Cluster
+from harness import encode_command, make_key, run_program, wait_until
 from harness.datasets import read_cluster_contents, read_contents
-from harness.imports import (
-    KnownIssueError,
-    mark_known_issue,
-    run_failing_import,
-    run_import,
-    unfence_source,
-)
+from harness.imports import run_failing_import, run_import, unfence_source
 from harness.operations import run_operation
-from harness.reference_servers import ReferenceServer
 from harness.transfers import migrate_slots
 
-SMALL_KEY, LARGE_KEY = make_key(0), make_key(16383)
+HOLD_KEY, COUNTER_KEY = make_key(16383, "hold"), make_key(16383, "sold")
+SMALL_KEY, LARGE_KEY = make_key(0), make_key(8000)
 
 
 @pytest.fixture
 def source(start_reference):
-    return start_reference("valkey")
+    server = start_reference("valkey")
+    server.execute("MSET", HOLD_KEY, "cart", COUNTER_KEY, 10, make_key(0), 1, make_key(1), 1)
+    return server
+
+
+def sell_seat(cluster):
+    assert cluster.execute("DEL", HOLD_KEY) == 1
+    assert cluster.execute("INCR", COUNTER_KEY) == 11
+
+
+def assert_repeat_copies_nothing(cluster, location, *flags):
+    assert "nothing was copied" in run_failing_import(cluster, location, *flags)
+    assert cluster.execute("MGET", HOLD_KEY, COUNTER_KEY) == [None, "11"]
 
 
 def set_import_budget(cluster, budget: str) -> None:
-    for node in cluster.shards[0].nodes:
+    for node in cluster.nodes:
         node.execute("CONFIG", "SET", "import-budget", budget)
 
 
@@ -43,254 +47,195 @@ def run_partial_restart(cluster, source, *flags: str) -> None:
     set_import_budget(cluster, "64mb")
 
 
-@pytest.mark.parametrize("flags", [[], ["--follow"]], ids=["snapshot", "follow"])
-@pytest.mark.parametrize("command", [["DEL", SMALL_KEY, LARGE_KEY], ["FLUSHALL"]])
-def test_restart_after_an_emptied_rehearsal_resumes(cluster, source, command, flags):
+def test_refusal_names_the_earlier_run_and_the_choices(cluster, source):
+    run_import(cluster, source.url, "--slots", "0-1")
+
+    error = run_failing_import(cluster, source.url)
+
+    assert f":{source.port} that began at " in error and "has finished slots 0-1." in error
+    assert "--resume imports only" in error and "--restart imports all" in error
+    assert cluster.execute("GET", HOLD_KEY) is None
+    warnings = run_import(cluster, source.url, "--resume").stderr
+    assert "skipping 2 slots (0-1)" in warnings
+    assert read_cluster_contents(cluster) == read_contents(source)
+
+
+def test_no_form_of_the_source_is_imported_twice(cluster, source, start_reference, tmp_path):
+    replica = start_reference("valkey")
+    replica.replicate_from(source)
+    path = shutil.copy(wait_until(source.save_snapshot, "the source saves"), tmp_path / "copy.rdb")
+    log_path = tmp_path / "source.aof"
+    log_path.write_bytes(encode_command(["MSET", HOLD_KEY, "cart", COUNTER_KEY, 10]))
+    run_import(cluster, source.url, "--scan")
+    sell_seat(cluster)
+    replica.execute("REPLICAOF", "NO", "ONE")
+    source.restart()
+
+    for location in (source.url, replica.url, path, log_path):
+        for flags in ([], ["--replace"], ["--merge"], ["--replace", "--resume"], ["--dry-run"]):
+            assert_repeat_copies_nothing(cluster, location, *flags)
+    assert_repeat_copies_nothing(cluster, source.url, "--follow", "--merge")
+    assert_repeat_copies_nothing(cluster, source.url, "--to-shard", cluster.nodes[0].address)
+
+
+def test_record_follows_its_slot_and_outlives_the_job_history(cluster, source):
+    run_import(cluster, source.url)
+    sell_seat(cluster)
+    run_import(cluster, source.url, "--replace", "--restart", "--slots", 1)
+
     run_operation(cluster, "remove-shard", cluster.shards.pop().nodes[0].address)
-    source.execute("MSET", SMALL_KEY, "old", LARGE_KEY, "old")
+    with cluster.shards[0].wait_for_primary().connect() as client:
+        for index in range(1000):
+            begin_command = ["IMPORT", "BEGIN", index, "SLOTSRANGE", 16383, 16383]
+            replies = client.execute_pipeline([begin_command, ["IMPORT", "COMMIT", index, 0]])
+            assert replies == ["OK", "OK"]
+
+    assert_repeat_copies_nothing(cluster, source.url, "--replace", "--slots", 16383)
+
+
+def test_raw_jobs_leave_no_record(cluster, source):
+    with cluster.shards[0].wait_for_primary().connect() as client:
+        client.execute("IMPORT", "BEGIN", "job", "SLOTSRANGE", 0, 1)
+        client.execute("IMPORT", "APPLY", "job", "loader", 1, "SET", make_key(0, "raw"), 1)
+        client.execute("IMPORT", "COMMIT", "job", 1)
+    migrate_slots(*cluster.shards, range(1))
+
+    assert "Imported 4 keys" in run_import(cluster, source.url).stdout
+
+
+def test_slot_of_a_recreated_shard_is_imported_again(cluster, source):
+    kept, lost = cluster.shards
+    run_import(cluster, source.url)
+    migrate_slots(kept, lost, range(1))
+    addresses = [node.address for node in cluster.start_spare_nodes(3)]
+    for node in lost.nodes:
+        node.kill()
+    run_program(
+        *("slotkv", "shard", "recreate", "--seed", kept.nodes[0].address, "--accept-data-loss"),
+        *("--fenced", "--shard", lost.nodes[0].address, *addresses),
+    )
+
+    assert "skipping 8191 slots" in run_import(cluster, source.url, "--resume").stderr
+
+    assert cluster.execute("GET", make_key(0)) == "1"
+
+
+def test_flushed_slots_are_imported_again_despite_new_keys(cluster, source):
+    run_import(cluster, source.url, "--slots", "0-1")
+    cluster.shards[0].wait_for_primary().execute("FLUSHALL")
+    for slot in (0, 1):
+        cluster.execute("SET", make_key(slot, "health"), 1)
+
+    run_import(cluster, source.url)
+
+    assert read_contents(source).items() <= read_cluster_contents(cluster).items()
+
+
+@pytest.mark.parametrize("is_finished", [False, True])
+def test_flush_during_a_run_fails_it(cluster, source, start_stopped_import, is_finished):
+    if is_finished:
+        run_import(cluster, source.url, "--slots", "0-8191")
+    run = start_stopped_import(cluster, source, "--resume")
+
+    cluster.shards[0].wait_for_primary().execute("FLUSHALL")
+    run.resume()
+
+    assert "slots 0-8191 have lost their import records" in run.wait_for_exit(1)
+    run_import(cluster, source.url, "--resume")
+    assert read_cluster_contents(cluster) == read_contents(source)
+
+
+def test_resumed_run_reports_emptied_slots_and_revives_no_key(cluster, source):
+    run_import(cluster, source.url, "--slots", "0-5")
+    cluster.execute("DEL", make_key(1))
+
+    warnings = run_import(cluster, source.url, "--resume").stderr
+
+    assert "skipped slots 1 have all expired or been deleted" in warnings
+    assert cluster.execute("GET", make_key(1)) is None
+    run_import(cluster, source.url, "--restart", "--merge")
+    assert read_cluster_contents(cluster) == read_contents(source)
+
+
+@pytest.mark.parametrize("mode", ["file", "snapshot", "scan"])
+@pytest.mark.parametrize("has_changed", [False, True])
+def test_resumed_run_reports_a_changed_source(start_cluster, source, mode, has_changed):
+    cluster = start_cluster(1)
+    source.execute("RPUSH", LARGE_KEY, *["x" * 1000] * 4000)
+    location = source.save_snapshot() if mode == "file" else source.url
+    flags = ["--scan"] if mode == "scan" else []
+    set_import_budget(cluster, "2mb")
+    result = run_import(cluster, location, *flags, check=False)
+    assert result.returncode == 1 and "with --resume" in result.stdout
+    set_import_budget(cluster, "64mb")
+    if has_changed:
+        source.execute("SET", SMALL_KEY, 2)
+        wait_until(source.save_snapshot, "the source saves")
+
+    warnings = run_import(cluster, location, *flags, "--resume").stderr
+
+    assert ("has changed since slots 0-7999 were imported" in warnings) == has_changed
+    assert cluster.execute("GET", SMALL_KEY) == "1" and cluster.execute("LLEN", LARGE_KEY) == 4000
+
+
+def test_resumption_needs_the_same_source_or_content(cluster, source, start_reference, tmp_path):
+    path = source.save_snapshot()
+    other_source = start_reference("valkey")
+    other_source.execute("SET", make_key(0, "other"), 1)
+    run_import(cluster, path, "--slots", "0-1")
+
+    error = run_failing_import(cluster, other_source.url, "--resume")
+
+    assert "had another source" in error and "--resume --slots 2-16383" in error
+    run_import(cluster, shutil.copy(path, tmp_path / "copy.rdb"), "--resume")
+    assert read_cluster_contents(cluster) == read_contents(source)
+
+
+def test_import_resumes_after_other_imports_and_many_interruptions(cluster, source):
+    for slot in range(40):
+        source.execute("FLUSHALL")
+        source.execute_all([["SET", make_key(index, str(slot)), 1] for index in range(41)])
+        run_import(cluster, source.url, "--scan", "--resume", "--slots", f"0-{slot}")
+
+    assert "skipping 40 slots" in run_import(cluster, source.url, "--resume").stderr
+
+    expected_keys = {make_key(slot, str(min(slot, 39))) for slot in range(41)}
+    assert set(read_cluster_contents(cluster)) == expected_keys
+
+
+@pytest.mark.parametrize("flags", [[], ["--follow"]], ids=["snapshot", "follow"])
+@pytest.mark.parametrize("deletes_keys", [False, True])
+def test_restart_after_an_emptied_rehearsal_resumes(start_cluster, source, deletes_keys, flags):
+    cluster = start_cluster(1)
     run_import(cluster, source.url, *flags)
     unfence_source(source)
+    command = ["DEL", *read_contents(source)] if deletes_keys else ["FLUSHALL"]
     cluster.shards[0].wait_for_primary().execute(*command)
     run_partial_restart(cluster, source, *flags)
 
-    run_import(cluster, source.url, *flags)
+    run_import(cluster, source.url, *flags, "--resume")
 
     assert read_cluster_contents(cluster) == read_contents(source)
 
 
 def test_resumed_restart_does_not_skip_the_values_of_a_rehearsal(start_cluster, source):
     cluster = start_cluster(1)
-    source.execute("MSET", SMALL_KEY, "old", LARGE_KEY, "old")
-    run_import(cluster, source.url, "--replace", "--slots", "0,16383")
-    run_partial_restart(cluster, source, "--replace", "--slots", "0,16383")
-
-    error = run_failing_import(cluster, source.url, "--replace")
-
-    assert "Add --restart --slots 1-16383 " in error
-    assert cluster.execute("GET", LARGE_KEY) == "old"
-
-
-@pytest.mark.parametrize("mode", ["file", "snapshot", "scan"])
-def test_import_resumes_after_all_fields_of_a_hash_have_expired(cluster, source, mode):
-    source.execute("DEBUG", "SET-ACTIVE-EXPIRE", 0)
-    source.execute("HSETEX", SMALL_KEY, "PX", 2000, "FIELDS", 1, "seat", "cart")
-    location = source.save_snapshot() if mode == "file" else source.url
-    flags = ["--scan"] if mode == "scan" else []
-    run_import(cluster, location, *flags, "--slots", 0)
-    wait_until(lambda: not cluster.execute("EXISTS", SMALL_KEY), "the hash expires")
-
-    assert "skipping 1 slots" in run_import(cluster, location, *flags).stderr
-
-
-def test_import_resumes_while_holds_expire(cluster, source):
-    start_ms = int(time.time() * 1000)
-    source.execute_all(
-        [["SET", f"hold:{index}", 1, "PXAT", start_ms + index] for index in range(10_000)]
-    )
-    path = source.save_snapshot()
-    run_import(cluster, path, "--slots", "0-16000")
-
-    assert "skipping 16001 slots" in run_import(cluster, path).stderr
-
-
-def add_holds(source, slots: range, name: str) -> None:
-    source.execute_all([["SET", make_key(slot, name), 1, "EX", 600] for slot in slots])
-
-
-@pytest.mark.parametrize("flags", [[], ["--scan"]], ids=["snapshot", "scan"])
-@pytest.mark.parametrize(("replaced_count", "cart_options"), [(100, []), (15, ["EX", 86400])])
-def test_import_resumes_after_the_source_has_replaced_holds(
-    cluster, source, flags, replaced_count, cart_options
-):
-    source.execute("SET", make_key(100), "cart", *cart_options)
-    add_holds(source, range(100), "old")
-    run_import(cluster, source.url, *flags, "--slots", "0-100")
-    source.execute("DEL", *[make_key(slot, "old") for slot in range(replaced_count)])
-    add_holds(source, range(replaced_count), "new")
-
-    assert "skipping 101 slots" in run_import(cluster, source.url, *flags).stderr
-
-
-@pytest.mark.parametrize(("deleted_count", "added_count"), [(1, 0), (25, 100)])
-def test_deleted_holds_of_a_rehearsal_are_not_skipped(cluster, source, deleted_count, added_count):
-    add_holds(source, range(100), "old")
-    run_import(cluster, source.url, "--slots", "0-99")
-    cluster.execute("DEL", *[make_key(slot, "old") for slot in range(deleted_count)])
-    add_holds(source, range(added_count), "new")
-
-    assert "uncertain whether slots 0-99 " in run_failing_import(cluster, source.url)
-
-
-def test_new_holds_do_not_hide_the_deleted_carts_of_one_slot(cluster, source):
-    cart_keys = [make_key(0, f"cart{index}") for index in range(40)]
-    source.execute_all([["SET", key, 1] for key in cart_keys])
-    add_holds(source, range(1, 100), "old")
-    run_import(cluster, source.url, "--slots", "0-99")
-    cluster.execute("DEL", *cart_keys)
-    add_holds(source, range(100), "new")
-
-    assert "lacks the source's keys in slots 0." in run_failing_import(cluster, source.url)
-
-
-@pytest.mark.parametrize("has_client_keys", [False, True])
-@pytest.mark.parametrize("slot_count", [20, 2])
-@pytest.mark.parametrize("options", [[], ["EX", 3600]], ids=["persistent", "expiring"])
-def test_renewed_deadlines_hide_no_emptied_slots(
-    cluster, source, slot_count, options, has_client_keys
-):
-    keys = [make_key(slot) for slot in range(20)]
-    source.execute_all([["SET", key, 1, *options] for key in keys])
-    run_import(cluster, source.url, "--slots", "0-19")
-    for slot in range(20 if has_client_keys else 0):
-        cluster.execute("SET", make_key(slot, "client"), 1)
-    assert cluster.execute("DEL", *keys[:slot_count]) == slot_count
-    source.execute_all([["EXPIRE", key, 7200] for key in keys])
-
-    assert "lacks the source's keys in slots 0-" in run_failing_import(cluster, source.url)
-
-
-@pytest.mark.parametrize("name", ["old", "new"], ids=["renewed", "replaced"])
-def test_import_resumes_after_its_holds_have_expired(cluster, source, name):
-    keys = [make_key(slot, "old") for slot in range(20)]
-    source.execute("SET", make_key(20), "cart", "EX", 86400)
-    source.execute_all([["SET", key, 1, "EX", 3] for key in keys])
-    run_import(cluster, source.url, "--slots", "0-20")
-    wait_until(lambda: cluster.execute("EXISTS", *keys) == 0, "the holds expire")
-    add_holds(source, range(20), name)
-
-    assert "skipping 21 slots" in run_import(cluster, source.url).stderr
-
-
-def test_one_emptied_slot_is_found_after_the_source_has_replaced_all_keys(cluster, source):
-    add_holds(source, range(16383), "old")
-    run_import(cluster, source.url, "--slots", "0-16382")
-    source.execute("FLUSHALL")
-    add_holds(source, range(16383), "new")
-    migrate_slots(*cluster.shards, range(100))
-    assert "skipping 16383 slots" in run_import(cluster, source.url, "--dry-run").stderr
-
-    assert cluster.execute("DEL", make_key(70, "old")) == 1
-
-    assert "lacks the source's keys in slots 70." in run_failing_import(cluster, source.url)
-
-
-def test_slots_that_were_imported_after_a_restart_stay_finished(cluster, source):
-    source.execute("MSET", SMALL_KEY, 1, LARGE_KEY, 1)
+    source.execute("SET", LARGE_KEY, "old")
     run_import(cluster, source.url)
-    run_import(cluster, source.url, "--restart")
-    cluster.shards[1].wait_for_primary().execute("FLUSHALL")
-    run_import(cluster, source.url, "--slots", "8192-16383")
-    assert cluster.execute("DEL", LARGE_KEY) == 1
+    run_partial_restart(cluster, source, "--replace")
 
-    assert "nothing was copied" in run_failing_import(cluster, source.url)
-    assert cluster.execute("GET", LARGE_KEY) is None
+    run_import(cluster, source.url, "--replace", "--resume")
+
+    assert read_cluster_contents(cluster) == read_contents(source)
 
 
-def test_import_resumes_after_many_interruptions(start_cluster, source):
-    cluster = start_cluster(1)
-    add_holds(source, range(16384), "old")
-    set_import_budget(cluster, "2mb")
-    for slot in [*range(200, 1800, 200), 16000]:
-        source.execute("RPUSH", make_key(slot, "large"), *["x" * 1000] * 4000)
-        assert "does not fit" in run_failing_import(cluster, source.url)
-        source.execute("DEL", make_key(slot, "large"))
-    # Only the witnesses can now show that the finished slots have their keys.
-    source.execute("FLUSHALL")
-    add_holds(source, range(16384), "new")
+def test_run_that_publishes_nothing_restores_the_records(cluster, source, tmp_path):
+    damaged_path = tmp_path / "damaged.rdb"
+    damaged_path.write_bytes(source.save_snapshot().read_bytes()[:-20])
+    run_failing_import(cluster, damaged_path)
+    run_import(cluster, source.url)
+    sell_seat(cluster)
 
-    assert "skipping 16000 slots" in run_import(cluster, source.url, "--slots", "0-16382").stderr
+    run_failing_import(cluster, damaged_path, "--restart")
 
-    assert cluster.execute("DEL", make_key(9000, "old")) == 1
-    error = run_failing_import(cluster, source.url)
-    assert "whether slots 1600-15999 " in error and "keys in slots 9000." in error
-
-
-def test_import_resumes_after_new_keys_have_displaced_the_sample(cluster, source):
-    old_keys = [make_key(0, f"old{index}".ljust(600, "x")) for index in range(2)]
-    source.execute_all([["SET", key, 1] for key in old_keys])
-    run_import(cluster, source.url, "--slots", 0)
-    source.execute_all(
-        [["SET", make_key(0, f"new{index}".ljust(600, "x")), 1] for index in range(2000)]
-    )
-
-    assert "skipping 1 slots" in run_import(cluster, source.url, "--slots", "0-1").stderr
-
-    cluster.execute("DEL", *old_keys)
-    cluster.execute("SET", make_key(0, "client"), 1)
-    assert "lacks the source's keys in slots 0." in run_failing_import(cluster, source.url)
-
-
-@pytest.mark.parametrize("flags", [[], ["--scan"]], ids=["snapshot", "scan"])
-def test_recreated_key_outside_the_sample_hides_no_emptied_slot(
-    cluster: Cluster, source: ReferenceServer, flags: list[str]
-) -> None:
-    # A sample has capacity for one of these names. The source's iteration order selects it.
-    keys = [make_key(0, str(index).ljust(600, "x")) for index in range(3)]
-    source.execute_all([["SET", key, 10] for key in keys])
-    run_import(cluster, source.url, *flags, "--slots", 0)
-    errors = []
-
-    for key in keys:
-        cluster.execute("DEL", *keys)
-        cluster.execute("INCR", key)
-        errors.append(run_import(cluster, source.url, *flags, "--dry-run", check=False).stderr)
-
-    # At least one key is neither the witness nor the sample.
-    assert any("lacks the source's keys in slots 0." in error for error in errors), errors
-
-
-@mark_known_issue("a client's key with a sampled name counts as imported")
-def test_recreated_key_of_the_sample_hides_no_emptied_slot(
-    cluster: Cluster, source: ReferenceServer
-) -> None:
-    counter_key = make_key(0, "sold")
-    source.execute("MSET", SMALL_KEY, "cart", counter_key, 10)
-    run_import(cluster, source.url, "--slots", 0)
-    assert cluster.execute("DEL", SMALL_KEY, counter_key) == 2
-    cluster.execute("INCR", counter_key)
-
-    error = run_failing_import(
-        cluster, source.url, has_known_effect=lambda: cluster.execute("GET", SMALL_KEY) is None
-    )
-
-    assert "lacks the source's keys in slots 0." in error
-
-
-@mark_known_issue("the origins of later runs make the first one uncertain")
-def test_import_resumes_after_other_imports_and_dozens_of_interruptions(
-    start_cluster: Callable[..., Cluster], start_reference: Callable[..., ReferenceServer]
-) -> None:
-    cluster = start_cluster(1)
-    source, *other_sources = (start_reference("valkey") for _ in range(4))
-    for index, server in enumerate([source, *other_sources]):
-        server.execute_all([["SET", make_key(slot, str(index)), 1] for slot in range(16384)])
-    set_import_budget(cluster, "2mb")
-    source.execute("RPUSH", make_key(1, "large"), *["x" * 1000] * 4000)
-    assert "does not fit" in run_failing_import(cluster, source.url)
-    # Each of these origins is as large as those of 16 resumed runs.
-    for server in other_sources:
-        run_import(cluster, server.url)
-    assert "skipping 1 slots" in run_failing_import(cluster, source.url)
-
-    for slot in range(2, 30):
-        source.execute("RENAME", make_key(slot - 1, "large"), make_key(slot, "large"))
-        error = run_failing_import(cluster, source.url)
-        if "whether slots 0 " in error and "the target no longer has its details" in error:
-            raise KnownIssueError(error)
-        assert "does not fit" in error
-
-
-@mark_known_issue("a witness that the source has deleted does not count")
-def test_import_resumes_after_the_source_has_replaced_the_sample_and_the_witness(
-    cluster: Cluster, source: ReferenceServer
-) -> None:
-    source.execute("MSET", SMALL_KEY, 1, LARGE_KEY, 1)
-    run_import(cluster, source.url, "--slots", 0)
-    source.execute("DEL", SMALL_KEY)
-    source.execute_all([["SET", make_key(0, f"order{index}"), 1] for index in range(250)])
-
-    result = run_import(cluster, source.url, check=False)
-
-    if result.returncode == 1 and "lacks the source's keys in slots 0." in result.stderr:
-        raise KnownIssueError(result)
-    assert result.returncode == 0, result
+    assert_repeat_copies_nothing(cluster, source.url, "--resume", "--replace")

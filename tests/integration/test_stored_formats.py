@@ -69,9 +69,13 @@ def test_stored_import_is_not_repeated(stored_cluster, archive_directory):
     seed = stored_cluster.get_seed().address
 
     command = ["slotkv", "import", "--from", archive_directory / "source", "--to", seed]
-    run_program(*command, check=False)
+    for flags in ([], ["--replace"], ["--merge", "--resume"]):
+        result = run_program(*command, *flags, check=False)
+        assert result.returncode == 1 and "an import by an earlier release" in result.stderr
 
     assert stored_cluster.execute("GET", IMPORTED_KEY) is None
+    run_program(*command, "--restart", "--merge")
+    assert stored_cluster.execute("GET", IMPORTED_KEY) is not None
 
 
 def test_backup_restores_whole(cluster, archive_directory):

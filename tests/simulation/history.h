@@ -83,6 +83,11 @@ struct ImportProbe : Invocation {
 
 struct Import {
   std::string id;
+  size_t group_index = 0;
+  // Nonzero if the job claims its slots first, which displaces every other claim.
+  uint64_t run_id = 0;
+  std::optional<Duration> claim_start_time;
+  std::optional<Duration> claim_end_time;
   std::vector<Command> commands;
   std::map<std::string, std::string> expected_values;
   std::optional<Duration> commit_start_time;

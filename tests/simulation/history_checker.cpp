@@ -197,7 +197,16 @@ class GroupChecker {
   GroupModel model_;
 };
 
-void check_import(const Import& job, Violations& violations) {
+// Whether another job has certainly claimed the slots between the claim and the commit of `job`.
+bool has_lost_claim(const History& history, const Import& job) {
+  return job.claim_end_time && std::ranges::any_of(history.imports, [&](const Import& other) {
+           return other.group_index == job.group_index && other.claim_end_time &&
+                  other.claim_start_time > job.claim_end_time &&
+                  other.claim_end_time < job.commit_start_time;
+         });
+}
+
+void check_import(const History& history, const Import& job, Violations& violations) {
   const auto report_violation = [&](std::string_view description) {
     violations.push_back(format_text("P5: import {} {}", job.id, description));
   };
@@ -207,6 +216,9 @@ void check_import(const Import& job, Violations& violations) {
   }
   if (job.outcome == (is_published ? Outcome::kRefused : Outcome::kSucceeded)) {
     report_violation(is_published ? "was published without a successful COMMIT" : "was lost");
+  }
+  if (is_published && has_lost_claim(history, job)) {
+    report_violation("was published after another run had claimed its slots");
   }
   Duration visible_time = job.commit_end_time;
   for (const ImportProbe& probe : job.probes) {
@@ -264,7 +276,7 @@ std::vector<std::string> check_history(const History& history) {
     check_reported_time(operation, history.find_clock_tolerance(operation), violations);
   }
   for (const Import& job : history.imports) {
-    check_import(job, violations);
+    check_import(history, job, violations);
   }
   for (const Listing& listing : history.listings) {
     check_listing(history, listing, violations);

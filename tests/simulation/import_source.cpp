@@ -13,7 +13,9 @@ void ImportSource::run_step() {
     create_job();
     return schedule_step(500ms);
   }
-  if (has_begun_ && random_.draw_boolean(0.03)) {
+  if (job_->run_id != 0 && !job_->claim_end_time) {
+    send_claim();
+  } else if (has_begun_ && random_.draw_boolean(0.03)) {
     send_request({{"IMPORT", "ABORT", job_->id}}, [](const std::vector<Reply>&) {});
   } else if (applied_count_ < job_->commands.size()) {
     send_applies();
@@ -33,7 +35,12 @@ void ImportSource::create_job() {
   job_ = &history_.imports.emplace_back();
   job_->id = format_text("job{}", history_.imports.size());
   begin_command_ = {"IMPORT", "BEGIN", job_->id, "SLOTSRANGE"};
+  job_->group_index = group.index;
+  job_->run_id = random_.draw_boolean(0.5) ? history_.imports.size() : 0;
+  slots_ = {};
+  records_digest_.reset();
   for (const Slot slot : group.slots) {
+    slots_.insert_slot(slot);
     begin_command_.insert(begin_command_.end(), 2, std::to_string(slot.value));
   }
   // APPEND shows any command that is skipped, repeated or reordered.
@@ -44,6 +51,30 @@ void ImportSource::create_job() {
     job_->commands.push_back({"APPEND", key, format_text("{},", count)});
     job_->expected_values[key] += job_->commands.back().back();
   }
+}
+
+// Asks one shard after another until it finds the owner of all slots.
+void ImportSource::send_claim() {
+  const std::string slots = format_slot_set(slots_);
+  if (!records_digest_) {
+    const auto handle_records = [this, slots](const std::vector<Reply>& replies) {
+      if (!replies.empty() && replies.front().get_field("owned_slots").text == slots) {
+        records_digest_ = replies.front().get_field("digest").integer;
+      }
+    };
+    return send_request({{"IMPORT", "RECORDS", slots}}, handle_records,
+                        &world_.draw_element(cluster_.get_shards()));
+  }
+  job_->claim_start_time = job_->claim_start_time.value_or(world_.get_elapsed());
+  const std::string digest = std::to_string(*std::exchange(records_digest_, std::nullopt));
+  send_request(
+      {{"IMPORT", "SETRECORDS", slots, digest, std::to_string(job_->run_id), "claimed", slots, ""}},
+      [this](const std::vector<Reply>& replies) {
+        if (!replies.empty() && !replies.front().is_error()) {
+          job_->claim_end_time = world_.get_elapsed();
+        }
+      },
+      connected_shard_);
 }
 
 void ImportSource::send_applies() {
@@ -72,28 +103,36 @@ void ImportSource::send_applies() {
 void ImportSource::send_commit() {
   job_->commit_start_time = job_->commit_start_time.value_or(world_.get_elapsed());
   const Outcome earlier_outcome = std::exchange(job_->outcome, Outcome::kUnknown);
-  send_request({{"IMPORT", "COMMIT", job_->id, std::to_string(job_->commands.size())}},
-               [this, earlier_outcome](const std::vector<Reply>& replies) {
-                 if (replies.empty() || replies.front().has_error_code("UNKNOWN")) {
-                   return;
-                 }
-                 if (replies.front().is_error()) {
-                   job_->outcome = earlier_outcome;
-                   return;
-                 }
-                 job_->outcome = Outcome::kSucceeded;
-                 job_->commit_end_time = world_.get_elapsed();
-                 job_ = nullptr;
-               });
+  Command command{"IMPORT", "COMMIT", job_->id, std::to_string(job_->commands.size())};
+  if (job_->run_id != 0) {
+    command.insert(command.end(),
+                   {"RUN", std::to_string(job_->run_id), format_slot_set(slots_), ""});
+  }
+  send_request({command}, [this, earlier_outcome](const std::vector<Reply>& replies) {
+    if (replies.empty() || replies.front().has_error_code("UNKNOWN")) {
+      return;
+    }
+    if (replies.front().is_error()) {
+      job_->outcome = earlier_outcome;
+      return;
+    }
+    job_->outcome = Outcome::kSucceeded;
+    job_->commit_end_time = world_.get_elapsed();
+    job_ = nullptr;
+  });
 }
 
-void ImportSource::send_request(const std::vector<Command>& commands,
-                                Socket::ReplyHandler handler) {
+void ImportSource::send_request(const std::vector<Command>& commands, Socket::ReplyHandler handler,
+                                const Shard* shard) {
+  shard = shard != nullptr ? shard : target_;
+  if (std::exchange(connected_shard_, shard) != shard && socket_ != nullptr) {
+    socket_->close_socket();
+  }
   if (socket_ == nullptr || !socket_->is_open()) {
-    Machine* primary = Cluster::find_primary(*target_);
+    Machine* primary = Cluster::find_primary(*shard);
     const bool finds_primary = primary != nullptr && random_.draw_boolean(0.8);
-    socket_ = Socket::connect_to(
-        world_, finds_primary ? *primary : *world_.draw_element(target_->machines));
+    socket_ = Socket::connect_to(world_,
+                                 finds_primary ? *primary : *world_.draw_element(shard->machines));
   }
   socket_->send_with_timeout(
       commands, kClientTimeout,

@@ -480,6 +480,9 @@ class CommandLine {
                     "Also move the slots to this shard")
         ->type_name("ID|HOST:PORT");
     command.add_flag("--replace", import_.replaces_keys, "Overwrite keys that the target has");
+    command.add_flag("--merge", import_.merges_imports,
+                     "Keep keys that the target has. With --follow, also confirms that none is an "
+                     "earlier copy of this source");
     command.add_flag("--skip-unsupported", import_.skips_unsupported,
                      "List and omit data that slotkv cannot store, instead of stopping");
     command.add_flag("--allow-incomplete", import_.allows_incomplete_files,
@@ -489,8 +492,13 @@ class CommandLine {
                      "Confirm that no slot was moving while the files of several nodes were saved");
     command.add_flag("--dry-run", import_.is_dry_run,
                      "Only report the size, the fit on each shard and all unsupported data");
-    command.add_flag("--restart", import_.repeats_finished_slots,
-                     "Also import the slots that an earlier run has finished");
+    CLI::Option* restart =
+        command.add_flag("--restart", import_.restarts_run,
+                         "Import all selected slots, although an earlier run has records in them");
+    command
+        .add_flag("--resume", import_.resumes_run,
+                  "Skip the slots that an earlier run has finished")
+        ->excludes(restart);
     command
         .add_option("--spool-dir", import_.spool_directory,
                     "Holds a temporary, uncompressed copy of the source")
@@ -508,10 +516,6 @@ class CommandLine {
                     "With --no-fence, how long the source's writers wait after the cut-over")
         ->check(CLI::Range(int64_t{1}, kMaxSeconds).description(""))
         ->capture_default_str()
-        ->needs(follow);
-    command
-        .add_flag("--merge", import_.merges_imports,
-                  "Confirm that no key of the target is an earlier copy of this source")
         ->needs(follow);
     command
         .add_flag("--confirm-primary", import_.is_primary_confirmed,

@@ -5,7 +5,7 @@
 
 #include "commands/data/family_support.h"
 #include "commands/data/scan_options.h"
-#include "transfer/import_origins.h"
+#include "transfer/slot_imports.h"
 #include "util/slot_set.h"
 
 namespace slotkv {
@@ -145,7 +145,7 @@ void execute_emptyslots(WriteContext& context, ReplyWriter& reply) {
     writer.delete_all_keys();
     return reply.write_ok();
   }
-  extract_import_origins(writer.get_mutable_keyspace(), flushed_slots);
+  clear_slot_imports(writer.get_mutable_keyspace(), flushed_slots);
   std::vector<const Entry*> entries;
   for (const Slot slot : flushed_slots.list_slots()) {
     writer.scan_slot(slot, 0, SIZE_MAX, {}, entries);

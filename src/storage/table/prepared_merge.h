@@ -38,6 +38,10 @@ class PreparedMerge {
 
   MergePolicy get_policy() const { return policy_; }
   StagingId get_base_id() const { return base_id_; }
+  bool is_complete() const {
+    return base_position_ == kEndTablePosition && staged_position_ == kEndTablePosition;
+  }
+  const EntryTable* get_rejected_table() const { return tables_.rejected_staged; }
   // `base` must still be empty.
   void handle_base_created(const EntryTable& base) { base_ = &base; }
   void handle_base_published() { base_id_ = {}; }

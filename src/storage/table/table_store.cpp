@@ -263,6 +263,20 @@ bool TableStore::prepare_merge(TableId id, StagingId base_id, MergePolicy policy
   return is_complete;
 }
 
+const EntryTable* TableStore::find_conflict_candidates(TableId id, StagingId base_id) const {
+  const EntryTable* base = find_table({id.slot, base_id});
+  const EntryTable* staged = find_table(id);
+  if (base == nullptr || staged == nullptr) {
+    return nullptr;
+  }
+  if (const auto merge = prepared_merges_.find(id);
+      merge != prepared_merges_.end() && merge->second.get_base_id() == base_id &&
+      merge->second.get_policy() == MergePolicy::kKeepLiveKeys && merge->second.is_complete()) {
+    return merge->second.get_rejected_table();
+  }
+  return base->count_entries() < staged->count_entries() ? base : staged;
+}
+
 std::optional<MergedTables> TableStore::take_merged_tables(TableId id, MergePolicy policy,
                                                            UnixTime now) {
   const auto merge = prepared_merges_.find(id);

@@ -103,6 +103,8 @@ class TableStore {
   // Advances the merge of the staged table `id` with its slot's table in `base_id`. See
   // PreparedMerge::index_next_keys. Detaching either table discards the merge.
   bool prepare_merge(TableId id, StagingId base_id, MergePolicy policy, size_t& step_count);
+  // Returns a small table that has each key which both inputs of that merge have, or null.
+  const EntryTable* find_conflict_candidates(TableId id, StagingId base_id) const;
   // Completes that merge, if it was started. The caller must then replace both of its inputs.
   std::optional<MergedTables> take_merged_tables(TableId id, MergePolicy policy, UnixTime now);
   uint64_t get_prepared_merge_bytes() const { return prepared_merge_bytes_; }

@@ -387,7 +387,8 @@ TEST_F(ImportTest, RollsBackAfterGracePeriodAndLeavesOnlyHistory) {
   ASSERT_TRUE(cluster.run_until_idle());
   EXPECT_THAT(shard.get_keyspace().get_records(),
               testing::ElementsAre(testing::Key("transfer/ended_import/2"),
-                                   testing::Key("transfer/last_number")));
+                                   testing::Key("transfer/last_number"),
+                                   testing::Key("transfer/slot-imports")));
 }
 
 TEST_F(ImportTest, JobsThatExpireTogetherRollBackInSeparateIterations) {
@@ -752,7 +753,7 @@ TEST_F(ImportBesideExpiryTest, PullLeavesTheBacklogToThePacedReclaimer) {
   EXPECT_GT(count_stored_keys(), kMinRemainingKeyCount);
 }
 
-// Expected to fail: see docs/known-issues.md.
+// Expected to fail: see the limits in docs/transfers.md.
 TEST_F(ImportBesideExpiryTest, PullWithAnExpiredStagedFieldLeavesTheBacklogToThePacedReclaimer) {
   begin_import_beside_backlog(other, 4);
   stage_expired_field("job", 4);
@@ -761,7 +762,7 @@ TEST_F(ImportBesideExpiryTest, PullWithAnExpiredStagedFieldLeavesTheBacklogToThe
   EXPECT_NONFATAL_FAILURE(EXPECT_GT(key_count, kMinRemainingKeyCount), "key_count");
 }
 
-// Expected to fail: see docs/known-issues.md.
+// Expected to fail: see the limits in docs/transfers.md.
 TEST_F(ImportBesideExpiryTest, CommitSpreadsTheSearchOfTheBacklogOverIterations) {
   begin_import_beside_backlog(shard, 0);
   for (size_t index = 0; index < kKeyCount; ++index) {

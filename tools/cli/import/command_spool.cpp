@@ -1,5 +1,7 @@
 #include "cli/import/command_spool.h"
 
+#include <xxhash.h>
+
 #include "cli/import/source_commands.h"
 #include "client/request.h"
 
@@ -12,6 +14,8 @@ Status CommandSpool::open_file(const std::filesystem::path& directory) {
 Status CommandSpool::append_command(Slot slot, const SpooledCommand& command) {
   totals_[slot.value].argument_count += command.argument_count;
   totals_[slot.value].argument_bytes += command.encoded_arguments.size();
+  totals_[slot.value].digest +=
+      XXH3_64bits(command.encoded_arguments.data(), command.encoded_arguments.size());
   return records_.append_record(slot.value, {command.argument_count, command.encoded_arguments});
 }
 
@@ -28,6 +32,7 @@ void CommandSpool::clear_slot(Slot slot) {
   records_.clear_sequence(slot.value);
   totals_[slot.value].argument_count = 0;
   totals_[slot.value].argument_bytes = 0;
+  totals_[slot.value].digest = 0;
 }
 
 Status CommandSpool::visit_commands(Slot slot,
@@ -55,6 +60,14 @@ uint64_t CommandSpool::count_argument_bytes() const {
     byte_count += totals.argument_bytes;
   }
   return byte_count;
+}
+
+uint64_t CommandSpool::compute_digest() const {
+  uint64_t digest = 0;
+  for (const SlotTotals& totals : totals_) {
+    digest += totals.digest;
+  }
+  return digest;
 }
 
 uint64_t CommandSpool::estimate_staged_bytes(Slot slot,

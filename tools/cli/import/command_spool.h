@@ -32,6 +32,8 @@ class CommandSpool {
 
   // The sum of the sizes of all `encoded_arguments`.
   uint64_t count_argument_bytes() const;
+  // Does not depend on the order of the commands.
+  uint64_t compute_digest() const;
   // Estimates the memory that the commands of `slot` occupy on a server.
   uint64_t estimate_staged_bytes(Slot slot, uint64_t overhead_bytes_per_argument = 16) const;
 
@@ -41,6 +43,7 @@ class CommandSpool {
   struct SlotTotals {
     std::atomic<uint64_t> argument_count = 0;
     std::atomic<uint64_t> argument_bytes = 0;
+    std::atomic<uint64_t> digest = 0;
   };
 
   RecordSpool records_{kSlotCount};

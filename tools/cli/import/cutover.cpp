@@ -92,7 +92,8 @@ Status Cutover::verify_finished_slots() {
   // --restart imports every slot again, and any key left in the target would win.
   return make_error(
       "slots {}, which an earlier run has published, may be stale: {}. Unless clients have already "
-      "moved to the target, delete the keys of all imported slots there and add --restart",
+      "moved to the target, delete the keys of all imported slots there, and replace --resume by "
+      "--restart",
       format_slot_set(stale_slots), cause);
 }
 
@@ -177,7 +178,8 @@ void Cutover::abandon_cutover(bool has_finished_slots) {
     print_warning("cannot extend the source's pause: {}", status.get_error().message);
   }
   print_warning(
-      "the source stays {}, because slots may have been published. Run the import again, or go "
+      "the source stays {}, because slots may have been published. Run the import with --resume, "
+      "or go "
       "back to the source with: {}",
       options_.skips_fence ? format_text("paused for {} s", options_.pause_seconds) : "fenced",
       format_unfence_command());

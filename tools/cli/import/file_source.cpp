@@ -38,13 +38,14 @@ class DuplicateKeyFinder {
     if (hashes_.insert(hasher_.hash_bytes(key)).second) {
       extended_slots_.set(slot.value);
     } else {
-      duplicates_.add_key(key);
+      ++duplicates_.key_count;
+      duplicates_.add_sample(key);
     }
     return {};
   }
 
   const SlotBits& get_shared_slots() const { return indexed_slots_; }
-  KeySample take_duplicates() { return std::exchange(duplicates_, {}); }
+  MergeConflicts take_duplicates() { return std::exchange(duplicates_, {}); }
   // The slots in which a checked key was no duplicate.
   SlotBits take_extended_slots() { return std::exchange(extended_slots_, {}); }
 
@@ -54,7 +55,7 @@ class DuplicateKeyFinder {
   SlotBits indexed_slots_;
   SlotBits extended_slots_;
   boost::unordered_flat_set<uint64_t> hashes_;
-  KeySample duplicates_;
+  MergeConflicts duplicates_;
 };
 
 // Spools the keys that each source's server owned, and checks that the sources fit together.
@@ -176,13 +177,13 @@ class SourceMerger final : public RdbKeyRouter {
 
   // Unlike a snapshot, a log has no replication offset that would show which one is later.
   Status report_duplicates(const FileSource& source) {
-    const KeySample duplicates = duplicate_finder_.take_duplicates();
+    const MergeConflicts duplicates = duplicate_finder_.take_duplicates();
     if (duplicates.key_count == 0) {
       return {};
     }
     const std::string message =
         format_text("{} replaces {} keys of earlier files, such as {}", source.path.string(),
-                    duplicates.key_count, duplicates.format_names());
+                    duplicates.key_count, format_key_samples(duplicates));
     if (source.is_append_only && has_read_log_) {
       return context_.report_incomplete(
           message + ". It may be the log of a lagging replica or of an unfinished slot migration");
@@ -243,30 +244,14 @@ Status spool_file_sources(ImportContext& context, std::span<FileSource> sources)
   return merger.check_migrating_slots(sources.size());
 }
 
-SourceIdentity identify_file_sources(std::span<const FileSource> sources, bool replaces_keys) {
-  SourceIdentity identity;
+uint64_t compute_content_digest(std::span<const FileSource> sources) {
+  std::string digests;
   for (const FileSource& source : sources) {
     for (const SourceFile& file : source.files) {
-      identity.job_name += file.compute_content_digest();
-      identity.former_job_name += file.get_identity();
-    }
-    // A running server saves other content, with the same keys, to the same path. Unrelated pipes
-    // also share a path, so that is a hint only where a repetition would overwrite keys.
-    const SourceFile& file = source.files.front();
-    std::error_code error;
-    for (const std::filesystem::path& path :
-         {std::filesystem::absolute(source.path, error).lexically_normal(),
-          std::filesystem::canonical(source.path, error)}) {
-      if ((!file.is_pipe() || replaces_keys) && !path.empty()) {
-        identity.hints.push_back(make_path_hint(path.string()));
-      }
-    }
-    if (std::string id = file.read_auxiliary_fields()["repl-id"]; !id.empty()) {
-      identity.hints.push_back(std::move(id));
+      digests += file.compute_content_digest();
     }
   }
-  identity.names = {identity.job_name};
-  return identity;
+  return XXH3_64bits(digests.data(), digests.size());
 }
 
 }  // namespace slotkv::cli

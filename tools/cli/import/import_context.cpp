@@ -43,13 +43,19 @@ std::vector<SlotSet> ImportContext::list_job_units(const SlotSet& selected_slots
   return units;
 }
 
+std::string format_key_samples(const MergeConflicts& keys) {
+  std::string text;
+  for (const std::string& name : keys.samples) {
+    text += format_text("{}'{}'", text.empty() ? "" : ", ", sanitize_text(name));
+  }
+  return text;
+}
+
 void ConflictReport::add_job(const client::Reply& job_status) {
   const std::scoped_lock lock(mutex_);
-  const client::Reply& count = job_status.get_field("conflict_count");
-  has_uncounted_jobs_ |= count.is_null();
-  keys_.key_count += count.integer;
+  keys_.key_count += job_status.get_field("conflict_count").integer;
   for (const client::Reply& name : job_status.get_field("conflict_samples").elements) {
-    keys_.add_name(name.text);
+    keys_.add_sample(name.text);
   }
 }
 
@@ -57,14 +63,9 @@ void ConflictReport::print_report() const {
   const std::scoped_lock lock(mutex_);
   if (keys_.key_count > 0) {
     print_line("Conflicts: {} keys already exist on the target and keep their values, such as {}",
-               keys_.key_count, keys_.format_names());
+               keys_.key_count, format_key_samples(keys_));
     print_warning("dropped {} imported values. --restart --replace overwrites the target's keys",
                   keys_.key_count);
-  }
-  if (has_uncounted_jobs_) {
-    print_warning(
-        "shards that have not finished their upgrade do not count the imported values "
-        "that they drop for existing keys");
   }
 }
 

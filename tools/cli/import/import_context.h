@@ -2,12 +2,11 @@
 
 #include "cli/import/command_spool.h"
 #include "cli/import/import_options.h"
-#include "cli/import/key_sample.h"
 #include "cli/import/replication_offsets.h"
-#include "cli/import/source_keys.h"
 #include "cli/task_group.h"
 #include "client/reply.h"
 #include "placement/slot_group.h"
+#include "storage/merge_conflicts.h"
 
 namespace slotkv::cli {
 
@@ -28,14 +27,13 @@ struct ImportCounters {
 // The imported values that were dropped because the target has their keys. Thread-safe.
 class ConflictReport {
  public:
-  // `job_status` is the reply to IMPORT STATUS for a committed job without REPLACE.
+  // `job_status` is the reply to IMPORT STATUS for a committed job of a run with --merge.
   void add_job(const client::Reply& job_status);
   void print_report() const;
 
  private:
   mutable std::mutex mutex_;
-  KeySample keys_;
-  bool has_uncounted_jobs_ = false;
+  MergeConflicts keys_;
 };
 
 // What the threads of one `slotkv import` share.
@@ -51,14 +49,16 @@ struct ImportContext {
 
   const ImportOptions& options;
   Duration timeout;
-  SlotSet slots;                         // Those of the options that no earlier run has finished.
+  SlotSet slots;                         // Those that are read, and then those that are loaded.
   std::vector<SlotGroup> moving_groups;  // Those that --to-shard takes from another shard.
   CommandSpool spool;
-  SourceKeys source_keys;  // Unlike `spool`, it covers the finished slots.
+  std::vector<SlotSet> followed_shard_slots;  // Of each source shard, with --follow.
   ImportCounters counters;
   ConflictReport conflicts;
   TaskGroup tasks;
 };
+
+std::string format_key_samples(const MergeConflicts& keys);
 
 inline std::string describe_key(std::string_view name) {
   return format_text("key '{}'", sanitize_text(name));

@@ -19,14 +19,15 @@ struct ImportOptions {
   std::string spool_directory = "/var/tmp";
   bool replaces_keys = false;
   bool skips_unsupported = false;
-  bool repeats_finished_slots = false;
+  bool merges_imports = false;  // Unless `replaces_keys` is set, the keys of the target win.
+  bool resumes_run = false;
+  bool restarts_run = false;
   bool uses_scan = false;
   bool allows_incomplete_files = false;
   bool has_stable_slots = false;  // No slot moved while the files of the source were saved.
   bool is_dry_run = false;
 
   bool follows_source = false;
-  bool merges_imports = false;        // Keys of earlier imports count as the target's own.
   std::string cutover_file;           // If not empty, the cut-over waits until it exists.
   bool is_primary_confirmed = false;  // No unreachable replica of the source accepts writes.
   bool skips_fence = false;

@@ -3,6 +3,7 @@
 #include <tuple>
 
 #include "cli/console.h"
+#include "cli/retry.h"
 #include "util/byte_size.h"
 
 namespace slotkv::cli {
@@ -15,29 +16,9 @@ constexpr Duration kPingInterval = 100ms;
 // A server has freed the memory of overwritten values and ended jobs by then.
 constexpr Duration kMemoryReleaseDelay = 500ms;
 
-bool contains_text(std::string_view text, std::string_view part) {
-  return text.find(part) != std::string_view::npos;
-}
-
 bool is_routing_error(const client::Reply& reply) {
   return std::ranges::any_of(std::array{"MOVED", "READONLY", "CLUSTERDOWN", "UNKNOWN"},
                              [&](const char* code) { return reply.has_error_code(code); });
-}
-
-bool is_shard_removal_error(std::string_view error) {
-  return contains_text(error, "is being removed") || contains_text(error, "has no shard");
-}
-
-JobRecovery choose_recovery(std::string_view error) {
-  if (contains_text(error, "another run has finished")) {
-    return JobRecovery::kNone;
-  }
-  if (contains_text(error, "was aborted")) {
-    return contains_text(error, "budget") ? JobRecovery::kSplit : JobRecovery::kRepeat;
-  }
-  const bool has_moving_slots =
-      contains_text(error, "are migrating") || contains_text(error, "one current owner");
-  return has_moving_slots ? JobRecovery::kRepeat : JobRecovery::kNone;
 }
 
 }  // namespace
@@ -62,6 +43,8 @@ Status JobSender::begin_job() {
   }
   if (context_.options.replaces_keys) {
     command.emplace_back("REPLACE");
+  } else if (!context_.options.merges_imports) {
+    command.emplace_back("NOCONFLICT");
   }
   SLOTKV_RETURN_IF_ERROR(run_control_command(command));
   if (context_.options.target_shard_selector.empty()) {
@@ -111,14 +94,9 @@ Status JobSender::stage_commands() {
   return context_.tasks.check_cancellation();
 }
 
-Status JobSender::commit_job(int64_t origins_digest, const ReplicationOffsets& drained_offsets) {
+Status JobSender::commit_job(const client::Command& run_arguments) {
   client::Command command{"IMPORT", "COMMIT", id_, std::to_string(command_count_)};
-  if (const RunIdentity& identity = target_.get_identity(); identity.stores_origins) {
-    command.insert(
-        command.end(),
-        {"ORIGIN", identity.make_origin_name(), std::to_string(identity.origin_sequence),
-         identity.make_origin_value(plan_.slots, drained_offsets), std::to_string(origins_digest)});
-  }
+  command.insert(command.end(), run_arguments.begin(), run_arguments.end());
   SLOTKV_RETURN_IF_ERROR(run_control_command(command));
   ++context_.counters.published_job_count;
   context_.counters.published_slot_count += plan_.slots.count_slots();
@@ -127,6 +105,10 @@ Status JobSender::commit_job(int64_t origins_digest, const ReplicationOffsets& d
       summary.get_field("key_count").integer - summary.get_field("conflict_count").integer;
   if (!context_.options.replaces_keys) {
     context_.conflicts.add_job(summary);
+  }
+  // A job that pulls only some of its slots checks the others shortly before it publishes them.
+  if (!context_.options.merges_imports && summary.get_field("conflict_count").integer > 0) {
+    return Error{"clients have created some of its keys during its commit"};
   }
   return {};
 }
@@ -166,8 +148,7 @@ Status JobSender::wait_for_oldest_batch() {
   Result<client::Reply> reply = read_batch_replies(window_.front());
   while (!reply || reply->is_error()) {
     if (const Status status = prepare_retry(reply); !status) {
-      const bool is_refused =
-          reply && !is_routing_error(*reply) && !contains_text(reply->text, id_);
+      const bool is_refused = reply && !is_routing_error(*reply) && !is_rolled_back_;
       return is_refused ? describe_refused_command(status.get_error()) : status;
     }
     reply = resend_window();
@@ -250,17 +231,16 @@ Status JobSender::prepare_retry(const Result<client::Reply>& reply) {
   failure_time_ = failure_time_.value_or(now);
   const Duration elapsed = now - *failure_time_;
 
-  if (!has_begun_ && context_.options.target_shard_selector.empty() &&
-      is_shard_removal_error(error.message)) {
-    recovery_ = JobRecovery::kRepeat;
-    return error;
-  }
   if (!reply || is_routing_error(*reply)) {
     connection_.reset();
   } else if (!reply->has_error_code("IMPORTFULL")) {
-    recovery_ = choose_recovery(error.message);
+    if (has_begun_) {
+      choose_recovery();
+    } else if (reply->has_error_code("ERR")) {
+      recovery_ = JobRecovery::kRepeat;  // The slots are moving, or the shard is being removed.
+    }
     return error;
-  } else if (elapsed > kMemoryReleaseDelay && !window_.empty() && should_split(error.message)) {
+  } else if (elapsed > kMemoryReleaseDelay && !window_.empty() && should_split()) {
     recovery_ = JobRecovery::kSplit;
     return error;
   }
@@ -276,17 +256,34 @@ Status JobSender::prepare_retry(const Result<client::Reply>& reply) {
   return {};
 }
 
+// The server has refused a request. If the job is still open, it would refuse that of any job.
+void JobSender::choose_recovery() {
+  Result<client::Reply> summary = Error{};
+  std::ignore = retry_until_success(
+      context_.timeout,
+      [&]() -> Status {
+        SLOTKV_ASSIGN_OR_RETURN(client::Connection connection,
+                                target_.connect_to_primary(plan_.shard_id));
+        summary = connection.run_command({"IMPORT", "STATUS", id_});
+        return summary && !is_routing_error(*summary) ? Status{}
+                                                      : Error{"IMPORT STATUS has failed"};
+      },
+      [this] { return context_.tasks.check_cancellation(); });
+  is_rolled_back_ = summary && summary->get_field("state").text == "aborted";
+  if (is_rolled_back_) {
+    const std::string& reason_code = summary->get_field("reason_code").text;
+    recovery_ = reason_code == "budget"     ? JobRecovery::kSplit
+                : reason_code == "conflict" ? JobRecovery::kChoosePolicy
+                                            : JobRecovery::kRepeat;
+  }
+}
+
 // A job of one unit waits for other jobs to end, unless it fills the budget by itself.
-bool JobSender::should_split(std::string_view full_error) {
-  if (contains_text(full_error, "of serving memory")) {
-    return false;
-  }
-  if (plan_.unit_count > 1) {
-    return true;
-  }
+bool JobSender::should_split() {
   const auto summary = target_.run_on_primary(plan_.shard_id, {"IMPORT", "STATUS", id_});
-  return summary &&
-         std::cmp_greater(summary->get_field("bytes").integer, plan_.budget_bytes * 3 / 4);
+  return summary && summary->get_field("reason_code").text != "serving_memory" &&
+         (plan_.unit_count > 1 ||
+          std::cmp_greater(summary->get_field("bytes").integer, plan_.budget_bytes * 3 / 4));
 }
 
 }  // namespace slotkv::cli

@@ -2,6 +2,7 @@
 
 #include <deque>
 
+#include "cli/import/import_context.h"
 #include "cli/import/target_cluster.h"
 
 namespace slotkv::cli {
@@ -15,7 +16,7 @@ struct JobPlan {
 };
 
 // What can follow a failed job.
-enum class JobRecovery : uint8_t { kNone, kRepeat, kSplit };
+enum class JobRecovery : uint8_t { kNone, kRepeat, kSplit, kChoosePolicy };
 
 // Runs one IMPORT job from the spool. It keeps the commands that are not acknowledged, and sends
 // them again after IMPORTFULL, a lost connection or a failover. The server ignores repeats.
@@ -27,11 +28,12 @@ class JobSender {
   // Stages the commands spooled since the last call, and waits for their acknowledgements. Sends
   // PING now and then if there are none.
   Status stage_commands();
-  // `origins_digest` is that of TargetCluster::check_not_superseded.
-  Status commit_job(int64_t origins_digest, const ReplicationOffsets& drained_offsets);
+  // `run_arguments` are those of RunClaims::make_commit_arguments.
+  Status commit_job(const client::Command& run_arguments);
 
   // After a failure.
   JobRecovery get_recovery() const { return recovery_; }
+  bool is_rolled_back() const { return is_rolled_back_; }
   void abort_job();
 
  private:
@@ -56,7 +58,8 @@ class JobSender {
   Result<client::Reply> run_control_command(const client::Command& command);
   // Waits before the next attempt after the failure `reply`, or fails if there should be none.
   Status prepare_retry(const Result<client::Reply>& reply);
-  bool should_split(std::string_view full_error);
+  void choose_recovery();
+  bool should_split();
 
   ImportContext& context_;
   TargetCluster& target_;
@@ -68,6 +71,7 @@ class JobSender {
   std::optional<client::Connection> connection_;
   std::deque<Batch> window_;  // Sent, and not wholly acknowledged.
   bool has_begun_ = false;
+  bool is_rolled_back_ = false;
   uint64_t command_count_ = 0;
   uint64_t staged_bytes_ = 0;
   MonotonicTime last_send_time_;

@@ -117,8 +117,7 @@ Status KeyFetcher::scan_keyspace() {
       if (!context_.options.keys.matches_name(key.text)) {
         ++context_.counters.read_key_count;
         ++context_.counters.excluded_key_count;
-      } else if (context_.slots.contains(slot) || (context_.options.slots.contains(slot) &&
-                                                   !context_.source_keys.is_sample_final(slot))) {
+      } else if (context_.slots.contains(slot)) {
         keys.push_back(std::move(key.text));
       } else {
         ++context_.counters.read_key_count;

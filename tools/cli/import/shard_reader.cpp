@@ -61,7 +61,6 @@ Status ShardReader::spool_snapshot() {
     print_line("Reading the shard again: {}", add_endpoint(status).get_error().message);
     for (const Slot slot : shard_.slots.list_slots()) {
       context_.spool.clear_slot(slot);
-      context_.source_keys.clear_slot(slot);
     }
     SLOTKV_RETURN_IF_ERROR(retry_until_success(
         context_.timeout, [this] { return check_topology(); },
@@ -132,21 +131,6 @@ Status ShardReader::scan_keyspace(std::string_view reason) {
         "or add --scan to accept a copy that is not a snapshot"};
   }
   return {};
-}
-
-bool ShardReader::has_persistent_key(std::span<const client::Reply> names) {
-  constexpr size_t kMaxNameCount = 1000;
-  std::vector<client::Command> commands;
-  for (const client::Reply& name : names.first(std::min(names.size(), kMaxNameCount))) {
-    commands.push_back({"PTTL", name.text});
-  }
-  const std::scoped_lock lock(node_mutex_);
-  const Result<client::Connection*> connection = node_.get_connection();
-  if (!connection) {
-    return false;
-  }
-  const auto replies = (*connection)->run_pipeline(commands);
-  return replies && std::ranges::count(*replies, -1, &client::Reply::integer) > 0;
 }
 
 Result<std::string> ShardReader::fetch_write_counters() {

@@ -21,13 +21,8 @@ class ShardReader {
         node_(shard_.endpoint, options, context.options.keys.get_database_index()) {}
 
   const SourceShard& get_shard() const { return shard_; }
-  // Empty unless the source has accepted PSYNC.
-  const std::string& get_replication_id() const { return link_.get_replication_id(); }
   // Prefixes an error with the shard's endpoint.
   Status add_endpoint(Status status) const;
-
-  // Whether one of `names` is a key without a deadline. False if the source does not answer.
-  bool has_persistent_key(std::span<const client::Reply> names);
 
   // Succeeds only if the source's backlog shows no write after its entry in `drained_offsets`.
   Status verify_no_writes_since(const ReplicationOffsets& drained_offsets);

@@ -1,8 +1,10 @@
 #include "cli/import/slot_loader.h"
 
 #include "cli/console.h"
+#include "cli/import/key_conflicts.h"
 #include "cli/rebalance/slot_usage.h"
 #include "cli/retry.h"
+#include "util/slot_filter.h"
 
 namespace slotkv::cli {
 namespace {
@@ -24,7 +26,7 @@ Status SlotLoader::load_slots() {
           return {};
         },
         [this] { return context_.tasks.check_cancellation(); }));
-    JobSender job(context_, target_, plan, target_.get_identity().make_job_id());
+    JobSender job(context_, target_, plan, claims_.make_job_id());
     if (const Status status = run_job(job, plan)) {
       pending_slots_.erase_set(plan.slots);
       failure_time_.reset();
@@ -61,13 +63,7 @@ Result<JobPlan> SlotLoader::plan_job() {
       std::min(max_job_bytes_, precedes_cutover ? share_bytes * 3 / 4
                                                 : std::min(share_bytes / 2, kPreferredJobBytes));
   uint64_t deferred_bytes = 0;
-  SlotSet band_slots;
   for (const SlotSet& unit : context_.list_job_units(owned_slots)) {
-    if (plan.slots.is_empty()) {
-      band_slots = target_.get_identity().find_band_slots(unit);
-    } else if (!band_slots.overlaps(unit)) {
-      continue;
-    }
     uint64_t unit_bytes = 0;
     for (const Slot slot : unit.list_slots()) {
       const auto moved = moved_slots.find(slot);
@@ -91,21 +87,32 @@ Status SlotLoader::run_job(JobSender& job, const JobPlan& plan) {
   SLOTKV_RETURN_IF_ERROR(job.begin_job());
   if (cutover_ != nullptr) {
     SLOTKV_RETURN_IF_ERROR(follow_until_cutover(job));
-    SLOTKV_RETURN_IF_ERROR(record_drained_offsets(plan));
   }
   SLOTKV_RETURN_IF_ERROR(job.stage_commands());
-  // A cut-over also promises the absence of the keys that the source has deleted.
-  const SlotSet populated_slots =
-      cutover_ != nullptr ? plan.slots : context_.find_spooled_slots(plan.slots);
-  SLOTKV_ASSIGN_OR_RETURN(
-      const int64_t origins_digest,
-      target_.check_not_superseded(plan.slots, populated_slots, context_.tasks));
-  if (cutover_ == nullptr) {
-    return job.commit_job(origins_digest, /*drained_offsets=*/{});
+  if (cutover_ != nullptr) {
+    SLOTKV_RETURN_IF_ERROR(cutover_->authorize_commit(plan.slots));
   }
-  SLOTKV_RETURN_IF_ERROR(cutover_->authorize_commit(plan.slots));
-  // Equal offsets for all jobs let a shard store them as one origin.
-  return job.commit_job(origins_digest, cutover_->get_drained_offsets(context_.slots));
+  claims_.count_commit(1);
+  const Status status =
+      job.commit_job(claims_.make_commit_arguments(list_finished_parts(plan.slots)));
+  if (job.is_rolled_back()) {
+    claims_.count_commit(-1);
+  }
+  return status;
+}
+
+std::vector<FinishedSlots> SlotLoader::list_finished_parts(const SlotSet& slots) const {
+  if (cutover_ == nullptr) {
+    return {{slots}};
+  }
+  std::vector<FinishedSlots> parts;
+  for (const SlotSet& shard_slots : context_.followed_shard_slots) {
+    if (shard_slots.overlaps(slots)) {
+      parts.push_back(
+          {intersect_slots(shard_slots, slots), cutover_->get_drained_offsets(shard_slots)});
+    }
+  }
+  return parts;
 }
 
 Status SlotLoader::follow_until_cutover(JobSender& job) {
@@ -119,22 +126,11 @@ Status SlotLoader::follow_until_cutover(JobSender& job) {
   return {};
 }
 
-Status SlotLoader::record_drained_offsets(const JobPlan& plan) {
-  if (target_.get_identity().stores_origins || recorded_shard_id_ == plan.shard_id) {
-    return {};
-  }
-  for (const auto& [replication_id, offset] : cutover_->get_drained_offsets(pending_slots_)) {
-    JobSender job(context_, target_, plan,
-                  target_.get_identity().make_offset_job_id(replication_id, offset));
-    SLOTKV_RETURN_IF_ERROR(job.begin_job());
-    job.abort_job();
-  }
-  recorded_shard_id_ = plan.shard_id;
-  return {};
-}
-
 Status SlotLoader::prepare_recovery(const JobPlan& plan, JobRecovery recovery, const Error& error) {
   const std::string slots = sanitize_text(format_slot_set(plan.slots));
+  if (recovery == JobRecovery::kChoosePolicy) {
+    return make_error("the job for slots {} failed: {}. {}", slots, error.message, kConflictAdvice);
+  }
   if (recovery == JobRecovery::kSplit) {
     if (plan.unit_count == 1) {
       return make_error(
@@ -157,6 +153,7 @@ Status SlotLoader::prepare_recovery(const JobPlan& plan, JobRecovery recovery, c
   if (recovery == JobRecovery::kNone || now - *failure_time_ >= context_.timeout) {
     return make_error("the job for slots {} failed: {}", slots, error.message);
   }
+  SLOTKV_RETURN_IF_ERROR(claims_.verify_claims(plan.slots));
   print_line("Repeating the job for slots {}: {}", slots, error.message);
   std::this_thread::sleep_for(std::clamp<Duration>(now - *failure_time_, 50ms, 1s));
   return {};

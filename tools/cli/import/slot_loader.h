@@ -2,6 +2,7 @@
 
 #include "cli/import/cutover.h"
 #include "cli/import/job_sender.h"
+#include "cli/import/run_claims.h"
 
 namespace slotkv::cli {
 
@@ -10,10 +11,11 @@ class SlotLoader {
  public:
   // A zero `destination_id` leaves each slot with its owner. `sharing_count` loaders use the budget
   // of one shard. `cutover` is null unless the source is followed.
-  SlotLoader(ImportContext& context, TargetCluster& target, Cutover* cutover, SlotSet slots,
-             ShardId destination_id, size_t sharing_count)
+  SlotLoader(ImportContext& context, TargetCluster& target, const RunClaims& claims,
+             Cutover* cutover, SlotSet slots, ShardId destination_id, size_t sharing_count)
       : context_(context),
         target_(target),
+        claims_(claims),
         cutover_(cutover),
         pending_slots_(std::move(slots)),
         destination_id_(destination_id),
@@ -32,22 +34,20 @@ class SlotLoader {
   Result<JobPlan> plan_job();
   Status run_job(JobSender& job, const JobPlan& plan);
   Status follow_until_cutover(JobSender& job);
-  // Stores the drained offsets of the pending slots in the job history of the shard of `plan`,
-  // once, unless the origins store them. They precede the commits there, so the history evicts them
-  // first.
-  Status record_drained_offsets(const JobPlan& plan);
+  // Divides `slots` by source shard, if the source is followed.
+  std::vector<FinishedSlots> list_finished_parts(const SlotSet& slots) const;
   // Fails unless another job can succeed where `plan` has failed with `error`.
   Status prepare_recovery(const JobPlan& plan, JobRecovery recovery, const Error& error);
 
   ImportContext& context_;
   TargetCluster& target_;
+  const RunClaims& claims_;
   Cutover* cutover_;
   SlotSet pending_slots_;
   ShardId destination_id_;
   size_t sharing_count_;
 
-  ShardId recorded_shard_id_;            // The last shard that has stored the drained offsets.
-  uint64_t max_job_bytes_ = UINT64_MAX;  // Lowered when a job does not fit.
+  uint64_t max_job_bytes_ = UINT64_MAX;        // Lowered when a job does not fit.
   std::optional<MonotonicTime> failure_time_;  // Of the first failure since the last progress.
   std::atomic<bool> is_finished_ = false;
   std::atomic<bool> is_caught_up_ = false;

@@ -93,8 +93,6 @@ Result<SourceFile> SourceFile::open_file(const std::filesystem::path& path) {
     const size_t offset = text.rfind('@');
     return make_system_error(offset == std::string::npos ? text : "..." + text.substr(offset));
   }
-  file.identity_ = format_text("{} {} {}.{};", attributes.st_ino, attributes.st_size,
-                               attributes.st_mtim.tv_sec, attributes.st_mtim.tv_nsec);
   if (S_ISREG(attributes.st_mode)) {
     file.size_ = attributes.st_size;
     std::string& bytes = file.first_bytes_;

@@ -17,8 +17,6 @@ class SourceFile {
 
   const std::filesystem::path& get_path() const { return path_; }
   uint64_t get_size() const { return size_.value_or(0); }
-  // Changes if the file is replaced or modified.
-  const std::string& get_identity() const { return identity_; }
   // A digest of the bytes that have been read.
   std::string compute_content_digest() const;
   bool is_pipe() const { return !size_; }
@@ -46,7 +44,6 @@ class SourceFile {
   std::filesystem::path path_;
   FileDescriptor file_;
   std::optional<uint64_t> size_;  // A pipe has none, and can be read only once.
-  std::string identity_;
   std::string first_bytes_;
   uint64_t offset_ = 0;
   std::unique_ptr<XXH3_state_t> digest_state_ = std::make_unique<XXH3_state_t>();

@@ -130,15 +130,6 @@ Result<client::Reply> SourceNode::run_checked_command(const client::Command& com
   return reply;
 }
 
-void add_replication_hints(const std::string& info, SourceIdentity& identity) {
-  for (const char* name : {"master_replid", "master_replid2"}) {
-    const std::string_view id = client::find_info_field(info, name).value_or("");
-    if (id.find_first_not_of('0') != std::string_view::npos) {
-      identity.hints.emplace_back(id);
-    }
-  }
-}
-
 Result<SourceTopology> SourceNode::fetch_topology() {
   SLOTKV_ASSIGN_OR_RETURN(SourceTopology topology, fetch_unchecked_topology());
   const std::string run_id(client::find_info_field(topology.info, "run_id").value_or(""));
@@ -152,24 +143,16 @@ Result<SourceTopology> SourceNode::fetch_topology() {
 
 Result<SourceTopology> SourceNode::fetch_unchecked_topology() {
   SLOTKV_ASSIGN_OR_RETURN(const client::Reply info, run_checked_command({"INFO"}));
-  const std::string address = format_endpoint(endpoint_);
-  SourceTopology topology{.info = info.text, .identity = {.hints = {"address " + address}}};
-  SourceIdentity& identity = topology.identity;
+  SourceTopology topology{.info = info.text};
   if (client::find_info_field(info.text, "cluster_enabled") != "1") {
     topology.shards = {{endpoint_, {{kAllSlots}}}};
-    identity.job_name = client::find_info_field(info.text, "run_id").value_or(address);
-    identity.names = {identity.job_name};
-    add_replication_hints(info.text, identity);
     return topology;
   }
   SLOTKV_ASSIGN_OR_RETURN(topology.nodes, fetch_cluster_nodes());
-  std::ranges::transform(topology.nodes, std::back_inserter(identity.names),
-                         &SourceClusterNode::id);
   for (const SourceClusterNode& node : topology.nodes) {
     if (!node.slots.is_empty()) {
       topology.shards.push_back({node.endpoint, node.slots, node.id});
     }
-    identity.job_name = std::max(identity.job_name, node.id);
   }
   return topology;
 }
@@ -243,25 +226,6 @@ Result<SourceVersion> SourceNode::fetch_version() {
     return *version;
   }
   return Error{"the reply to INFO has no valid redis_version"};
-}
-
-std::vector<std::string> SourceNode::fetch_file_paths() {
-  const auto fetch_setting = [this](const char* name) {
-    const Result<client::Reply> reply = run_checked_command({"CONFIG", "GET", name});
-    return reply ? reply->get_field(name).text : std::string();
-  };
-  const std::filesystem::path directory = fetch_setting("dir");
-  if (directory.empty()) {
-    return {};
-  }
-  std::vector<std::string> paths{directory / fetch_setting("dbfilename")};
-  if (fetch_setting("appendonly") == "yes") {
-    const std::string file_name = fetch_setting("appendfilename");
-    const std::string subdirectory = fetch_setting("appenddirname");  // From version 7.0.
-    paths.push_back(subdirectory.empty() ? directory / file_name
-                                         : directory / subdirectory / (file_name + ".manifest"));
-  }
-  return paths;
 }
 
 Status SourceNode::pause_writes(std::chrono::milliseconds duration) {

@@ -2,7 +2,6 @@
 
 #include <optional>
 
-#include "cli/import/source_identity.h"
 #include "client/connection.h"
 #include "util/slot_set.h"
 
@@ -40,11 +39,7 @@ struct SourceTopology {
   std::vector<SourceShard> shards;       // A standalone server is one shard with every slot.
   std::vector<SourceClusterNode> nodes;  // The node itself comes first. Empty unless in a cluster.
   std::string info;                      // The reply to INFO.
-  SourceIdentity identity;
 };
-
-// Adds the replication IDs in `info`, a reply to INFO. Servers that have diverged can share one.
-void add_replication_hints(const std::string& info, SourceIdentity& identity);
 
 using SourceVersion = std::pair<int, int>;  // Major and minor. Valkey reports 7.2.
 std::optional<SourceVersion> parse_source_version(std::string_view text);
@@ -80,9 +75,6 @@ class SourceNode {
   // Whether this cluster node sends or receives slots in a way that CLUSTER NODES does not show.
   Result<bool> detect_atomic_migration();
   Result<SourceVersion> fetch_version();
-  // The paths of its RDB file and, if enabled, of its append-only file or that file's manifest.
-  // Returns none if CONFIG GET fails, as on managed servers.
-  std::vector<std::string> fetch_file_paths();
 
   // Starts or extends a pause. A server never shortens one.
   Status pause_writes(std::chrono::milliseconds duration);

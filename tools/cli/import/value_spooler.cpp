@@ -34,7 +34,6 @@ Status ValueSpooler::begin_value(const RdbKey& key, ValueType type) {
   key_ = key;
   slot_ = compute_slot(key.name);
   type_ = type;
-  last_element_deadline_.reset();
   if (!context_.slots.contains(slot_)) {
     return {};
   }
@@ -58,10 +57,6 @@ Status ValueSpooler::begin_value(const RdbKey& key, ValueType type) {
 }
 
 Status ValueSpooler::add_element(const RdbElement& element) {
-  if (is_selected(key_) && key_.name.size() <= kMaxKeyBytes) {
-    last_element_deadline_ =
-        std::max(last_element_deadline_.value_or(UnixTime{}), element.field_deadline);
-  }
   if (!is_spooling_) {
     return {};
   }
@@ -94,9 +89,6 @@ Status ValueSpooler::add_element(const RdbElement& element) {
 }
 
 Status ValueSpooler::end_value() {
-  if (const auto deadline = std::exchange(last_element_deadline_, std::nullopt)) {
-    context_.source_keys.add_key(slot_, key_.name, std::min(key_.deadline, *deadline));
-  }
   SLOTKV_RETURN_IF_ERROR(flush_elements());
   if (std::exchange(is_spooling_, false) && type_ != ValueType::kString &&
       key_.deadline != kNoDeadline) {
@@ -110,7 +102,6 @@ Status ValueSpooler::handle_unsupported(const RdbKey* key, std::string_view desc
   if (key == nullptr) {
     return context_.report_unsupported("the source", description);
   }
-  last_element_deadline_.reset();
   const Slot slot = compute_slot(key->name);
   if (!context_.slots.contains(slot) ||
       context_.options.keys.excludes_key(key->database_index, key->name)) {

@@ -51,8 +51,6 @@ class ValueSpooler final : public RdbHandler {
   RdbKey key_;
   Slot slot_;
   ValueType type_ = ValueType::kString;
-  // The last deadline of its elements. Unset unless it has one, and the target can store the key.
-  std::optional<UnixTime> last_element_deadline_;
   bool is_spooling_ = false;
   ByteBuffer arguments_;
   size_t argument_count_ = 0;

@@ -1,18 +1,22 @@
 // An import first spools and verifies the whole source, and only then opens jobs. So a truncated,
 // corrupt or unsupported source publishes nothing, however many jobs it would need.
 
+#include <random>
+
 #include "cli/cluster/selector.h"
 #include "cli/cluster/slot_groups.h"
 #include "cli/console.h"
 #include "cli/import/file_source.h"
 #include "cli/import/fit_report.h"
 #include "cli/import/group_placement.h"
+#include "cli/import/key_conflicts.h"
 #include "cli/import/progress_reporter.h"
 #include "cli/import/slot_loader.h"
 #include "cli/import/source_url.h"
 #include "cli/subcommands/subcommands.h"
 #include "client/stop_signal.h"
 #include "runtime/socket/tcp_socket.h"
+#include "util/slot_filter.h"
 
 namespace slotkv::cli {
 namespace {
@@ -22,7 +26,8 @@ class Importer {
   Importer(ClusterClient& cluster, const ImportOptions& options)
       : cluster_(cluster),
         options_(options),
-        context_{options, cluster.get_timeout(), options.slots} {}
+        context_{options, cluster.get_timeout(), options.slots},
+        target_(cluster) {}
 
   Status import_source() {
     const MonotonicTime start_time = read_monotonic_clock();
@@ -30,24 +35,37 @@ class Importer {
       SLOTKV_ASSIGN_OR_RETURN(destination_id_,
                               select_shard(cluster_, options_.target_shard_selector));
     }
-    // A source has an identity only once it has answered, and another run can publish meanwhile.
-    SLOTKV_ASSIGN_OR_RETURN(initial_history_, wait_for_import_history(cluster_, options_.slots));
     const bool reads_files = std::ranges::none_of(options_.sources, is_url);
     SLOTKV_RETURN_IF_ERROR(reads_files ? open_files() : discover_servers());
-    if (!reads_files) {
-      SLOTKV_RETURN_IF_ERROR(plan_import(topology_.identity));
-    }
     SLOTKV_RETURN_IF_ERROR(context_.spool.open_file(options_.spool_directory));
 
     client::install_stop_signal_handler();
+    std::random_device random;
+    const uint64_t run_id = std::uniform_int_distribution<uint64_t>(1, INT64_MAX)(random);
+    claims_.emplace(
+        target_, context_.tasks, context_.timeout,
+        make_run_request(options_, source_location_, destination_id_, run_id,
+                         std::chrono::floor<Milliseconds>(std::chrono::system_clock::now())));
+    if (const Status status = copy_slots(); !status) {
+      claims_->release_claims(options_.slots);
+      return status;
+    }
+    if (options_.is_dry_run) {
+      return {};
+    }
+    print_summary(read_monotonic_clock() - start_time);
+    return restore_groups(/*pinned_slots=*/{});
+  }
+
+ private:
+  Status copy_slots() {
+    SLOTKV_RETURN_IF_ERROR(plan_import());
     Status status = spool_source();
-    if (reads_files && status) {
-      SLOTKV_RETURN_IF_ERROR(context_.tasks.join_tasks());
-      SLOTKV_RETURN_IF_ERROR(
-          plan_import(identify_file_sources(file_sources_, options_.replaces_keys)));
+    if (status) {
+      status = skip_finished_slots();
     }
     if (status) {
-      status = check_earlier_runs();
+      status = check_conflicts();
     }
     if (options_.is_dry_run) {
       context_.tasks.report_status(status);
@@ -65,19 +83,31 @@ class Importer {
       context_.conflicts.print_report();
       return outcome.get_error();
     }
-    print_summary(read_monotonic_clock() - start_time);
-    return restore_groups(/*pinned_slots=*/{});
+    return {};
   }
 
- private:
-  Status plan_import(const SourceIdentity& source_identity) {
-    SLOTKV_RETURN_IF_ERROR(skip_finished_slots(source_identity));
+  Status plan_import() {
+    SLOTKV_RETURN_IF_ERROR(claims_->claim_slots(options_.slots, options_.is_dry_run));
+    const RunPlan& plan = claims_->get_plan();
+    // An earlier run may have stopped before adding the groups of the slots that it has finished.
+    if (!options_.is_dry_run) {
+      SLOTKV_RETURN_IF_ERROR(restore_groups(/*pinned_slots=*/plan.pending_slots));
+    }
+    // Only --follow can verify that the source has not changed since.
+    if (plan.pending_slots.is_empty() && !options_.follows_source) {
+      return make_error(
+          "nothing was copied, because an earlier run has finished all {} slots. --restart --merge "
+          "copies the keys that the target lacks, and --restart --replace also overwrites its "
+          "keys. "
+          "Neither deletes a key: for an exact copy, empty those slots first",
+          options_.slots.count_slots());
+    }
     create_readers();
     if (options_.follows_source) {
+      context_.slots = plan.pending_slots;
       cutover_.emplace(options_, readers_, SourceMembers(context_, topology_, source_options_),
-                       earlier_runs_.finished);
+                       list_finished_slots(plan));
       SLOTKV_RETURN_IF_ERROR(cutover_->verify_source());
-      SLOTKV_RETURN_IF_ERROR(check_no_earlier_copy());
       warn_of_unselected_fenced_slots();
     }
     SLOTKV_RETURN_IF_ERROR(find_moving_groups());
@@ -96,6 +126,12 @@ class Importer {
         ++file_count_;
       }
     }
+    for (const std::string& path : options_.sources) {
+      std::error_code ignored;
+      source_location_ +=
+          (source_location_.empty() ? "" : " ") +
+          (std::filesystem::absolute(path, ignored) / "").lexically_normal().parent_path().string();
+    }
     return select_backup_groups(listing.slot_groups);
   }
 
@@ -106,22 +142,13 @@ class Importer {
     SLOTKV_ASSIGN_OR_RETURN(SourceNode seed, SourceNode::parse_url(options_.sources.front(),
                                                                    options_.source_credentials));
     source_options_ = seed.get_options();
+    source_location_ = format_endpoint(seed.get_endpoint());
     SLOTKV_ASSIGN_OR_RETURN(topology_, seed.fetch_topology());
 
     SlotSet unowned_slots = options_.slots;
     for (const SourceShard& shard : topology_.shards) {
       unowned_slots.erase_set(shard.slots);
-      if (!shard.slots.overlaps(options_.slots)) {
-        continue;
-      }
-      SourceNode primary(shard.endpoint, source_options_);
-      if (!topology_.nodes.empty()) {
-        SLOTKV_ASSIGN_OR_RETURN(const client::Reply info, primary.run_checked_command({"INFO"}));
-        add_replication_hints(info.text, topology_.identity);
-      }
-      add_file_hints(primary);
     }
-    add_replica_file_hints();
     if (!unowned_slots.is_empty()) {
       return make_error("no node of the source owns slots {}. Select the others with --slots",
                         sanitize_text(format_slot_set(unowned_slots)));
@@ -129,27 +156,7 @@ class Importer {
     return {};
   }
 
-  // An append-only file has no replication ID, nor has an RDB file saved without a backlog.
-  void add_file_hints(SourceNode& node) {
-    for (const std::string& path : node.fetch_file_paths()) {
-      topology_.identity.file_hints.push_back(make_path_hint(path));
-    }
-  }
-
-  void add_replica_file_hints() {
-    client::ConnectionOptions replica_options = source_options_;
-    replica_options.reply_timeout = kReplicaReplyTimeout;
-    for (const SourceClusterNode& node : topology_.nodes) {
-      if (std::ranges::any_of(topology_.shards, [&](const SourceShard& shard) {
-            return node.may_replicate(shard) && shard.slots.overlaps(options_.slots);
-          })) {
-        SourceNode replica(node.endpoint, replica_options);
-        add_file_hints(replica);
-      }
-    }
-  }
-
-  // As with keys, the target's own groups win.
+  // The target's own groups win.
   Status select_backup_groups(const std::vector<SlotGroup>& backup_groups) {
     if (backup_groups.empty()) {
       return {};
@@ -192,135 +199,69 @@ class Importer {
   Status restore_groups_before_keys() {
     if (!missing_groups_.empty() && !destination_id_) {
       SLOTKV_RETURN_IF_ERROR(restore_groups(reserved_slots_));
-      SLOTKV_ASSIGN_OR_RETURN(slots_by_owner_, target_->group_by_owner(context_.slots));
+      SLOTKV_ASSIGN_OR_RETURN(slots_by_owner_, target_.group_by_owner(context_.slots));
     }
     return {};
   }
 
-  Status skip_finished_slots(const SourceIdentity& source_identity) {
-    target_.emplace(cluster_, RunIdentity(source_identity, destination_id_.value, options_),
-                    options_.is_dry_run);
-    SLOTKV_ASSIGN_OR_RETURN(
-        earlier_runs_, target_->resolve_earlier_runs(options_, std::exchange(initial_history_, {}),
-                                                     context_.tasks));
-    for (const FinishedSlots& finished : earlier_runs_.finished) {
-      context_.slots.erase_set(finished.slots);
-      for (const Slot slot : finished.slots.list_slots()) {
-        context_.spool.clear_slot(slot);  // Files have been spooled by now.
+  // Without --follow, the finished slots have been spooled too, to detect changes of the source.
+  Status skip_finished_slots() {
+    const RunPlan& plan = claims_->get_plan();
+    const uint64_t digest =
+        readers_.empty() ? compute_content_digest(file_sources_) : context_.spool.compute_digest();
+    claims_->set_content_digest(digest);
+    SlotSet skipped_slots = options_.slots;
+    skipped_slots.erase_set(plan.pending_slots);
+    if (skipped_slots.is_empty()) {
+      return {};
+    }
+    if (!options_.follows_source) {
+      SLOTKV_ASSIGN_OR_RETURN(const SlotSet changed_slots,
+                              find_changed_slots(claims_->get_request(), plan, digest));
+      if (!changed_slots.is_empty()) {
+        print_warning(
+            "the source's content or --slots has changed since slots {} were imported. They keep "
+            "the earlier content",
+            sanitize_text(format_slot_set(changed_slots)));
       }
     }
-    // An earlier run may have stopped before adding the groups of the slots that it has finished.
-    if (!options_.is_dry_run) {
-      SLOTKV_RETURN_IF_ERROR(restore_groups(/*pinned_slots=*/context_.slots));
-    }
-    // Advice that omits finished slots has to wait for check_earlier_runs.
-    if (!earlier_runs_.uncertain_slots.is_empty() &&
-        (options_.follows_source || context_.slots == options_.slots)) {
-      return describe_uncertain_slots(earlier_runs_);
-    }
-    // Only --follow can verify that the source has not changed since.
-    if (context_.slots.is_empty() && !options_.follows_source) {
-      return make_error(
-          "nothing was copied, because an earlier run has finished all {} slots. Add --restart to "
-          "copy the keys that the target lacks, or --restart --replace to also overwrite its keys. "
-          "Neither deletes a key: for an exact copy, empty those slots first",
-          options_.slots.count_slots());
-    }
-    return {};
-  }
-
-  // The part of the decision about earlier runs that needs the source's keys.
-  Status check_earlier_runs() {
-    EarlierRuns& runs = earlier_runs_;
-    // Any earlier source may be this one under another identity. --follow has a stricter rule.
-    if (options_.replaces_keys && !options_.follows_source &&
-        !context_.find_spooled_slots(runs.slots_with_imported_keys).is_empty()) {
-      runs.uncertain_slots.insert_set(context_.slots);
-      runs.uncertainty_cause =
-          "--replace would overwrite keys in slots that an import may already have "
-          "published, possibly from this source";
-    }
-    const auto has_persistent_key = [this](Slot slot, const std::vector<client::Reply>& names) {
-      return !options_.follows_source && std::ranges::any_of(readers_, [&](ShardReader& reader) {
-        return reader.get_shard().slots.contains(slot) && reader.has_persistent_key(names);
-      });
-    };
-    // Clients and an operator who undoes a run both delete keys one by one. In the run's other
-    // slots, a key with a name of the source may have been written since.
-    for (const PublishedSlots& published : runs.published) {
-      SLOTKV_ASSIGN_OR_RETURN(const SlotSet emptied_slots,
-                              target_->find_emptied_slots(published, context_.source_keys,
-                                                          has_persistent_key, context_.tasks));
-      if (!emptied_slots.is_empty()) {
-        runs.uncertain_slots.insert_set(published.slots);
-        runs.uncertainty_cause = format_text("the target lacks the source's keys in slots {}",
-                                             sanitize_text(format_slot_set(emptied_slots)));
-      }
-    }
-    if (!runs.uncertain_slots.is_empty()) {
-      return describe_uncertain_slots(runs);
-    }
-    if (context_.slots != options_.slots) {
+    print_warning(
+        "skipping {} slots ({}) that an earlier run has finished. Later writes to them on the "
+        "source {}. --restart imports them again",
+        skipped_slots.count_slots(), sanitize_text(format_slot_set(skipped_slots)),
+        options_.follows_source ? "fail this run" : "are not copied");
+    SLOTKV_ASSIGN_OR_RETURN(const TargetRecords records, claims_->fetch_records(skipped_slots));
+    SlotSet emptied_slots = records.imports.imported_slots;
+    emptied_slots.erase_set(records.populated_slots);
+    if (!emptied_slots.is_empty()) {
       print_warning(
-          "skipping {} slots that an earlier run has finished. Later writes to them on the source "
-          "{}. --restart imports them again",
-          options_.slots.count_slots() - context_.slots.count_slots(),
-          options_.follows_source ? "fail this run" : "are not copied");
+          "the imported keys of the skipped slots {} have all expired or been deleted in the "
+          "target",
+          sanitize_text(format_slot_set(emptied_slots)));
+    }
+    if (!options_.follows_source) {
+      context_.slots = plan.pending_slots;
+      for (const Slot slot : skipped_slots.list_slots()) {
+        context_.spool.clear_slot(slot);
+      }
     }
     return {};
   }
 
-  Error describe_uncertain_slots(const EarlierRuns& runs) const {
-    const std::string problem = format_text(
-        "nothing was copied, because it is uncertain whether slots {} have the data of an earlier "
-        "run: {}",
-        sanitize_text(format_slot_set(runs.uncertain_slots)), runs.uncertainty_cause);
-    // A cut-over verifies no slot that --slots omits.
-    if (options_.follows_source) {
-      return make_error(
-          "{}. Unless clients have already moved to the target, delete the keys of all imported "
-          "slots there and add --restart",
-          problem);
-    }
-    SlotSet unfinished_slots = context_.slots;
-    unfinished_slots.erase_set(runs.uncertain_slots);
-    SlotSet restart_slots = context_.slots;
-    restart_slots.insert_set(runs.uncertain_slots);
-    const bool restarts_all_slots = restart_slots == options_.slots;
-    return make_error(
-        "{}. Add --restart{} to import them again, which also revives keys that clients have "
-        "deleted{}{}",
-        problem, restarts_all_slots ? "" : " --slots " + format_slot_set(restart_slots),
-        unfinished_slots.is_empty() ? ""
-                                    : ". To import only the unfinished slots, use --slots " +
-                                          format_slot_set(unfinished_slots),
-        restarts_all_slots && unfinished_slots.is_empty() ? "" : ". Omit any other --slots");
-  }
-
-  // A key of an earlier copy would hide the source's later write or, even with --replace, survive
-  // its deletion there. Only finished slots have the drained offsets that exclude both.
-  Status check_no_earlier_copy() {
-    if (options_.merges_imports) {
+  Status check_conflicts() {
+    if (options_.replaces_keys || options_.merges_imports) {
       return {};
     }
-    SLOTKV_ASSIGN_OR_RETURN(const SlotSet slots,
-                            target_->fetch_slots_with_imported_keys(context_.slots));
-    if (slots.is_empty()) {
-      return {};
-    }
-    return make_error(
-        "{} slots of the target ({}) may hold stale keys of an earlier import. To resume that "
-        "import, repeat its options without --restart. Otherwise delete the keys of all imported "
-        "slots, or add --merge if none of them came from this source",
-        slots.count_slots(), sanitize_text(format_slot_set(slots)));
+    SLOTKV_ASSIGN_OR_RETURN(const TargetRecords records, claims_->fetch_records(context_.slots));
+    return check_no_key_conflicts(context_, target_, records.populated_slots);
   }
 
-  // The source shards whose slots are all finished are read too, for check_earlier_runs. A cut-over
-  // also pauses and follows them.
+  // A cut-over also pauses and follows the source shards whose slots are all finished.
   void create_readers() {
     for (const SourceShard& shard : topology_.shards) {
       if (shard.slots.overlaps(options_.slots)) {
         read_shards_.push_back(shard);
+        context_.followed_shard_slots.push_back(shard.slots);
         readers_.emplace_back(context_, shard, read_shards_, source_options_);
       }
     }
@@ -336,7 +277,7 @@ class Importer {
         context_.moving_groups.push_back({group.name, group.slots});
       }
     }
-    return check_moves_whole_groups(context_.moving_groups, context_.slots);
+    return check_moves_whole_groups(context_.moving_groups, claims_->get_plan().pending_slots);
   }
 
   void warn_of_unselected_fenced_slots() const {
@@ -360,8 +301,8 @@ class Importer {
 
   // A shard that does not answer is left to its loader, which retries.
   Status inspect_target() {
-    SLOTKV_ASSIGN_OR_RETURN(slots_by_owner_, target_->group_by_owner(context_.slots));
-    uint64_t key_count = 0;
+    SLOTKV_ASSIGN_OR_RETURN(slots_by_owner_,
+                            target_.group_by_owner(claims_->get_plan().pending_slots));
     for (const auto& [owner_id, slots] : slots_by_owner_) {
       const Result<NodeState> state = cluster_.fetch_primary_state(owner_id);
       if (!state) {
@@ -371,12 +312,7 @@ class Importer {
         return make_error("slots {} are reserved, and cannot move until they are imported",
                           sanitize_text(format_slot_set(state->reserved_slots)));
       }
-      key_count += state->key_count;
       reserved_slots_.insert_set(state->reserved_slots);
-    }
-    if (key_count > 0 && !options_.replaces_keys) {
-      print_line("The target shards have {} keys, which win over imported ones without --replace",
-                 key_count);
     }
     return {};
   }
@@ -430,44 +366,24 @@ class Importer {
     return {};
   }
 
-  void set_witnesses() {
-    constexpr size_t kMaxUndividedBytes = 4 * kKiB;
-    const SlotWitnesses witnesses = context_.source_keys.make_witnesses(context_.slots);
-    target_->set_witnesses(witnesses);
-    // Otherwise the origins of repeated resumptions would displace that of the first run.
-    if (context_.slots != options_.slots && witnesses.encode_bytes().size() > kMaxUndividedBytes) {
-      const auto loader_slots = slots_by_owner_ | std::views::values;
-      target_->set_witness_bands(plan_witness_bands({loader_slots.begin(), loader_slots.end()}));
-    }
-  }
-
   Status load_spool() {
-    // The first PSYNC of a server changes its replication ID.
-    for (const ShardReader& reader : readers_) {
-      if (!reader.get_replication_id().empty()) {
-        target_->add_source_hint(reader.get_replication_id());
-      }
-    }
-    // No other source can change between runs: the content identifies files, and --follow verifies
-    // offsets.
-    if (!readers_.empty() && !options_.follows_source) {
-      set_witnesses();
-    }
     SLOTKV_RETURN_IF_ERROR(restore_groups_before_keys());
     for (const auto& [owner_id, slots] : slots_by_owner_) {
       SlotLoader& loader =
-          loaders_.emplace_back(context_, *target_, cutover_ ? &*cutover_ : nullptr, slots,
+          loaders_.emplace_back(context_, target_, *claims_, cutover_ ? &*cutover_ : nullptr, slots,
                                 destination_id_, destination_id_ ? slots_by_owner_.size() : 1);
       context_.tasks.start_task([&loader] { return loader.load_slots(); });
     }
     ProgressReporter progress(context_);
     if (cutover_) {
       SLOTKV_RETURN_IF_ERROR(wait_for_cutover(progress));
-      SLOTKV_RETURN_IF_ERROR(check_no_earlier_copy());
+      // A run that fails from the pause on can leave its source fenced.
+      SLOTKV_RETURN_IF_ERROR(check_conflicts());
+      SLOTKV_RETURN_IF_ERROR(claims_->verify_claims(context_.slots));
       SLOTKV_RETURN_IF_ERROR(cutover_->pause_and_drain());
     }
     SLOTKV_RETURN_IF_ERROR(wait_for_loaders(progress, &SlotLoader::is_finished));
-    SLOTKV_RETURN_IF_ERROR(target_->verify_origins());
+    SLOTKV_RETURN_IF_ERROR(claims_->verify_records(options_.slots));
     return cutover_ ? cutover_->finish_cutover() : Status{};
   }
 
@@ -517,7 +433,10 @@ class Importer {
   ClusterClient& cluster_;
   const ImportOptions& options_;
   ImportContext context_;
+  TargetCluster target_;
+  std::optional<RunClaims> claims_;
 
+  std::string source_location_;  // Its address or its paths.
   std::vector<FileSource> file_sources_;
   size_t file_count_ = 0;
   uint64_t file_bytes_ = 0;
@@ -527,12 +446,9 @@ class Importer {
   std::deque<ShardReader> readers_;
   std::atomic<size_t> pending_snapshot_count_ = 0;
   std::atomic<bool> should_stop_following_ = false;
-  std::optional<ImportHistory> initial_history_;  // Until plan_import.
-  EarlierRuns earlier_runs_;
   std::optional<Cutover> cutover_;
 
   ShardId destination_id_;
-  std::optional<TargetCluster> target_;
   std::map<ShardId, SlotSet> slots_by_owner_;
   SlotSet reserved_slots_;
   std::vector<SlotGroup> missing_groups_;  // Those of a backup that the target does not have yet.

@@ -1,0 +1,56 @@
+# Import records
+
+## Problem
+
+In 0.3.0, `slotkv import` decided by itself whether a run repeated an earlier one. It compared aliases of the source (run IDs, node IDs,
+replication IDs, paths), job histories and sampled keys, in about 1,800 lines. An operator's `DEL` equals a client's, and a server equals its own
+file only by guess, so each threshold traded a loss for a refusal. Six known issues came from it, and the last fix made concurrent
+`--follow --merge` runs fail with their sources fenced. A key that the target already had was dropped with exit status 0.
+
+## Decision
+
+Each slot has a bounded record of runs, each `claimed` or `done`. A run claims before it reads its source, and the owner publishes only under the claim.
+A run that meets a record needs `--resume` or `--restart`. `tools/cli/import/run_planner.cpp` holds every decision, without I/O.
+
+## Options
+
+| Option | Why not |
+|---|---|
+| A mandatory `--name` | Every first import would need a new flag, and reusing a name after a rehearsal would skip slots silently |
+| One run per record | Of concurrent merges, the last commit erases the others' progress, so an interrupted one cannot resume, and a second run of the same source is not detected |
+| Claiming after the source is read | The claim must then prove that nothing was published since the start, which needs history. A run that takes over can lose on one shard after winning another, so both fail |
+| A digest compare-and-set in the commit, as in 0.3.0 | Each commit of one merge rolls back the staged job of every other, during their pauses. A job with two owners has no single digest |
+| One control record for each slot | A commit would write up to 16,384 records. Runs with slot sets take a few hundred bytes for a shard |
+| A content digest for each slot or job | It names the changed slots, but no two slots would share a stored run. One digest for the run only reports that the source has changed |
+
+Two runs with `--restart` can claim shards in an interleaved order. Each has a priority (one more than the greatest sequence that it saw, then its ID), and no claim displaces
+a greater one. So the greatest wins every shard. Without a flag, the ascending order of the claims decides at the first common shard.
+
+Claiming first has a cost: a run that is killed before any commit leaves claims, and the next needs a flag. A run that fails in any other way restores what it displaced.
+
+The address or path of the source is compared only to refuse (`--resume` with another source and other content) and to let merges coexist. It never causes a skip.
+
+## Conflicts
+
+Checking only in the commit would fail a run halfway, or a cut-over behind its fence. Checking only in the CLI would miss keys that clients create later. Both run.
+The CLI sends `EXISTS` only for slots that have keys on both sides. The commit reads the rejected table of the prepared merge, so a large job without conflicts
+adds no blocking pass. A pull checks at the seal, since a prepared job cannot roll back.
+
+## Fingerprints stay
+
+Raw jobs promise that an ID never applies twice to a slot, for any number of IDs and without the loader stating what it expects. A bounded record cannot answer that for an ID
+that it has displaced. Requiring `RUN` would break every loader written for 0.3.0, and would serialize the thousands of concurrent raw jobs on shared slots. So the
+fingerprints and `IMPORT FORGET` remain, for raw jobs only: the CLI no longer reads them.
+
+## Earlier formats
+
+Origins, fingerprints and listed commits become the legacy run. Format version 1 could lose every trace of a commit, by eviction or by a migration. A shard on which either may have
+happened marks all its slots. Marking every upgraded shard would be simpler, but would ask for `--restart` on clusters that never imported or moved a slot.
+
+## Commits during a mass expiry
+
+With `expired` events on, a commit has three duties: it is one log entry, it announces each expired served key that it replaces before the new value is visible, and it announces no staged
+key that expired unseen. Events leave only as fast as subscribers read them. If more keys are replaced than one entry may announce, the commit must wait, drop events or
+disconnect subscribers. It waits. A pull cannot wait, because its slots are served by no shard meanwhile. Finding the replaced keys takes one lookup for each key of the smaller side,
+about 1 s at 2 million. The CLI's jobs of at most 32 MiB stay far below that, except for the first job of `--follow`. An incremental search would have to track a set that grows with the clock, inside the prepared merge.
+Neither case loses data or answers wrongly, so both are listed as limits in `docs/transfers.md`.
