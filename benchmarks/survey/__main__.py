@@ -27,6 +27,7 @@ from benchmarks.survey import (
     pubsub_cases,
     request_cases,
     size_cases,
+    stream_cases,
 )
 from benchmarks.survey.report import Results, format_results, format_summary
 from benchmarks.survey.shard import KEY, Sample, Shard
@@ -47,6 +48,7 @@ GROUPS = {
     "bitmaps": bitmap_cases.survey_bitmaps,
     "hyperloglogs": bitmap_cases.survey_hyperloglogs,
     "field-ttls": field_ttl_cases.survey_field_ttls,
+    "streams": stream_cases.survey_streams,
     "pubsub": pubsub_cases.survey_pubsub,
     "blocking": blocking_cases.survey_blocking,
     "expiry": size_cases.survey_expiry,

@@ -1,15 +1,12 @@
 """Cases with blocking commands. A peer has no proxy, so it runs the proxied cases directly."""
 
-import os
 import statistics
 import time
 from collections.abc import Iterator
 from contextlib import ExitStack
-from dataclasses import replace
 
 from benchmarks.clusters import HOST, wait_until
-from benchmarks.proxies import run_proxies
-from benchmarks.survey.shard import RANDOM, Load, Sample, Shard
+from benchmarks.survey.shard import RANDOM, Load, Sample, Shard, measure_direct_and_proxied
 from checker.resp import Client
 
 WAKE_COUNT = 2000
@@ -74,14 +71,4 @@ def measure_cases(shard: Shard, port: int, label: str) -> Iterator[Sample]:
 
 
 def survey_blocking(shard: Shard) -> Iterator[Sample]:
-    yield from measure_cases(shard, shard.find_primary(), "Direct")
-    if shard.is_peer:
-        yield from measure_cases(shard, shard.find_primary(), "Proxied")
-        return
-    # The proxy shares the core of a replica, and its CPU time counts.
-    cores = os.sched_getaffinity(shard.cluster.get_process_id(shard.find_replica()))
-    with run_proxies(shard.program_directory, shard.cluster, 1, cores) as [proxy]:
-        port = int(proxy.address.rpartition(":")[2])
-        yield from measure_cases(
-            replace(shard, proxy_process_ids=[proxy.process_id]), port, "Proxied"
-        )
+    return measure_direct_and_proxied(shard, measure_cases)

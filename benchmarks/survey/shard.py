@@ -2,15 +2,17 @@
 
 import csv
 import math
+import os
 import subprocess
 import sys
 import time
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from contextlib import ExitStack
-from dataclasses import dataclass, field
+from dataclasses import dataclass, field, replace
 from pathlib import Path
 
 from benchmarks.clusters import HOST, BenchmarkError, LocalCluster, run_program, wait_until
+from benchmarks.proxies import run_proxies
 from checker.resp import Client, Reply, ReplyError
 
 RANDOM = "__rand_int__"  # valkey-benchmark replaces it with 12 digits.
@@ -159,3 +161,20 @@ def measure_command(case: str, port: int, command: str) -> Sample:
         print(f"'{command}' failed after {elapsed_ms:.0f} ms: {reply_prefix!r}", file=sys.stderr)
         return Sample(case, "ms", math.inf)
     return Sample(case, "ms", elapsed_ms)
+
+
+def measure_direct_and_proxied(
+    shard: Shard, measure_cases: Callable[[Shard, int, str], Iterator[Sample]]
+) -> Iterator[Sample]:
+    """Calls `measure_cases` with a port and its label. A peer has no proxy, so it runs twice."""
+    yield from measure_cases(shard, shard.find_primary(), "Direct")
+    if shard.is_peer:
+        yield from measure_cases(shard, shard.find_primary(), "Proxied")
+        return
+    # The proxy shares the core of a replica, and its CPU time counts.
+    cores = os.sched_getaffinity(shard.cluster.get_process_id(shard.find_replica()))
+    with run_proxies(shard.program_directory, shard.cluster, 1, cores) as [proxy]:
+        port = int(proxy.address.rpartition(":")[2])
+        yield from measure_cases(
+            replace(shard, proxy_process_ids=[proxy.process_id]), port, "Proxied"
+        )

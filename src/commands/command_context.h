@@ -37,6 +37,8 @@ struct ReadContext : CommandContext {
 
 struct WriteContext : CommandContext {
   KeyWriter& writer;  // Addresses a staging area when the command is part of an import.
+  // The command comes from the log or the replication stream of another server, which accepted it.
+  bool is_replay = false;
 };
 
 }  // namespace slotkv

@@ -15,6 +15,9 @@ inline constexpr std::string_view kNegativeCountError =
     "ERR value is out of range, must be positive";
 inline constexpr std::string_view kKeyCountError = "ERR numkeys should be greater than 0";
 inline constexpr std::string_view kNoSuchKeyError = "ERR no such key";
+inline constexpr std::string_view kGroupKeyError =
+    "ERR The XGROUP subcommand requires the key to exist. Note that for CREATE you may want to use "
+    "the MKSTREAM option to create an empty stream automatically.";
 inline constexpr std::string_view kWrongTypeError =
     "WRONGTYPE Operation against a key holding the wrong kind of value";
 

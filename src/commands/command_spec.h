@@ -74,6 +74,9 @@ struct KeyPositions {
   bool has_store_option = false;  // The last STORE option of SORT names one more key.
   // Argument `first` is a cursor, which routes the command as a key only if it has a hash tag.
   bool is_cursor = false;
+  // The keys are the first half of the arguments after the STREAMS option of XREAD, which is at or
+  // after `first`. If the options are invalid, the handler gets no keys and must fail.
+  bool follows_streams_option = false;
 };
 
 // One row of the command table.

@@ -117,11 +117,30 @@ const CommandSpec* find_subcommand(const CommandNameIndex::Bucket& container,
   return nullptr;
 }
 
+// Returns the keys of XREAD or XREADGROUP.
+[[gnu::noinline]] Arguments find_stream_keys(Arguments arguments) {
+  for (size_t index = 1; index < arguments.size(); ++index) {
+    const std::string_view option = arguments[index];
+    if (equals_ignoring_case(option, "streams")) {
+      const Arguments operands = arguments.subspan(index + 1);
+      return operands.first(operands.size() % 2 == 0 ? operands.size() / 2 : 0);
+    }
+    if (!equals_ignoring_case(option, "noack")) {
+      index += equals_ignoring_case(option, "group") ? 2 : 1;
+    }
+  }
+  return {};
+}
+
 // Calls `visit_key` with each key among `arguments`, whose count the command accepts.
 template <typename Visitor>
 void visit_keys(const KeyPositions& positions, Arguments arguments, Visitor visit_key) {
   if (positions.first == 0 ||
       (positions.is_cursor && arguments[positions.first].find('{') == std::string_view::npos)) {
+    return;
+  }
+  if (positions.follows_streams_option) [[unlikely]] {
+    std::ranges::for_each(find_stream_keys(arguments), visit_key);
     return;
   }
   size_t first = positions.first;

@@ -6,9 +6,8 @@
 namespace slotkv {
 namespace {
 
-// These three classes are accepted, and have no events.
+// These classes are accepted, and have no events.
 constexpr KeyEventFlags kEvictedEvents = 1 << 11;
-constexpr KeyEventFlags kStreamEvents = 1 << 12;
 constexpr KeyEventFlags kModuleEvents = 1 << 13;
 
 struct FlagLetter {

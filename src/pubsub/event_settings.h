@@ -21,8 +21,8 @@ std::string format_event_flags(KeyEventFlags flags);
 
 // Returns the classes of the events for which `flags` publishes anything.
 inline KeyEventFlags get_published_classes(KeyEventFlags flags) {
-  return (flags & (kKeyspaceChannels | kKeyeventChannels)) != 0 ? flags & (kKeyspaceChannels - 1)
-                                                                : 0;
+  constexpr KeyEventFlags kClassesWithEvents = (kKeyspaceChannels - 1) | kStreamEvents;
+  return (flags & (kKeyspaceChannels | kKeyeventChannels)) != 0 ? flags & kClassesWithEvents : 0;
 }
 
 // Calls `visitor` with each message that `flags` publishes for the notification `effect`.

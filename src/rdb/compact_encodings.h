@@ -5,7 +5,12 @@
 #include <functional>
 #include <string_view>
 
+#include "storage/table/entry.h"
+
 namespace slotkv {
+
+// Leaves space for the framing and the neighbors of an element of the maximum size.
+inline constexpr size_t kMaxRdbContainerBytes = 2 * kMaxValueBytes;
 
 using CompactItemVisitor = std::function<void(std::string_view)>;
 

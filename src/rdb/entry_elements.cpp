@@ -1,5 +1,7 @@
 #include "rdb/entry_elements.h"
 
+#include "rdb/stream_parts.h"
+
 namespace slotkv {
 
 bool insert_rdb_element(KeyWriter& writer, const SlotKey& key, ValueType type,
@@ -12,6 +14,8 @@ bool insert_rdb_element(KeyWriter& writer, const SlotKey& key, ValueType type,
       return writer.add_set_member(key, element.text);
     case ValueType::kSortedSet:  // The addition converts -0 to 0, as ZADD does.
       return writer.set_sorted_set_score(key, element.text, element.score + 0.0);
+    case ValueType::kStream:
+      return restore_stream_part(writer, key, element.text);
     case ValueType::kList:
       writer.insert_list_item(key, index, element.text);
       break;
@@ -36,6 +40,8 @@ void visit_rdb_elements(const Entry& entry, const RdbElementVisitor& visitor) {
       return entry.get_sorted_set().visit_members(
           0, entry.get_sorted_set().count_members(), VisitOrder::kAscending,
           [&](ScoredMember member) { visitor({.text = member.name, .score = member.score}); });
+    case ValueType::kStream:
+      return visit_stream_parts(StreamView(entry), visitor);
     case ValueType::kList:
       entry.get_list().visit_items(0, entry.get_list().count_items(), VisitOrder::kAscending,
                                    [&](std::string_view item) {

@@ -13,6 +13,7 @@ namespace slotkv {
 // slotkv writes only plain encodings, so Redis 5.0 and every later server load its output.
 // Field deadlines need kValkeyRdbVersion instead.
 inline constexpr uint16_t kWrittenRdbVersion = 9;
+inline constexpr uint16_t kStreamRdbVersion = 11;  // For streams. Redis 7.2 and Valkey load it.
 inline constexpr uint16_t kMinRdbVersion = 1;
 inline constexpr uint16_t kMinChecksummedRdbVersion = 5;
 inline constexpr uint16_t kMaxRedisRdbVersion = 17;  // Redis 8.12.
@@ -89,9 +90,9 @@ inline constexpr uint8_t kRdbLength64Bits = 0x81;
 
 // A whole string, or one element of a collection. No part exceeds kMaxValueBytes.
 struct RdbElement {
-  std::string_view text;                  // The string, field name, member or list item.
-  std::string_view field_value;           // In a hash.
-  double score = 0;                       // In a sorted set. Never NaN.
+  std::string_view text;         // The string, field name, member, list item or stream part.
+  std::string_view field_value;  // In a hash.
+  double score = 0;              // In a sorted set. Never NaN.
   UnixTime field_deadline = kNoDeadline;  // In a hash. After the epoch.
 };
 

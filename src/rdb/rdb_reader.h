@@ -24,7 +24,7 @@ class RdbHandler {
   virtual Status add_element(const RdbElement& element) = 0;
   virtual Status end_value() = 0;
 
-  // Reports data that slotkv cannot store. `description` is a noun phrase, such as "a stream".
+  // Reports data that slotkv cannot store. `description` is a noun phrase, such as "an array".
   // `key` is null for data outside the keyspace. Success skips the data.
   virtual Status handle_unsupported(const RdbKey* key, std::string_view description) = 0;
 

@@ -1,7 +1,8 @@
 #include "rdb/rdb_writer.h"
 
 #include "rdb/crc64.h"
-#include "rdb/rdb_format.h"
+#include "rdb/rdb_output.h"
+#include "rdb/stream_encoder.h"
 #include "util/text.h"
 
 namespace slotkv {
@@ -9,32 +10,19 @@ namespace {
 
 void append_tag(ByteBuffer& output, RdbTag tag) { output.push_back(static_cast<char>(tag)); }
 
+uint16_t select_rdb_version(RdbContents contents) {
+  return contents.has_field_deadlines ? kValkeyRdbVersion
+         : contents.has_streams       ? kStreamRdbVersion
+                                      : kWrittenRdbVersion;
+}
+
 RdbTag select_value_tag(KeyReader& reader, const Entry& entry) {
   if (entry.is_expiring_hash() && reader.view_hash(entry).has_field_deadlines()) {
     return RdbTag::kValkeyExpiringHash;
   }
-  constexpr std::array kTagsByType{RdbTag::kString, RdbTag::kHash, RdbTag::kSet, RdbTag::kSortedSet,
-                                   RdbTag::kList};
+  constexpr std::array kTagsByType{RdbTag::kString,    RdbTag::kHash, RdbTag::kSet,
+                                   RdbTag::kSortedSet, RdbTag::kList, RdbTag::kStream3};
   return kTagsByType.at(static_cast<size_t>(entry.get_type()));
-}
-
-void append_length(ByteBuffer& output, uint64_t length) {
-  if (length < kRdbLength14Bits) {
-    append_fixed<uint8_t>(output, length);
-  } else if (length < 1 << 14) {
-    append_fixed(output, __builtin_bswap16(kRdbLength14Bits << 8 | length));
-  } else if (length <= UINT32_MAX) {
-    append_fixed(output, kRdbLength32Bits);
-    append_fixed(output, __builtin_bswap32(length));
-  } else {
-    append_fixed(output, kRdbLength64Bits);
-    append_fixed(output, __builtin_bswap64(length));
-  }
-}
-
-void append_string(ByteBuffer& output, std::string_view text) {
-  append_length(output, text.size());
-  output.append(text);
 }
 
 void append_sorted_set(ByteBuffer& output, SortedSetView set) {
@@ -80,6 +68,8 @@ void append_value(ByteBuffer& output, KeyReader& reader, const Entry& entry) {
       return append_sorted_set(output, entry.get_sorted_set());
     case ValueType::kList:
       return append_list(output, entry.get_list());
+    case ValueType::kStream:
+      return append_rdb_stream(output, StreamView(entry));
   }
 }
 
@@ -91,14 +81,16 @@ ByteBuffer encode_dump_payload(KeyReader& reader, const Entry& entry) {
   append_tag(payload, tag);
   append_value(payload, reader, entry);
   append_fixed(payload,
-               tag == RdbTag::kValkeyExpiringHash ? kValkeyRdbVersion : kWrittenRdbVersion);
+               select_rdb_version({.has_field_deadlines = tag == RdbTag::kValkeyExpiringHash,
+                                   .has_streams = tag == RdbTag::kStream3}));
   append_fixed(payload, extend_crc64(0, payload.get_view()));
   return payload;
 }
 
-RdbWriter::RdbWriter(bool has_field_deadlines) {
-  output_.append(has_field_deadlines ? format_text("VALKEY{:03}", kValkeyRdbVersion)
-                                     : format_text("REDIS{:04}", kWrittenRdbVersion));
+RdbWriter::RdbWriter(RdbContents contents) {
+  const uint16_t version = select_rdb_version(contents);
+  output_.append(version == kValkeyRdbVersion ? format_text("VALKEY{:03}", version)
+                                              : format_text("REDIS{:04}", version));
   append_tag(output_, RdbTag::kSelectDatabase);
   append_length(output_, 0);
 }

@@ -8,11 +8,17 @@ namespace slotkv {
 // Returns the reply of DUMP for `entry`, which `reader` has found.
 ByteBuffer encode_dump_payload(KeyReader& reader, const Entry& entry);
 
+// What a snapshot holds that needs a later RDB version.
+struct RdbContents {
+  bool has_field_deadlines = false;  // Redis cannot load those.
+  bool has_streams = false;
+};
+
 // Encodes a snapshot of database 0 incrementally.
 class RdbWriter {
  public:
-  // Only with `has_field_deadlines` may entries have any. Redis cannot load that format.
-  explicit RdbWriter(bool has_field_deadlines);
+  // The entries must not have what `contents` excludes.
+  explicit RdbWriter(RdbContents contents);
 
   void append_entry(KeyReader& reader, const Entry& entry);
   // Appends the end marker and the checksum. No entry may follow.

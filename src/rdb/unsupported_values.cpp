@@ -3,54 +3,6 @@
 namespace slotkv {
 namespace {
 
-constexpr size_t kTimestampBytes = 8;
-constexpr size_t kStreamIdBytes = 16;
-
-void skip_stream_ids(RdbInput& input) {
-  input.read_sequence([&] { input.skip_bytes(kStreamIdBytes); });
-}
-
-void skip_consumer_group(RdbInput& input, RdbTag tag) {
-  input.skip_string();                                  // Name.
-  input.skip_lengths(tag >= RdbTag::kStream2 ? 3 : 2);  // Last ID and read count.
-  input.read_sequence([&] {                             // Pending entries.
-    input.skip_bytes(kStreamIdBytes + kTimestampBytes);
-    input.skip_lengths(1);
-  });
-  input.read_sequence([&] {  // Consumers.
-    input.skip_string();
-    input.skip_bytes(tag >= RdbTag::kStream3 ? 2 * kTimestampBytes : kTimestampBytes);
-    skip_stream_ids(input);
-  });
-  if (tag >= RdbTag::kStream5) {
-    skip_stream_ids(input);  // Entries released by XNACK.
-  }
-}
-
-void skip_idempotency_state(RdbInput& input) {
-  input.skip_lengths(2);     // Limits.
-  input.read_sequence([&] {  // Producers.
-    input.skip_string();
-    input.read_sequence([&] {
-      input.skip_string();
-      input.skip_lengths(2);
-    });
-  });
-  input.skip_lengths(2);  // Counters.
-}
-
-void skip_stream(RdbInput& input, RdbTag tag) {
-  input.read_sequence([&] {  // Base IDs and their listpacks.
-    input.skip_string();
-    input.skip_string();
-  });
-  input.skip_lengths(tag >= RdbTag::kStream2 ? 8 : 3);  // Counters and boundary IDs.
-  input.read_sequence([&] { skip_consumer_group(input, tag); });
-  if (tag >= RdbTag::kStream4) {
-    skip_idempotency_state(input);
-  }
-}
-
 void skip_path_hash(RdbInput& input) {
   input.read_sequence([&] {  // Paths and their fields.
     input.skip_string();
@@ -81,12 +33,6 @@ std::string_view describe_unsupported_rdb_tag(RdbTag tag) {
   switch (tag) {
     case kModule:
       return "a module value";
-    case kStream1:
-    case kStream2:
-    case kStream3:
-    case kStream4:
-    case kStream5:
-      return "a stream";
     case kArray:
       return "an array";
     case kValkeyPathHash:
@@ -103,10 +49,8 @@ void skip_unsupported_rdb_value(RdbInput& input, RdbTag tag) {
       return skip_rdb_module_fields(input);
     case RdbTag::kValkeyPathHash:
       return skip_path_hash(input);
-    case RdbTag::kArray:
-      return skip_array(input);
     default:
-      return skip_stream(input, tag);
+      return skip_array(input);
   }
 }
 

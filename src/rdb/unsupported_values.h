@@ -7,7 +7,7 @@
 
 namespace slotkv {
 
-// Returns a noun phrase, such as "a stream", for a `tag` without a ValueType. Returns an empty view
+// Returns a noun phrase, such as "an array", for a `tag` without a ValueType. Returns an empty view
 // if `tag` is not a known encoding.
 std::string_view describe_unsupported_rdb_tag(RdbTag tag);
 

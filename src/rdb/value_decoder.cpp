@@ -4,13 +4,11 @@
 #include <cmath>
 
 #include "rdb/roaring_bitmap.h"
+#include "rdb/stream_decoder.h"
 #include "util/text.h"
 
 namespace slotkv {
 namespace {
-
-// Leaves space for the framing and the neighbours of an element of the maximum size.
-constexpr size_t kMaxContainerBytes = 2 * kMaxValueBytes;
 
 // Returns NaN for invalid text.
 double parse_score(std::string_view text) {
@@ -55,6 +53,12 @@ std::optional<ValueType> find_rdb_value_type(RdbTag tag) {
     case kListOfZiplists:
     case kListOfListpacks:
       return ValueType::kList;
+    case kStream1:
+    case kStream2:
+    case kStream3:
+    case kStream4:
+    case kStream5:
+      return ValueType::kStream;
     default:
       return std::nullopt;
   }
@@ -118,7 +122,12 @@ RdbValueSupport RdbValueDecoder::decode_value(RdbTag tag, const RdbElementVisito
       input_.read_sequence([&] { decode_list_node(); });
       break;
     default:
-      input_.read_sequence([&] { decode_plain_element(tag); });
+      if (type_ == ValueType::kStream) {
+        is_within_limits_ &=
+            decode_rdb_stream(input_, tag, [this](const RdbElement& part) { visit_element(part); });
+      } else {
+        input_.read_sequence([&] { decode_plain_element(tag); });
+      }
   }
   if (has_expiring_member_) {
     return RdbValueSupport::kExpiringMember;
@@ -218,7 +227,7 @@ void RdbValueDecoder::decode_expiring_set(RdbTag tag) {
 }
 
 bool RdbValueDecoder::read_container() {
-  is_within_limits_ &= input_.read_string(kMaxContainerBytes, container_);
+  is_within_limits_ &= input_.read_string(kMaxRdbContainerBytes, container_);
   return is_within_limits_ && !input_.has_failed();
 }
 

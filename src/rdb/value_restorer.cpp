@@ -2,6 +2,7 @@
 
 #include "rdb/entry_elements.h"
 #include "rdb/rdb_reader.h"
+#include "util/features.h"
 
 namespace slotkv {
 namespace {
@@ -21,6 +22,10 @@ class ValueRestorer final : public RdbHandler {
   Status begin_value(const RdbKey& key, ValueType type) override {
     type_ = type;
     deadline_ = key.deadline;
+    if (const Status status = kStreamsFeature.check_enabled(format_version_);
+        type == ValueType::kStream && !status) {
+      return error_ = status.get_error();
+    }
     return {};
   }
 

@@ -20,6 +20,7 @@ inline constexpr KeyEventFlags kSortedSetEvents = 1 << 5;
 inline constexpr KeyEventFlags kExpiredEvents = 1 << 6;
 inline constexpr KeyEventFlags kNewEvents = 1 << 7;
 inline constexpr KeyEventFlags kMissEvents = 1 << 8;
+inline constexpr KeyEventFlags kStreamEvents = 1 << 12;
 
 // The values are stored in the log. A new format only appends.
 enum class KeyEvent : uint8_t {
@@ -75,6 +76,15 @@ enum class KeyEvent : uint8_t {
   kNew,
   kKeymiss,
   kSortstore,
+  kXadd,
+  kXtrim,
+  kXdel,
+  kXsetid,
+  kXgroupCreate,
+  kXgroupSetid,
+  kXgroupDestroy,
+  kXgroupCreateconsumer,
+  kXgroupDelconsumer,
 };
 
 struct KeyEventSpec {
@@ -136,6 +146,15 @@ inline constexpr auto kKeyEventSpecs = std::to_array<KeyEventSpec>({
     {KeyEvent::kNew, "new", kNewEvents},
     {KeyEvent::kKeymiss, "keymiss", kMissEvents},
     {KeyEvent::kSortstore, "sortstore", kListEvents},
+    {KeyEvent::kXadd, "xadd", kStreamEvents},
+    {KeyEvent::kXtrim, "xtrim", kStreamEvents},
+    {KeyEvent::kXdel, "xdel", kStreamEvents},
+    {KeyEvent::kXsetid, "xsetid", kStreamEvents},
+    {KeyEvent::kXgroupCreate, "xgroup-create", kStreamEvents},
+    {KeyEvent::kXgroupSetid, "xgroup-setid", kStreamEvents},
+    {KeyEvent::kXgroupDestroy, "xgroup-destroy", kStreamEvents},
+    {KeyEvent::kXgroupCreateconsumer, "xgroup-createconsumer", kStreamEvents},
+    {KeyEvent::kXgroupDelconsumer, "xgroup-delconsumer", kStreamEvents},
 });
 
 static_assert([] {

@@ -208,9 +208,9 @@ void KeyWriter::copy_large_collection(const Entry& source, const SlotKey& destin
   const ValueType type = source.get_type();
   const size_t count = count_collection_elements(source);
   const EffectKind kind =
-      type == ValueType::kList ? EffectKind::kInsertListItem : EffectKind::kSetElement;
+      is_item_sequence(type) ? EffectKind::kInsertListItem : EffectKind::kSetElement;
   ElementWriter elements(*this, destination, kind, type, count);
-  if (type == ValueType::kList) {
+  if (is_item_sequence(type)) {
     source.get_list().visit_items(0, count, VisitOrder::kAscending, [&](std::string_view item) {
       elements.add_element({item, {}});
       return true;
@@ -361,12 +361,21 @@ void KeyWriter::delete_members(const SlotKey& key, ValueType type,
   });
 }
 
-void KeyWriter::insert_list_item(const SlotKey& key, size_t index, std::string_view item) {
+void KeyWriter::insert_list_item(const SlotKey& key, size_t index, std::string_view item,
+                                 ValueType type) {
   delete_expired_key(key);
-  execute_effect(key, {.kind = EffectKind::kInsertListItem,
-                       .type = ValueType::kList,
-                       .name = item,
-                       .index = index});
+  execute_effect(key,
+                 {.kind = EffectKind::kInsertListItem, .type = type, .name = item, .index = index});
+}
+
+void KeyWriter::insert_item_batch(const SlotKey& key, size_t index, std::string_view batch,
+                                  size_t count, ValueType type) {
+  delete_expired_key(key);
+  execute_effect(key, {.kind = EffectKind::kAddElements,
+                       .type = type,
+                       .value = batch,
+                       .index = index,
+                       .count = count});
 }
 
 void KeyWriter::set_list_item(const SlotKey& key, size_t index, std::string_view item) {
@@ -374,13 +383,18 @@ void KeyWriter::set_list_item(const SlotKey& key, size_t index, std::string_view
   erase_list_items(key, index + 1, 1);
 }
 
-void KeyWriter::erase_list_items(const SlotKey& key, size_t index, size_t count) {
+void KeyWriter::erase_list_items(const SlotKey& key, size_t index, size_t count, ValueType type) {
   if (count > 0) {
-    execute_removal(key, {.kind = EffectKind::kEraseListItems,
-                          .type = ValueType::kList,
-                          .index = index,
-                          .count = count});
+    execute_removal(
+        key, {.kind = EffectKind::kEraseListItems, .type = type, .index = index, .count = count});
   }
+}
+
+void KeyWriter::overwrite_item_suffix(const SlotKey& key, size_t index, std::string_view bytes,
+                                      ValueType type) {
+  execute_effect(
+      key,
+      {.kind = EffectKind::kOverwriteItemSuffix, .type = type, .value = bytes, .index = index});
 }
 
 void KeyWriter::delete_all_keys() {

@@ -136,10 +136,19 @@ class KeyWriter : public KeyReader {
   void delete_members(const SlotKey& key, ValueType type, std::span<const ScoredMember> members);
 
   // The key must be a live list, or not live, which creates a list. `index` is at most its length.
-  void insert_list_item(const SlotKey& key, size_t index, std::string_view item);
+  // The functions with a `type` also serve StreamEditor.
+  void insert_list_item(const SlotKey& key, size_t index, std::string_view item,
+                        ValueType type = ValueType::kList);
+  // The same for `count` items, which append_batched_element has encoded in `batch`.
+  void insert_item_batch(const SlotKey& key, size_t index, std::string_view batch, size_t count,
+                         ValueType type);
   // For both, the key must be a live list that has the indexes. Erasing every item deletes the key.
   void set_list_item(const SlotKey& key, size_t index, std::string_view item);
-  void erase_list_items(const SlotKey& key, size_t index, size_t count);
+  void erase_list_items(const SlotKey& key, size_t index, size_t count,
+                        ValueType type = ValueType::kList);
+  // Replaces the last bytes of an item, at most kMaxItemSuffixBytes. Requires kStreamsFeature.
+  void overwrite_item_suffix(const SlotKey& key, size_t index, std::string_view bytes,
+                             ValueType type);
 
   // Empties every stable slot. No slot may be migrating.
   void delete_all_keys();

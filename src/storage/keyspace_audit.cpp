@@ -75,7 +75,7 @@ uint64_t digest_entry(const Entry& entry) {
   uint64_t digest = 0;
   if (entry.get_type() == ValueType::kString) {
     digest = mix_bytes(0, entry.get_string());
-  } else if (entry.get_type() == ValueType::kList) {
+  } else if (is_item_sequence(entry.get_type())) {
     const ListView list = entry.get_list();
     list.visit_items(0, list.count_items(), VisitOrder::kAscending, [&](std::string_view item) {
       digest = mix_bytes(digest, item);

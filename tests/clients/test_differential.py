@@ -7,7 +7,7 @@ import pytest
 
 from clients.differential.comparison import ServerPair
 from clients.differential.generator import generate_commands
-from clients.differential.grammar import REDIS_GRAMMAR, VALKEY_GRAMMAR
+from clients.differential.grammar import REDIS_GRAMMAR, STREAM_GRAMMAR, VALKEY_GRAMMAR
 from clients.differential.typed_client import TypedClient
 from harness import Client, compute_slot, wait_until
 
@@ -22,6 +22,7 @@ UNCOMPARED_COMMANDS = {
     "CLUSTERSCAN",
     "EVAL_RO",
     "EVALSHA_RO",
+    "XRESTORE",
 }
 
 # These need a reference in cluster mode, which refuses the generator's multi-slot commands.
@@ -54,6 +55,8 @@ CLUSTER_MODE_SCRIPT = f"""
     CONFIG SET maxmemory 1gb maxmemory 2gb; CONFIG SET maxmemory 1gb x; CONFIG RESETSTAT
     COMMAND GETKEYS MSET a 1 b 2; COMMAND GETKEYS MSETEX 2 a 1 b 2 NX; COMMAND GETKEYS PING
     COMMAND GETKEYS ZUNIONSTORE a 2 b c; COMMAND GETKEYS LMPOP 5 a LEFT; COMMAND GETKEYS GET
+    COMMAND GETKEYS XREAD COUNT 1 STREAMS a b 0 0; COMMAND GETKEYS XGROUP DESTROY a g
+    COMMAND GETKEYS XREADGROUP GROUP streams streams NOACK STREAMS streams >
     COMMAND GETKEYS nothing; COMMAND INFO nothing; COMMAND DOCS nothing
     COMMAND LIST FILTERBY PATTERN GETD*; COMMAND LIST FILTERBY MODULE x; COMMAND LIST x
     WAIT x 0; WAIT 0 -1; WAIT 0 x; WAITAOF 2 0 0; WAITAOF 0 -1 0; BGSAVE x
@@ -115,6 +118,14 @@ def test_random_commands_match_valkey(shard, start_oracle, connect_pair, seed, p
         replica_pair = connect_pair(replica, valkey_address, protocol)
         replica_pair.slotkv.execute("READONLY")
         replica_pair.compare_contents()
+
+
+@pytest.mark.sanitize
+@pytest.mark.parametrize("seed", SEEDS)
+def test_long_lived_streams_match_valkey(shard, start_oracle, connect_pair, seed):
+    pair = connect_pair(shard.wait_for_primary(), start_oracle("valkey", "--hz", 500), 2 + seed % 2)
+
+    compare_random_commands(pair, STREAM_GRAMMAR, seed, COMMAND_COUNT)
 
 
 @pytest.mark.parametrize("protocol", [2, 3])

@@ -43,14 +43,14 @@ def test_cluster_node_migrates_a_key_to_slotkv(shard, start_reference, name):
 
 
 def test_payload_of_an_unsupported_type_changes_nothing(shard, start_reference):
-    reference = start_reference("debian-redis")
-    reference.execute("XADD", "stream", "*", "field", "value")
+    reference = start_reference("redis")
+    reference.execute("ARSET", "array", 5, "value")
     with shard.wait_for_primary().connect() as client:
         client.execute("SET", "key", "kept")
 
         reply = client.try_execute(
-            "RESTORE", "key", 0, reference.execute("DUMP", "stream"), "REPLACE"
+            "RESTORE", "key", 0, reference.execute("DUMP", "array"), "REPLACE"
         )
 
-        assert str(reply) == "ERR DUMP payload holds a stream, which is not supported"
+        assert str(reply) == "ERR DUMP payload holds an array, which is not supported"
         assert client.execute("GET", "key") == "kept"

@@ -51,7 +51,11 @@ void restore_input(std::string_view input) {
   writer.delete_key(key);
   SLOTKV_CHECK(has_valid_dump_footer(payload.get_view()));
   SLOTKV_CHECK(restore_dump_payload(writer, key, payload.get_view(), kNoDeadline));
-  SLOTKV_CHECK(keyspace.compute_digest() == digest);
+  // The records of a stream depend on the order in which its groups and consumers were created.
+  const Entry& entry = *writer.find_key(key);
+  SLOTKV_CHECK(entry.get_type() == ValueType::kStream
+                   ? encode_dump_payload(writer, entry).get_view() == payload.get_view()
+                   : keyspace.compute_digest() == digest);
 }
 
 std::vector<std::string> make_corpus() {

@@ -20,6 +20,7 @@ _READ_COMMANDS: dict[str, Command] = {
     "set": ["SMEMBERS"],
     "zset": ["ZRANGE", 0, -1, "WITHSCORES"],
     "list": ["LRANGE", 0, -1],
+    "stream": ["XRANGE", "-", "+"],
 }
 
 
@@ -75,6 +76,8 @@ def read_contents(*servers: Node | ReferenceServer) -> Contents:
                 value = _normalize_value(type_name, next(replies))
                 if isinstance(value, dict):
                     _add_field_deadlines(client, key, value)
+                elif type_name == "stream":
+                    value = (value, _read_replicated_stream_state(client, key))
                 contents[key] = (type_name, value, next(replies))
     return contents
 
@@ -97,6 +100,16 @@ def _add_field_deadlines(client: Client, key: str, fields: dict[str, object]) ->
         for name, deadline_ms in zip(fields, deadlines, strict=True):
             if deadline_ms != -1:
                 fields[name] = (fields[name], deadline_ms)
+
+
+def _read_replicated_stream_state(client: Client, key: str) -> object:
+    """Returns the counters and groups, without the parts that Valkey and Redis do not replicate."""
+    stream = convert_to_dict(client.execute("XINFO", "STREAM", key, "FULL", "COUNT", 0))
+    groups = [
+        (group["name"], group["last-delivered-id"], [entry[:2] for entry in group["pending"]])
+        for group in map(convert_to_dict, stream["groups"])
+    ]
+    return stream["last-generated-id"], stream["entries-added"], groups
 
 
 def _normalize_value(type_name: str, reply: Reply) -> object:

@@ -9,6 +9,7 @@ from typing import Any
 
 import pytest
 
+from checker.resp import Client
 from harness.cluster import Cluster, Shard
 from harness.imports import ImportRun
 from harness.node import Node
@@ -16,6 +17,7 @@ from harness.onsale import OnsaleRun
 from harness.ports import reserve_port_range
 from harness.proxy import Proxy
 from harness.reference_servers import ReferenceServer
+from harness.waiters import send_blocking_commands
 from harness.waiting import wait_until
 
 CLUSTERS_KEY = pytest.StashKey[list[Cluster]]()
@@ -202,3 +204,23 @@ def start_following(
         return run
 
     return start
+
+
+@pytest.fixture(params=["direct", "proxied"])
+def node_or_proxy(
+    request: pytest.FixtureRequest,
+    start_cluster: Callable[..., Cluster],
+    start_proxy: Callable[..., Proxy],
+) -> Node | Proxy:
+    """The primary of a cluster of one shard, and then a proxy for such a cluster."""
+    cluster = start_cluster(1)
+    is_proxied = request.param == "proxied"
+    return start_proxy(cluster) if is_proxied else cluster.shards[0].wait_for_primary()
+
+
+@pytest.fixture
+def start_waiter(cleanup: ExitStack) -> Callable[..., Client]:
+    """Calls send_blocking_commands with a new connection."""
+    return lambda server, *commands: send_blocking_commands(
+        server, cleanup.enter_context(server.connect()), *commands
+    )

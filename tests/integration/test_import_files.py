@@ -146,7 +146,7 @@ def test_result_that_cannot_be_replayed_is_refused_or_skipped_whole(cluster, tmp
         "GEOADD a 1 2 x; RENAME a b; ZADD b 1 y": "key 'b' has the result of a logged GEOADD",
         "BITOP DIFF b other a": "key 'b' has the result of a logged BITOP",
         "SETBIT a 536870912 1; BITOP OR b other a; DEL a": "the result of a logged SETBIT",
-        "XADD a 1-1 f v; COPY a b; DEL a": "key 'b' has the result of a logged XADD",
+        "ARSET a 1 v; COPY a b; DEL a": "key 'b' has the result of a logged ARSET",
         "SET b 1; EXPIRE b 100": "its expiry is relative",
         "SET b 1 px 100": "its expiry is relative",
         "SADD b x y; SPOP b": "its result is random",

@@ -184,13 +184,13 @@ def test_redis_6_is_followed_and_scanned_with_exact_deadlines(
 
 def test_writes_that_cannot_be_copied_stop_the_import(cluster, start_reference, start_following):
     expected_errors = {
-        "XADD events * f v": "key 'events' has a stream",
+        "ARSET seats 1 v": "key 'seats' has an array",
         "SELECT 2; SET other 1": "key 'other' has a write to database 2",
         "MOVE key 3": "key 'key' has a write to database 3",
         "FLUSHALL": "the source ran FLUSHALL",
     }
     for script, expected_error in expected_errors.items():
-        source = start_reference("debian-redis")
+        source = start_reference("redis")
         source.execute("SET", "key", 1)
         run = start_following(cluster, source)
         source.execute_all([command.split() for command in script.split(";")])
@@ -203,16 +203,16 @@ def test_writes_that_cannot_be_copied_stop_the_import(cluster, start_reference, 
 def test_unsupported_writes_are_listed_when_skipped(
     cluster, start_reference, start_following, cutover_path
 ):
-    source = start_reference("valkey")
+    source = start_reference("redis")
     source.execute_all([["SET", "leaving", 1]])
     run = start_following(cluster, source, "--skip-unsupported")
-    script = "XADD stream * f v; MOVE leaving 1; SELECT 1; SET arriving 1; MOVE arriving 0"
+    script = "ARSET array 1 v; MOVE leaving 1; SELECT 1; SET arriving 1; MOVE arriving 0"
     source.execute_all([command.split() for command in script.split(";")])
 
     cutover_path.touch()
     output = run.wait_for_exit()
 
-    assert "Skipped: key 'stream' has a stream" in output
+    assert "Skipped: key 'array' has an array" in output
     assert "Skipped: key 'leaving' has a write to database 1" in output
     assert list(read_cluster_contents(cluster)) == ["arriving"]
 

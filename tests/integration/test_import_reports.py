@@ -11,14 +11,14 @@ from harness.imports import run_import
 
 @pytest.mark.parametrize("flags", [[], ["--follow"], ["--scan"]])
 def test_dry_run_lists_all_unsupported_data_and_changes_nothing(cluster, start_reference, flags):
-    source = start_reference("valkey")
-    source.execute_script("DEBUG POPULATE 100; XADD first * f v; XADD second * f v")
+    source = start_reference("redis")
+    source.execute_script("DEBUG POPULATE 100; ARSET first 1 v; ARSET second 1 v")
 
     result = run_import(cluster, source.url, "--dry-run", *flags, check=False)
 
     assert result.returncode == 1 and "2 unsupported items" in result.stderr
     for key in ("first", "second"):
-        assert f"Unsupported: key '{key}' has a stream" in result.stdout
+        assert f"Unsupported: key '{key}' has an array" in result.stdout
     result = run_import(cluster, source.url, "--dry-run", "--skip-unsupported", *flags)
     assert "Dry run: 100 keys" in result.stdout
     for shard in cluster.shards:

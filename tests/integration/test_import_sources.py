@@ -124,14 +124,11 @@ def test_errors_never_show_the_password(start_cluster, start_reference):
 
 def write_unsupported_keys(source, name):
     """Returns the reason for each key."""
-    script = """XADD stream 1-1 f v; XADD stream 2-1 f v; XGROUP CREATE stream group 0;
-        XREADGROUP GROUP group consumer STREAMS stream >"""
-    reasons = {"stream": "a stream"}
+    source.execute("SETRANGE", "long", 64 * 2**20, "x")
+    reasons = {"long": "a string or element of over 67108864 bytes"}
     if name == "redis":
-        script += """; XNACK stream group FAIL IDS 1 1-1; XADD stream IDMP producer id * f v;
-            ARSET array 5 1 1.5 abc long-element-of-an-array; ARINSERT array x"""
+        source.execute_script("ARSET array 5 1 1.5 abc long-element-of-an-array; ARINSERT array x")
         reasons["array"] = "an array"
-    source.execute_all([command.split() for command in script.split(";")])
     return reasons
 
 

@@ -2,6 +2,8 @@
 
 #include <ranges>
 
+#include "util/features.h"
+
 namespace slotkv::simulation {
 namespace {
 
@@ -27,7 +29,11 @@ constexpr auto kKeyKinds = std::to_array<KeyKind>({
     {"pool", "sadd", "$key $unique..."},
     // Enough elements that some HyperLogLogs become dense.
     {"sketch", "pfadd", "$key $unique_$unique_$unique_$unique_$unique..."},
+    {"stream", "xadd", "$key 1-* f $value"},
+    {"stream", "xadd", "$key 1-* $member_$value..."},
+    {"stream", "xgroup|create", "$key g 0 MKSTREAM"},
 });
+constexpr size_t kStreamKindCount = 3;  // The last ones.
 // Keys of the first kinds are sometimes confused, which tests WRONGTYPE and changes of type.
 constexpr auto kInterchangeableKinds = std::span(kKeyKinds).first<6>();
 
@@ -46,10 +52,11 @@ std::string make_table_key(const KeyGroup& group, std::string_view kind, size_t 
 }  // namespace
 
 CommandGenerator::CommandGenerator(World& world, const KeyGroup& group,
-                                   FormatVersion /*format_version*/)
-    : world_(world), group_(group) {
+                                   FormatVersion format_version)
+    : world_(world), group_(group), has_streams_(kStreamsFeature.is_enabled(format_version)) {
   for (const CommandSpec& command : get_command_table()) {
-    if (is_data_command(command) && !find_templates(command.name).empty()) {
+    if (is_data_command(command) && !find_templates(command.name).empty() &&
+        (has_streams_ || command.group != "stream")) {
       (command.is_write() ? write_names_ : read_names_).push_back(command.name);
     }
   }
@@ -62,6 +69,8 @@ std::vector<std::string> CommandGenerator::list_keys(const KeyGroup& group) {
       keys.push_back(make_table_key(group, kind.name, number));
     }
   }
+  std::ranges::sort(keys);
+  keys.erase(std::ranges::unique(keys).begin(), keys.end());
   return keys;
 }
 
@@ -72,9 +81,13 @@ Command CommandGenerator::draw_write() {
   if (random_.draw_boolean(0.75)) {
     return draw_command(world_.draw_element(write_names_));
   }
-  key_kind_index_ = random_.draw_below(kKeyKinds.size());
+  key_kind_index_ = draw_kind_index();
   const KeyKind& kind = kKeyKinds[key_kind_index_];
   return expand_template(kind.fill_command, kind.fill_arguments);
+}
+
+size_t CommandGenerator::draw_kind_index() {
+  return random_.draw_below(kKeyKinds.size() - (has_streams_ ? 0 : kStreamKindCount));
 }
 
 std::string CommandGenerator::draw_key() {
@@ -82,7 +95,7 @@ std::string CommandGenerator::draw_key() {
 }
 
 Command CommandGenerator::draw_command(std::string_view name) {
-  key_kind_index_ = random_.draw_below(kKeyKinds.size());
+  key_kind_index_ = draw_kind_index();
   const std::span<const CommandTemplate> templates = find_templates(name);
   return expand_template(name, world_.draw_element(templates).arguments);
 }
@@ -107,8 +120,8 @@ Command CommandGenerator::expand_template(std::string_view name, std::string_vie
 void CommandGenerator::expand_term(std::string_view term, Command& command) {
   const std::vector<std::string_view> alternatives = split_syntax(term, '|');
   for (const std::string_view word : split_syntax(world_.draw_element(alternatives), '_')) {
-    command.push_back(word.starts_with('$') ? expand_placeholder(word.substr(1))
-                                            : std::string(word));
+    command.push_back(word.starts_with('$') && word != "$" ? expand_placeholder(word.substr(1))
+                                                           : std::string(word));
   }
 }
 
@@ -126,6 +139,9 @@ std::string CommandGenerator::expand_placeholder(std::string_view name) {
   }
   if (name == "member") {
     return format_text("m{}", random_.draw_below(is_bulk_term_ ? 1000 : 10));
+  }
+  if (name == "entry") {
+    return format_text("1-{}", random_.draw_below(8));
   }
   if (name == "unique") {
     return format_text("{:x}", random_());
@@ -159,7 +175,7 @@ std::string CommandGenerator::expand_placeholder(std::string_view name) {
 }
 
 std::string CommandGenerator::draw_key_of_kind(std::string_view kind) {
-  SLOTKV_CHECK(std::ranges::count(kKeyKinds, kind, &KeyKind::name) == 1);
+  SLOTKV_CHECK(std::ranges::count(kKeyKinds, kind, &KeyKind::name) > 0);
   if (random_.draw_boolean(0.02) &&
       std::ranges::count(kInterchangeableKinds, kind, &KeyKind::name) == 1) {
     kind = world_.draw_element(kInterchangeableKinds).name;
@@ -179,7 +195,7 @@ std::string CommandGenerator::draw_value() {
 std::string CommandGenerator::draw_payload() {
   const KeyKind& kind = kKeyKinds[key_kind_index_];
   const Command fill_command = expand_template(kind.fill_command, kind.fill_arguments);
-  const std::string& key = fill_command[1];
+  const std::string& key = fill_command[fill_command[0] == "XGROUP" ? 2 : 1];
   payload_keyspace_.run_command({"DEL", key}, {});
   payload_keyspace_.run_command(fill_command, {});
   return payload_keyspace_.run_command({"DUMP", key}, {}).text;

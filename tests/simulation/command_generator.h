@@ -21,6 +21,7 @@ class CommandGenerator {
   std::string draw_key();
 
  private:
+  size_t draw_kind_index();
   Command draw_command(std::string_view name);
   Command expand_template(std::string_view name, std::string_view arguments);
   void expand_term(std::string_view term, Command& command);
@@ -32,6 +33,7 @@ class CommandGenerator {
   World& world_;
   Random& random_ = world_.get_random();
   KeyGroup group_;
+  bool has_streams_;
   std::vector<std::string_view> read_names_;
   std::vector<std::string_view> write_names_;
   ReferenceKeyspace payload_keyspace_{group_.slots};

@@ -157,6 +157,27 @@ constexpr auto kTemplates = std::to_array<CommandTemplate>({
     {"ttl", "$key", kTimeToLive},
     {"type", "$key"},
     {"unlink", "$key"},
+    {"xack", "$stream g $entry..."},
+    {"xadd", "$stream NOMKSTREAM|| MAXLEN_$count|MAXLEN_~_$count|MINID_$entry|| *|1-* f $value"},
+    {"xautoclaim", "$stream g $member 0|$milliseconds 0|$entry COUNT_$count| JUSTID|"},
+    {"xclaim", "$stream g $member 0|$milliseconds $entry... FORCE| JUSTID| IDLE_$milliseconds|"},
+    {"xdel", "$stream $entry..."},
+    {"xgroup|create", "$stream g|$member 0|$ MKSTREAM|"},
+    {"xgroup|createconsumer", "$stream g $member"},
+    {"xgroup|delconsumer", "$stream g $member"},
+    {"xgroup|destroy", "$stream g|$member"},
+    {"xgroup|setid", "$stream g 0|$entry|$ ENTRIESREAD_$count|"},
+    {"xinfo|consumers", "$stream g", kShape},
+    {"xinfo|groups", "$stream"},
+    {"xinfo|stream", "$stream FULL_COUNT_0|"},
+    {"xlen", "$stream"},
+    {"xpending", "$stream g"},
+    {"xrange", "$stream -|$entry +|$entry COUNT_$count|"},
+    {"xread", "COUNT_$count| BLOCK_0| STREAMS $stream $stream 0|$entry $|+|$entry"},
+    {"xreadgroup", "GROUP g $member COUNT_$count| BLOCK_0| NOACK||| STREAMS $stream >|>|0"},
+    {"xrevrange", "$stream +|$entry -|$entry COUNT_$count|"},
+    {"xsetid", "$stream $entry|1-99 ENTRIESADDED_100|"},
+    {"xtrim", "$stream MAXLEN_$count|MINID_$entry"},
     {"zadd", "$zset NX|XX|GT|LT|||| CH| $integer_$member..."},
     {"zadd", "$lex 0_$member..."},
     {"zcard", "$zset"},
@@ -196,7 +217,8 @@ static_assert(std::ranges::is_sorted(kTemplates, {}, &CommandTemplate::name));
 }  // namespace
 
 bool is_data_command(const CommandSpec& command) {
-  if (command.name == "cluster|emptyslots") {  // Only a proxy sends it.
+  // Only a proxy sends the first, and only an import the second.
+  if (command.name == "cluster|emptyslots" || command.name == "xrestore") {
     return false;
   }
   return std::holds_alternative<ReadHandler>(command.handler) ||

@@ -147,7 +147,8 @@ class Auditor {
  private:
   Reply run_read(const Command& command, bool may_retry = true) {
     // A primary whose stall has just ended can be judged slow, and then transfers leadership.
-    const Slot slot = compute_slot(command[1]);
+    const std::string& key = command[command[0] == "XINFO" ? 2 : 1];
+    const Slot slot = compute_slot(key);
     cluster_.get_world().run_until([&] { return cluster_.find_owner(slot) != nullptr; }, 100ms);
     Machine* owner = cluster_.find_owner(slot);
     Reply reply{client::ReplyType::kError, "no primary"};
@@ -160,9 +161,9 @@ class Auditor {
         return run_read(command, /*may_retry=*/false);
       }
     }
-    if (reply.is_error() && !reply.has_error_code("WRONGTYPE")) {
+    if (reply.is_error() && !reply.has_error_code("WRONGTYPE") && reply.text != "ERR no such key") {
       cluster_.get_world().report_violation(
-          format_text("the healed cluster cannot read {}: {}", command[1], reply.text));
+          format_text("the healed cluster cannot read {}: {}", key, reply.text));
     }
     return reply;
   }

@@ -70,6 +70,7 @@ std::vector<Command> list_table_key_reads(const KeyGroup& group) {
                                      {"HGETALL", key},
                                      {"HPEXPIRETIME", key, "FIELDS", "4", "m0", "m1", "m2", "m3"},
                                      {"LRANGE", key, "0", "-1"},
+                                     {"XINFO", "STREAM", key, "FULL", "COUNT", "0"},
                                      {has_random_members ? "SCARD" : "SMEMBERS", key},
                                      {"ZRANGE", key, "0", "-1", "WITHSCORES"}});
   }

@@ -105,9 +105,6 @@ void execute_clusterscan(ReadContext& context, ReplyWriter& reply) {
     }
     position = scan_owned_slots(context, position, end_index, options.scan, entries);
   }
-  if (options.scan.has_unsupported_type) {
-    entries.clear();
-  }
   reply.write_array_header(2);
   reply.write_bulk_string(position.slot_index < end_index ? format_cursor(context.reader, position)
                                                           : std::string(kBoundaryCursor));

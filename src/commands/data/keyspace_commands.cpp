@@ -22,9 +22,6 @@ void execute_scan(ReadContext& context, ReplyWriter& reply) {
   SLOTKV_ASSIGN_OR_REPLY(const uint64_t cursor, parse_scan_cursor(context.arguments[1]), reply);
   SLOTKV_ASSIGN_OR_REPLY(const ScanOptions options,
                          parse_scan_options(context.arguments, 2, std::nullopt), reply);
-  if (options.has_unsupported_type) {
-    return write_scan_header(0, 0, reply);
-  }
   std::vector<const Entry*> entries;
   uint64_t position = context.reader.scan_keys(decode_key_cursor(context, cursor), options.count,
                                                options.filter, entries);

@@ -18,6 +18,8 @@ std::string_view get_encoding_name(const Entry& entry) {
       return entry.is_large() ? "hashtable" : "listpack";
     case ValueType::kSortedSet:
       return entry.is_large() ? "skiplist" : "listpack";
+    case ValueType::kStream:
+      return "stream";
     case ValueType::kList:
       return entry.is_large() ? "quicklist" : "listpack";
     default:

@@ -23,10 +23,8 @@ Status consume_scan_option(OptionReader& reader, std::optional<ValueType> collec
   if (!collection_type && reader.consume_keyword("type", 1)) {
     const std::string_view name = reader.consume_argument();
     options.filter.type = parse_type_name(name);
-    options.has_unsupported_type = equals_ignoring_case(name, "stream");
-    return options.filter.type || options.has_unsupported_type
-               ? Status()
-               : make_error("ERR unknown type name '{}'", sanitize_text(name));
+    return options.filter.type ? Status()
+                               : make_error("ERR unknown type name '{}'", sanitize_text(name));
   }
   if (reader.consume_keyword("novalues")) {
     options.omits_values = true;

@@ -12,8 +12,7 @@ namespace slotkv {
 struct ScanOptions {
   size_t count = 10;
   KeyFilter filter;
-  bool has_unsupported_type = false;  // TYPE names a Valkey type that no key here can have.
-  bool omits_values = false;          // NOVALUES or NOSCORES.
+  bool omits_values = false;  // NOVALUES or NOSCORES.
 
   bool matches_pattern(const KeyReader& reader, std::string_view name) const;
 };

@@ -1,6 +1,7 @@
 #include "commands/data/size_limits.h"
 
 #include "storage/collections/large_collection.h"
+#include "storage/streams/stream_view.h"
 
 namespace slotkv {
 namespace {
@@ -40,6 +41,16 @@ bool admit_value(KeyReader& reader, const Entry& entry, ElementEncoding encoding
   }
   if (entry.get_type() == ValueType::kString) {
     return reply.admit_bytes(entry.get_string().size());
+  }
+  if (entry.get_type() == ValueType::kStream) {
+    const StreamView stream(entry);
+    ReplyMeter meter(1, encoding, reply);
+    stream.visit_entries(0, stream.count_entries(), VisitOrder::kAscending,
+                         [&meter](const StreamEntry& item) {
+                           meter.add_element({item.names, item.values});
+                           return meter.is_within_limit();
+                         });
+    return meter.is_within_limit();
   }
   if (entry.get_type() == ValueType::kList) {
     return admit_range(entry, {0, count_collection_elements(entry)}, encoding, reply);

@@ -11,7 +11,7 @@ namespace slotkv {
 
 // The replies of TYPE, indexed by ValueType.
 inline constexpr auto kTypeNames =
-    std::to_array<std::string_view>({"string", "hash", "set", "zset", "list"});
+    std::to_array<std::string_view>({"string", "hash", "set", "zset", "list", "stream"});
 
 inline std::string_view get_type_name(ValueType type) {
   return kTypeNames[static_cast<size_t>(type)];

@@ -35,7 +35,8 @@ std::vector<std::string_view> list_flags(const CommandSpec& command) {
        {"fast", command.flags.is_fast},
        {"no_auth", command.flags.allows_unauthenticated},
        {"no_multi", command.flags.forbids_transaction},
-       {"movablekeys", command.keys.has_store_option || command.keys.count_index != 0}});
+       {"movablekeys", command.keys.has_store_option || command.keys.count_index != 0 ||
+                           command.keys.follows_streams_option}});
 }
 
 void write_name_set(const std::vector<std::string_view>& names, std::string_view prefix,
@@ -67,12 +68,21 @@ void begin_key_specification(const CommandSpec& command, int first_index, ReplyW
   reply.write_bulk_string("flags");
   const bool may_write = command.is_write() || (command.is_script() && !is_read(command));
   write_name_set({command.flags.is_pubsub ? "not_key" : may_write ? "RW" : "RO"}, "", reply);
-  write_key_search_step("begin_search", "index", {{"index", first_index}}, reply);
+  if (!command.keys.follows_streams_option) {
+    return write_key_search_step("begin_search", "index", {{"index", first_index}}, reply);
+  }
+  reply.write_bulk_string("begin_search");
+  reply.write_map_header(2);
+  write_field(reply, "type", "keyword");
+  reply.write_bulk_string("spec");
+  reply.write_map_header(2);
+  write_field(reply, "keyword", "STREAMS");
+  write_field(reply, "startfrom", first_index);
 }
 
 // The keys whose positions do not depend on the value of an argument.
 KeyPositions get_fixed_positions(const KeyPositions& keys) {
-  if (keys.first == 0 || keys.is_cursor ||
+  if (keys.first == 0 || keys.is_cursor || keys.follows_streams_option ||
       (keys.count_index != 0 && keys.first > keys.count_index)) {
     return {.step = 0};
   }
@@ -80,6 +90,12 @@ KeyPositions get_fixed_positions(const KeyPositions& keys) {
 }
 
 void write_key_specifications(const CommandSpec& command, ReplyWriter& reply) {
+  if (command.keys.follows_streams_option) {
+    reply.write_set_header(1);
+    begin_key_specification(command, command.keys.first, reply);
+    return write_key_search_step("find_keys", "range",
+                                 {{"lastkey", -1}, {"keystep", 1}, {"limit", 2}}, reply);
+  }
   const KeyPositions fixed = get_fixed_positions(command.keys);
   const bool has_fixed_keys = fixed.first != 0;
   const bool has_counted_keys = command.keys.count_index != 0;

@@ -25,7 +25,8 @@ Status execute_staged_write(const Request& request, KeyWriter& writer, UnixTime 
                             FormatVersion format_version) {
   ByteBuffer output;
   ReplyWriter reply(output, RespVersion::kResp2, /*max_output_size=*/0);
-  WriteContext context{{request.arguments, request.keys, now, random, format_version}, writer};
+  WriteContext context{
+      {request.arguments, request.keys, now, random, format_version}, writer, /*is_replay=*/true};
   SLOTKV_RETURN_IF_ERROR(WorkLimiter::run_within_limit(
       [&] { std::get<WriteHandler>(request.command->handler)(context, reply); }));
   if (reply.has_error()) {

@@ -215,12 +215,22 @@ ScoredMember SortedSetView::sample_member(Random& random) const {
 size_t ListView::count_items() const { return count_collection_elements(*entry_); }
 
 std::string_view ListView::get_item(size_t index) const {
-  std::string_view result;
-  visit_items(index, 1, VisitOrder::kAscending, [&](std::string_view item) {
-    result = item;
-    return false;
-  });
-  return result;
+  return entry_->is_large() ? entry_->get_large_collection().get_items().get_item(index)
+                            : get_element_at(*entry_, index).name;
+}
+
+IndexedItem ListView::find_partition_item(const ItemPredicate& is_before) const {
+  if (entry_->is_large()) {
+    return entry_->get_large_collection().get_items().find_partition_item(is_before);
+  }
+  size_t index = 0;
+  for (const CollectionElement element : PackedCollection(entry_->get_payload())) {
+    if (!is_before(element.name)) {
+      return {index, element.name};
+    }
+    ++index;
+  }
+  return {index, {}};
 }
 
 void ListView::visit_items(size_t first_index, size_t count, VisitOrder order,

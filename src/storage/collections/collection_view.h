@@ -104,6 +104,13 @@ class SortedSetView {
   const Entry* entry_;
 };
 
+struct IndexedItem {
+  size_t index = 0;
+  std::string_view item;  // Empty at the end of the list.
+};
+
+using ItemPredicate = std::function<bool(std::string_view)>;
+
 // Access by index takes logarithmic time.
 class ListView {
  public:
@@ -111,6 +118,9 @@ class ListView {
 
   size_t count_items() const;
   std::string_view get_item(size_t index) const;
+  // Returns the first item for which `is_before`, which must be true for a prefix, is false. Takes
+  // logarithmic time, and less for an item near the front.
+  IndexedItem find_partition_item(const ItemPredicate& is_before) const;
   // Visits the existing indexes [first_index, first_index + count), from either end, until
   // `visitor` returns false.
   void visit_items(size_t first_index, size_t count, VisitOrder order,

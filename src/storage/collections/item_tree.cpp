@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <array>
+#include <ranges>
 
 #include "util/check.h"
 
@@ -136,6 +137,24 @@ std::pair<ItemNode*, size_t> find_node(ItemNode* root, size_t index) {
   return find_node(root, index, [](const ItemNode& /*ancestor*/) {});
 }
 
+std::string_view get_first_item(const ItemNode& node) { return node.block.get_items().get_item(0); }
+
+// Returns the node of the leftmost path that is nearest to `node` and whose first item satisfies
+// `is_before`, or null. Starts at the leaf, and sets `successor` to the first item of its parent.
+const ItemNode* find_leading_subtree(const ItemNode* node, const ItemPredicate& is_before,
+                                     std::string_view& successor) {
+  std::array<const ItemNode*, 96> path;  // The height of an AVL tree is below 1.45 * 64.
+  size_t depth = 0;
+  for (; node != nullptr; node = node->left) {
+    path[depth++] = node;
+  }
+  for (; depth > 0 && is_before(get_first_item(*path[depth - 1])); --depth) {
+    node = path[depth - 1];
+  }
+  successor = depth > 0 ? get_first_item(*path[depth - 1]) : std::string_view();
+  return node;
+}
+
 bool is_subtree_consistent(const ItemNode* node) {
   if (node == nullptr) {
     return true;
@@ -156,6 +175,46 @@ void ItemNode::destroy_node(SlabAllocator& allocator, ItemNode* node) {
 }
 
 ItemTree::~ItemTree() { SLOTKV_CHECK(root_ == nullptr); }
+
+std::string_view ItemTree::get_item(size_t index) const {
+  SLOTKV_CHECK(index < count_items());
+  const auto [node, block_index] = find_node(root_, index);
+  return node->block.get_items().get_item(block_index);
+}
+
+void ItemTree::overwrite_suffix(size_t index, std::string_view bytes) {
+  const std::string_view item = get_item(index);
+  std::ranges::copy(bytes, const_cast<char*>(item.data()) + item.size() - bytes.size());
+}
+
+IndexedItem ItemTree::find_partition_item(const ItemPredicate& is_before) const {
+  std::string_view successor;  // The item that follows the block of `predecessor`.
+  const ItemNode* predecessor = root_ == nullptr || is_before(get_first_item(*root_))
+                                    ? root_
+                                    : find_leading_subtree(root_, is_before, successor);
+  if (predecessor == nullptr) {
+    return {0, successor};
+  }
+  size_t end_index = predecessor->item_count - get_item_count(predecessor->right);
+  for (const ItemNode* node = predecessor->right; node != nullptr;) {
+    if (const std::string_view item = get_first_item(*node); is_before(item)) {
+      predecessor = node;
+      end_index += node->item_count - get_item_count(node->right);
+      node = node->right;
+    } else {
+      successor = item;
+      node = node->left;
+    }
+  }
+  const ItemRange items = predecessor->block.get_items();
+  const auto indexes = std::views::iota(size_t{1}, items.count_items());
+  const size_t index =
+      1 + (std::ranges::partition_point(
+               indexes, [&](size_t other) { return is_before(items.get_item(other)); }) -
+           indexes.begin());
+  return {end_index - items.count_items() + index,
+          index < items.count_items() ? items.get_item(index) : successor};
+}
 
 void ItemTree::visit_items(size_t first_index, size_t count, VisitOrder order,
                            const std::function<bool(std::string_view)>& visitor) const {

@@ -35,6 +35,9 @@ class ItemTree {
 
   size_t count_items() const { return root_ == nullptr ? 0 : root_->item_count; }
   size_t get_memory_bytes() const { return root_ == nullptr ? 0 : root_->memory_bytes; }
+  std::string_view get_item(size_t index) const;
+  // See ListView::find_partition_item.
+  IndexedItem find_partition_item(const ItemPredicate& is_before) const;
   // Visits [first_index, first_index + count), from either end, until `visitor` returns false.
   void visit_items(size_t first_index, size_t count, VisitOrder order,
                    const std::function<bool(std::string_view)>& visitor) const;
@@ -43,6 +46,8 @@ class ItemTree {
   void insert_item(size_t index, std::string_view item) { insert_range(index, ItemRange(item)); }
   // Inserts the names of `elements`, which must not point into the tree if there are several.
   void insert_items(size_t index, std::span<const CollectionElement> elements);
+  // Replaces the last bytes of the item at `index`, which has at least as many, with `bytes`.
+  void overwrite_suffix(size_t index, std::string_view bytes);
   // Removes a range and returns it as a subtree that the caller owns, or null if `count` is zero.
   ItemNode* extract_items(size_t index, size_t count);
   // Takes ownership of a result of extract_items.

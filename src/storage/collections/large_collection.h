@@ -21,7 +21,7 @@ class LargeCollection {
         type_(type) {}
 
   size_t count_elements() const {
-    return type_ == ValueType::kList ? items_.count_items() : table_.count_entries();
+    return is_item_sequence(type_) ? items_.count_items() : table_.count_entries();
   }
   size_t get_memory_bytes() const;
   const EntryTable& get_table() const { return table_; }
@@ -50,7 +50,7 @@ class LargeCollection {
   size_t count_ordered_elements() const { return items_.count_items() + sequence_.count_entries(); }
   // Moves the tree nodes at `index` out of partly used slabs. Returns the next index to pass.
   size_t compact_nodes(size_t index) {
-    return type_ == ValueType::kList ? items_.compact_node(index) : sequence_.compact_nodes(index);
+    return is_item_sequence(type_) ? items_.compact_node(index) : sequence_.compact_nodes(index);
   }
 
   // Frees a bounded part of the structure and moves its elements to `elements`. Returns the amount

@@ -33,7 +33,7 @@ bool PackedCollection::is_valid(ValueType type) const {
     }
     const CollectionElement element = *iterator;
     if (!is_valid_element_value(type, element.value) ||
-        (type != ValueType::kList && find_element(element.name) != iterator) ||
+        (!is_item_sequence(type) && find_element(element.name) != iterator) ||
         (type == ValueType::kSortedSet && previous && !is_ranked_before(*previous, element))) {
       return false;
     }

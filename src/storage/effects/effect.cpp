@@ -53,7 +53,7 @@ void read_numeric_fields(ByteReader& reader, Effect& effect, unsigned fields) {
       value = static_cast<Value>(number);
     }
   };
-  read_field(kType, effect.type, ValueType::kList);
+  read_field(kType, effect.type, ValueType::kStream);
   read_field(kIndex, effect.index, UINT64_MAX / 2);
   read_field(kCount, effect.count, UINT64_MAX / 2);
   read_field(kSlot, effect.slot.value, uint16_t{kSlotCount - 1});
@@ -84,7 +84,7 @@ bool is_well_formed(const Effect& effect) {
   }
   const bool is_hash = effect.type == ValueType::kHash;
   const bool has_named_elements =
-      effect.type != ValueType::kString && effect.type != ValueType::kList;
+      effect.type != ValueType::kString && !is_item_sequence(effect.type);
   switch (effect.kind) {
     case EffectKind::kSetCollection:
       return effect.type != ValueType::kString &&
@@ -109,7 +109,9 @@ bool is_well_formed(const Effect& effect) {
       return has_named_elements;
     case EffectKind::kInsertListItem:
     case EffectKind::kEraseListItems:
-      return effect.type == ValueType::kList;
+      return is_item_sequence(effect.type);
+    case EffectKind::kOverwriteItemSuffix:
+      return is_item_sequence(effect.type) && effect.value.size() <= kMaxItemSuffixBytes;
     case EffectKind::kRenameKey:
       return effect.name.size() <= kMaxKeyBytes && effect.name != effect.key;
     case EffectKind::kKeyEvent:

@@ -4,6 +4,7 @@
 // in key_mutation.cpp or structural_mutation.cpp, and a row in docs/storage.md.
 
 #include <array>
+#include <cstddef>
 #include <cstdint>
 
 namespace slotkv {
@@ -47,7 +48,11 @@ enum class EffectKind : uint8_t {
   // From format version 4. Moves the keys of `slot` from the staging area `index`, or from the
   // served keyspace if that is zero, to the retained area `staging_id`.
   kRetainSlot = 32,
+  // From format version 4. Replaces the last bytes of the item at `index` with `value`.
+  kOverwriteItemSuffix = 40,
 };
+
+inline constexpr size_t kMaxItemSuffixBytes = 64;  // In a kOverwriteItemSuffix effect.
 
 // The first byte of an effect has six bits for its kind.
 inline constexpr size_t kEffectKindLimit = 64;
@@ -104,6 +109,7 @@ inline constexpr auto kEffectSpecs = [] {
            kCreatesKey | kIsBatch);
   add_kind(Target::kKey, kInsertListItem, kKey | kName | kType | kIndex, kCreatesKey);
   add_kind(Target::kKey, kEraseListItems, kKey | kType | kIndex | kCount);
+  add_kind(Target::kKey, kOverwriteItemSuffix, kKey | kValue | kType | kIndex);
   add_kind(Target::kKey, kSetExpiringHash, kKey | kValue | kType,
            kReplacesKey | kHasFieldDeadlines);
   add_kind(Target::kKey, kSetExpiringField, kKey | kName | kValue | kType,

@@ -115,7 +115,7 @@ class KeyMutation {
   [[gnu::noinline]] MutationOutcome add_batched_elements() {
     ElementRun run{effect_};
     run.effect.kind =
-        effect_.type == ValueType::kList ? EffectKind::kInsertListItem : EffectKind::kSetElement;
+        is_item_sequence(effect_.type) ? EffectKind::kInsertListItem : EffectKind::kSetElement;
     boost::container::static_vector<CollectionElement, kMaxElementRunLength> elements;
     for (ByteReader reader(effect_.value); !reader.is_at_end(); elements.clear()) {
       while (elements.size() < kMaxElementRunLength && !reader.is_at_end()) {
@@ -173,6 +173,8 @@ class KeyMutation {
         return insert_list_item();
       case EffectKind::kEraseListItems:
         return erase_list_items();
+      case EffectKind::kOverwriteItemSuffix:
+        return overwrite_item_suffix();
       default:
         return rename_key();
     }
@@ -232,7 +234,7 @@ class KeyMutation {
     } else {
       LargeCollection& collection = entry->get_large_collection();
       for (const CollectionElement element : get_packed_collection()) {
-        if (effect_.type == ValueType::kList) {
+        if (is_item_sequence(effect_.type)) {
           collection.get_items().insert_item(collection.count_elements(), element.name);
         } else {
           const HashField field = decode_field(element);
@@ -602,6 +604,34 @@ class KeyMutation {
       state_.undo_log.retire_object(effect_.staging_id, subtree);
     }
     return kApplied;
+  }
+
+  [[gnu::noinline]] MutationOutcome overwrite_item_suffix() {
+    const size_t size = effect_.value.size();
+    if (effect_.index >= count_collection_elements(*entry_)) {
+      return kInapplicable;
+    }
+    const std::string_view item = entry_->get_list().get_item(effect_.index);
+    if (size > item.size()) {
+      return kInapplicable;
+    }
+    const std::string_view old_suffix = item.substr(item.size() - size);
+    if (!is_large()) {
+      std::array<char, PackedCollection::kMaxBytes> buffer;
+      const std::string_view payload = entry_->get_payload();
+      std::ranges::copy(payload, buffer.data());
+      std::ranges::copy(effect_.value, buffer.data() + (old_suffix.data() - payload.data()));
+      return replace_entry(create_packed_entry({buffer.data(), payload.size()}));
+    }
+    std::array<char, kMaxItemSuffixBytes> old_bytes{};
+    std::ranges::copy(old_suffix, old_bytes.data());
+    return modify_in_place([&](Entry& entry) {
+      entry.get_large_collection().get_items().overwrite_suffix(effect_.index, effect_.value);
+      return [index = effect_.index, old_bytes, size](Entry& changed) {
+        changed.get_large_collection().get_items().overwrite_suffix(index,
+                                                                    {old_bytes.data(), size});
+      };
+    });
   }
 
   MutationOutcome rename_key() {

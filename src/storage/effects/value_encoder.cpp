@@ -53,7 +53,7 @@ class ElementBatchEncoder {
   void encode_single_element(const HashField& element) {
     Effect effect = effect_;
     effect.kind =
-        effect.type == ValueType::kList ? EffectKind::kInsertListItem : EffectKind::kSetElement;
+        is_item_sequence(effect.type) ? EffectKind::kInsertListItem : EffectKind::kSetElement;
     if (element.deadline != kNoDeadline) {
       effect.kind = EffectKind::kSetExpiringField;
       effect.time = element.deadline;
@@ -121,7 +121,7 @@ void LargeValueEncoder::encode_piece(const Entry& entry, std::string_view key, S
   Effect effect{.type = type_, .staging_id = staging_id, .key = key};
   if (type_ == ValueType::kString) {
     is_finished_ = encode_string_piece(entry, effect, target_bytes, output);
-  } else if (type_ == ValueType::kList) {
+  } else if (is_item_sequence(type_)) {
     is_finished_ = encode_list_piece(entry, effect, target_bytes, output);
   } else {
     if (HashView(entry).has_field_deadlines()) {
@@ -204,7 +204,7 @@ void LargeValueEncoder::forward_effect(Effect effect, ByteBuffer& output) {
   }
   // An effect of another type creates the key anew after its last element was deleted.
   is_finished_ |= effect.has_trait(EffectSpec::kReplacesKey) || effect.type != type_;
-  if (!is_finished_ && effect.has_trait(EffectSpec::kIsBatch) && type_ != ValueType::kList) {
+  if (!is_finished_ && effect.has_trait(EffectSpec::kIsBatch) && !is_item_sequence(type_)) {
     forward_added_elements(effect, output);
   } else if (is_finished_ || clip_effect(effect)) {
     encode_effect(effect, output);
@@ -212,7 +212,7 @@ void LargeValueEncoder::forward_effect(Effect effect, ByteBuffer& output) {
 }
 
 void LargeValueEncoder::forward_rename(const Effect& effect, ByteBuffer& output) const {
-  if (is_finished_ || type_ == ValueType::kString || type_ == ValueType::kList) {
+  if (is_finished_ || type_ == ValueType::kString || is_item_sequence(type_)) {
     return encode_effect(effect, output);
   }
   // Without elements below the cursor, the receiver has no key to rename. The element with an empty
@@ -259,7 +259,7 @@ bool LargeValueEncoder::clip_effect(Effect& effect) {
     ++cursor_;
   } else if (effect.kind == EffectKind::kAddElements) {
     cursor_ += effect.count;
-  } else {
+  } else if (effect.kind != EffectKind::kOverwriteItemSuffix) {
     effect.count = std::min(effect.count, cursor_ - effect.index);
     cursor_ -= effect.count;
     cursor_ += effect.kind == EffectKind::kSpliceString ? effect.value.size() : 0;

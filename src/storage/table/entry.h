@@ -17,7 +17,10 @@ inline constexpr size_t kMaxKeyBytes = 64 * kKiB - 1;
 inline constexpr size_t kMaxValueBytes = 64 * kMiB;
 
 // The values are part of the effect format.
-enum class ValueType : uint8_t { kString, kHash, kSet, kSortedSet, kList };
+enum class ValueType : uint8_t { kString, kHash, kSet, kSortedSet, kList, kStream };
+
+// Returns whether `type` is stored as a sequence of items. See stream_records.h for a stream's.
+constexpr bool is_item_sequence(ValueType type) { return type >= ValueType::kList; }
 
 class LargeCollection;
 class LargeString;

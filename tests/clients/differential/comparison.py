@@ -29,7 +29,11 @@ READ_ALL_COMMANDS = {
     "list": ["LRANGE", "0", "-1"],
     "set": ["SMEMBERS"],
     "zset": ["ZRANGE", "0", "-1", "WITHSCORES"],
+    "stream": ["XRANGE", "-", "+"],
 }
+# The fields of XINFO whose values depend on the time or on Valkey's data structure.
+VOLATILE_STREAM_FIELDS = {"idle", "inactive", "seen-time", "active-time"}
+RADIX_TREE_FIELDS = {"radix-tree-keys", "radix-tree-nodes"}
 SAMPLED_TYPES = {"HRANDFIELD": "hash", "SPOP": "set", "SRANDMEMBER": "set", "ZRANDMEMBER": "zset"}
 MAX_REPEATED_SAMPLE_COUNT = 100_000
 
@@ -51,8 +55,36 @@ def normalize_scores(reply: TypedReply) -> TypedReply:
     return TypedReply(reply.marker, text, tuple(map(normalize_scores, reply.elements)))
 
 
+def normalize_stream_state(reply: TypedReply) -> TypedReply:
+    """Replaces the times in a reply of XINFO or XPENDING, unless they are -1 for "never"."""
+    elements = [normalize_stream_state(element) for element in reply.elements]
+    is_pending_entry = [element.marker for element in elements[-2:]] == [":", ":"]
+    for index, (previous, element) in enumerate(pairwise(elements), 1):
+        is_time = previous.text in VOLATILE_STREAM_FIELDS or (
+            is_pending_entry and index == len(elements) - 2
+        )
+        if element.marker == ":" and (
+            previous.text in RADIX_TREE_FIELDS or (is_time and element.text != "-1")
+        ):
+            elements[index] = TypedReply(":")
+    return reply._replace(elements=tuple(elements))
+
+
+def differs_only_in_lag(actual: TypedReply, expected: TypedReply, length: TypedReply) -> bool:
+    """A group that precedes all entries lags by the `length`, which Valkey 9.1.0 may miscount."""
+    if not actual.elements or len(actual.elements) != len(expected.elements):
+        return actual == expected
+    names = [None, *(element.text for element in actual.elements)]
+    return actual.marker == expected.marker and all(
+        (name == "lag" and left == length) or differs_only_in_lag(left, right, length)
+        for name, left, right in zip(names, actual.elements, expected.elements, strict=False)
+    )
+
+
 def execute_normalized(client: TypedClient, command: list[str]) -> TypedReply:
     reply: TypedReply = client.execute(*command)
+    if command[0] in ("XINFO", "XPENDING"):
+        return normalize_stream_state(reply)
     if group_size := UNORDERED_GROUP_SIZES.get(command[0]):
         groups = sorted(split_into_groups(reply.elements, group_size))
         return reply._replace(elements=tuple(element for group in groups for element in group))
@@ -141,6 +173,8 @@ class ServerPair:
             type_name = self.reference.execute("TYPE", key).text
             self.compare_command(make_read_all_command(type_name, key))
             self.compare_command(["PEXPIRETIME", key])
+            if type_name == "stream":
+                self.compare_command(["XINFO", "STREAM", key, "FULL", "COUNT", "0"])
             if type_name == "hash":
                 names = self.reference.execute("HKEYS", key).list_texts()
                 self.compare_command(["HPEXPIRETIME", key, "FIELDS", str(len(names)), *names])
@@ -152,6 +186,8 @@ class ServerPair:
         if name in TIME_TOLERANCES:
             pairs = zip(actual.elements or [actual], expected.elements or [expected], strict=True)
             return all(is_close_time(*pair, TIME_TOLERANCES[name]) for pair in pairs)
+        if name == "XINFO" and actual != expected:
+            return differs_only_in_lag(actual, expected, self.reference.execute("XLEN", command[2]))
         if name.endswith("SCAN"):
             return scan_to_end(self.slotkv, command) == scan_to_end(self.reference, command)
         if name == "DBSIZE":  # Valkey also counts the expired keys that it has not reclaimed.

@@ -16,7 +16,7 @@ TIME_GRANULARITY = 10**7
 LARGE_REPETITION_COUNT = 700
 MUTATION_PROBABILITY = 0.25
 
-TYPE_NAMES = ["string", "hash", "list", "set", "zset"]
+TYPE_NAMES = ["string", "hash", "list", "set", "zset", "stream"]
 EXTREME_INTEGERS = [str(value) for value in (INT64_MAX, -INT64_MAX, -INT64_MAX - 1, 2**40)]
 UNUSUAL_FLOATS = ["inf", "-inf", "+inf", "1e30", "-2.5e-9", "1.2e20", "1e308", ".5", "5.", "1E3"]
 MALFORMED_NUMBERS = [
@@ -101,6 +101,19 @@ def draw_time(random: Random) -> str:
     return str(random.randrange(10**6, 10**8) * TIME_GRANULARITY)
 
 
+def draw_stream_id(random: Random) -> str:
+    if random.random() < 0.02:
+        return random.choice(["0", "0-0", "1-", "-1", "1-1-1", f"{2**64}-0", f"1-{2**64 - 1}"])
+    milliseconds = random.choice([1, 1, 1, 1, 2])
+    sequence = random.randrange(random.choice([10, 40, 300]))
+    return str(milliseconds) if random.random() < 0.05 else f"{milliseconds}-{sequence}"
+
+
+def draw_new_stream_id(random: Random) -> str:
+    """Returns an ID for XADD that does not depend on the time."""
+    return random.choices(["1-*", "2-*", draw_stream_id(random)], [300, 1, 3])[0]
+
+
 PLACEHOLDERS: dict[str, Callable[[Random], str]] = {
     **{name: partial(draw_key, type_name=name) for name in TYPE_NAMES},
     "key": draw_key,
@@ -122,6 +135,14 @@ PLACEHOLDERS: dict[str, Callable[[Random], str]] = {
     "time": draw_time,
     "timeout": lambda random: random.choice(["0.001", "0.001", "1e-5", ".002", "-0.5", "1e17"]),
     "payload": draw_payload,
+    "id": draw_stream_id,
+    "new_id": draw_new_stream_id,
+    "id_bound": lambda random: random.choice(
+        ["-", "+", draw_stream_id(random), "(" + draw_stream_id(random)]
+    ),
+    "new": lambda random: ">",
+    "group": lambda random: random.choice(["g", "g", "g", "group", ""]),
+    "consumer": lambda random: random.choice(["c", "consumer", "", "\udcff" * 100]),
 }
 
 
@@ -179,9 +200,18 @@ def mutate_arguments(arguments: list[str], syntax: Group, random: Random) -> Non
             arguments += expand_syntax(syntax, random)[-random.randint(1, 3) :]
 
 
+def compares_short_idle_time(words: list[str]) -> bool:
+    """Returns whether a stream command selects entries by an idle time that the test may reach."""
+    times = words[4:5] if words[0].endswith("CLAIM") else []
+    times += [text for keyword, text in pairwise(words) if keyword == "IDLE"]
+    return any(re.fullmatch(r"[1-9][0-9]{0,6}", text) for text in times)
+
+
 def depends_on_timing(command: list[str]) -> bool:
     """Returns whether `command` may set a deadline that is near the present or another deadline."""
     words = [argument.upper() for argument in command]
+    if words[0].startswith("X"):
+        return compares_short_idle_time(words)
     is_relative_restore = words[0].startswith("RESTORE") and "ABSTTL" not in words
     if is_relative_restore or re.fullmatch(r"H?P?EXPIRE(AT)?|P?SETEX", words[0]):
         times = [(words[0], text) for text in words[2:3]]
@@ -197,6 +227,9 @@ def depends_on_timing(command: list[str]) -> bool:
 
 def may_block_for_long(command: list[str]) -> bool:
     """Returns whether a mutation has given a blocking command a valid timeout of 0 or over 1 s."""
+    if command[0].startswith("XREAD"):
+        timeouts = [text for keyword, text in pairwise(command) if keyword.upper() == "BLOCK"]
+        return any(re.fullmatch(r"0|[0-9]{3,}", text) for text in timeouts)
     if not re.match(r"B[LRZ]", command[0]) or len(command) < 2:
         return False
     timeout = command[1 if command[0].endswith("MPOP") else -1]

@@ -14,8 +14,40 @@ LIMIT = "[ LIMIT count index ]"
 RANGE = f"( index index | bound bound BYSCORE {LIMIT} | lex lex BYLEX {LIMIT} ) [ REV ]"
 BIT_RANGE = "[ index [ ( index | offset ) [ BYTE | BIT ] ] ]"
 FIELD_WRITE = "[ OVERFLOW ( WRAP | SAT | FAIL ) ] ( SET | INCRBY ) width offset integer"
+TRIM = "( MAXLEN [ = ] count | MINID [ = ] id )"
+READ_OPTIONS = "[ COUNT count ] [ BLOCK ( 1 | -1 ) ]"
+IDLE_TIME = "( 0 | 0 | 0 | -1 | 10000000 )"
+
+STREAM_GRAMMAR = {
+    "XACK": "stream group { id }",
+    "XADD": f"stream [ NOMKSTREAM ] ( | | | | | | | {TRIM} ) new_id "
+    "( A value | A value B value | { name value } )",
+    "XAUTOCLAIM": f"stream group consumer {IDLE_TIME} id_bound [ COUNT count ] [ JUSTID ]",
+    "XCLAIM": f"stream group consumer {IDLE_TIME} {{ id }} [ IDLE 20000000 | TIME 1 ] "
+    "[ RETRYCOUNT integer ] [ FORCE ] [ JUSTID ] ( | | | LASTID id )",
+    "XDEL": "stream { id }",
+    "XGROUP CREATE": "stream group ( 0 | id | $ ) [ MKSTREAM ] [ ENTRIESREAD index ]",
+    "XGROUP CREATECONSUMER": "stream group consumer",
+    "XGROUP DELCONSUMER": "stream group consumer",
+    "XGROUP DESTROY": "stream group",
+    "XGROUP SETID": "stream group ( 0 | id_bound | $ ) [ ENTRIESREAD index ]",
+    "XINFO CONSUMERS": "stream group",
+    "XINFO GROUPS": "stream",
+    "XINFO STREAM": "stream [ FULL [ COUNT index ] ]",
+    "XLEN": "stream",
+    "XPENDING": f"stream group [ [ IDLE {IDLE_TIME} ] ( - + | id_bound id_bound ) count "
+    "[ consumer ] ]",
+    "XRANGE": "stream id_bound id_bound [ COUNT index ]",
+    "XREAD": f"{READ_OPTIONS} STREAMS ( stream ( id | $ | + ) | stream stream id ( id | $ | + ) )",
+    "XREADGROUP": f"GROUP group consumer {READ_OPTIONS} ( | | | NOACK ) STREAMS "
+    "( stream ( new | new | 0 | id ) | stream stream new ( new | id ) )",
+    "XREVRANGE": "stream id_bound id_bound [ COUNT index ]",
+    "XSETID": "stream id [ ENTRIESADDED count ] [ MAXDELETEDID id ]",
+    "XTRIM": f"stream {TRIM}",
+}
 
 VALKEY_GRAMMAR = {
+    **STREAM_GRAMMAR,
     "APPEND": "string value",
     "DECR": "string",
     "DECRBY": "string integer",
@@ -201,5 +233,9 @@ COMMAND_WEIGHTS = {
     "RPUSH": 2,
     "SADD": 6,
     "SET": 4,
+    "XADD": 12,
+    "XGROUP CREATE": 3,
+    "XGROUP DESTROY": 0.3,
+    "XREADGROUP": 4,
     "ZADD": 14,
 }

@@ -27,7 +27,7 @@ def run_random_commands(source: ReferenceServer, name: str, seed: int) -> None:
     """Runs commands within and across slots, and then removes the deadlines that are near."""
     grammar = {**VALKEY_GRAMMAR, **(REDIS_GRAMMAR if name == "redis" else {})}
     commands = generate_commands(grammar, seed=seed)
-    key_prefixes = ("string:", "hash:", "list:", "set:", "zset:", "sketch:")
+    key_prefixes = ("string:", "hash:", "list:", "set:", "zset:", "sketch:", "stream:")
     with source.connect() as client:
         for index in range(100):
             suffix = f"{{{index}}}" if index % 4 else f":{index}"

@@ -54,10 +54,10 @@ std::string DataCommandTest::run_arguments(Arguments arguments) {
   KeyWriter writer(keyspace, now, staging_id);
   const size_t effect_bytes = keyspace.get_open_effects().size();
   if (const auto* handler = std::get_if<ReadHandler>(&command->handler)) {
-    ReadContext context{{arguments, keys, now, random}, writer};
+    ReadContext context{{arguments, keys, now, random, format_version}, writer};
     (*handler)(context, reply);
   } else {
-    WriteContext context{{arguments, keys, now, random}, writer};
+    WriteContext context{{arguments, keys, now, random, format_version}, writer};
     std::get<WriteHandler>(command->handler)(context, reply);
   }
   std::string_view encoded = output.get_view();

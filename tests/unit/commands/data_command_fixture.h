@@ -24,6 +24,7 @@ class DataCommandTest : public testing::Test {
   UnixTime now = make_unix_time(1'000'000);
   RespVersion version = RespVersion::kResp2;
   StagingId staging_id;
+  FormatVersion format_version = kLatestFormatVersion;
   Random random{1};
 };
 

@@ -2,6 +2,8 @@
 
 #include <gmock/gmock.h>
 
+#include <boost/algorithm/hex.hpp>
+
 #include "rdb/crc64.h"
 #include "rdb/rdb_writer.h"
 #include "rdb/value_restorer.h"
@@ -19,6 +21,10 @@ struct RecordingHandler final : RdbHandler {
     return {};
   }
   Status add_element(const RdbElement& element) override {
+    if (type == ValueType::kStream) {
+      text += boost::algorithm::hex_lower(std::string(element.text)) + " ";
+      return {};
+    }
     text += element.text;
     if (element.field_deadline != kNoDeadline) {
       text += format_text("@{}", to_unix_ms(element.field_deadline));
@@ -68,7 +74,7 @@ class RdbTest : public testing::Test {
 
   std::string make_snapshot() {
     EXPECT_TRUE(restore_value("key", "05 01 0161 000000000000f83f"));
-    RdbWriter snapshot(/*has_field_deadlines=*/false);
+    RdbWriter snapshot(RdbContents{});
     snapshot.append_entry(writer, *writer.find_key(keyspace.get_hasher().make_key("key")));
     std::string bytes(snapshot.take_output().get_view());
     snapshot.finish_snapshot();

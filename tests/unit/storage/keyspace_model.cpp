@@ -104,6 +104,7 @@ void expect_equal_value(KeyReader& reader, const Entry* entry, const ModelValue&
     case ValueType::kSortedSet:
       return expect_equal_sorted_set(entry->get_sorted_set(), expected, random);
     case ValueType::kList:
+    case ValueType::kStream:
       return expect_equal_list(entry->get_list(), expected, random);
   }
 }

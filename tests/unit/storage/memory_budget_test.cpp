@@ -19,6 +19,7 @@ void add_element(KeyWriter& writer, const SlotKey& key, ValueType type, std::str
     case ValueType::kSortedSet:
       writer.set_sorted_set_score(key, name, 1);
       return;
+    case ValueType::kStream:
     case ValueType::kList:
       return writer.insert_list_item(key, 0, name);
   }

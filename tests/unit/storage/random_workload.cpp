@@ -2,6 +2,7 @@
 
 #include <gtest/gtest.h>
 
+#include "storage/effects/effect_kinds.h"
 #include "util/glob.h"
 
 namespace slotkv {
@@ -113,7 +114,7 @@ void RandomWorkload::run_key_operation(const ModelKey& key) {
     modify_value(
         writer, key,
         {.type = shape_.has_field_deadlines ? ValueType::kHash
-                                            : static_cast<ValueType>(1 + random_.draw_below(4))});
+                                            : static_cast<ValueType>(1 + random_.draw_below(5))});
   } else if (choice == 2) {
     move_or_copy_key(writer, key);
   } else if (choice < 6) {
@@ -151,7 +152,7 @@ void RandomWorkload::modify_value(KeyWriter& writer, const ModelKey& key, ModelV
     step_count = 0;
   }
   for (; step_count > 0; --step_count) {
-    if (value.type == ValueType::kList) {
+    if (is_item_sequence(value.type)) {
       modify_list(operand, random_.draw_boolean(insertion_probability));
     } else if (shape_.has_field_deadlines && random_.draw_boolean(insertion_probability)) {
       modify_field_deadline(operand);
@@ -223,16 +224,23 @@ void RandomWorkload::modify_list(const Operand& operand, bool is_insertion) {
   std::vector<std::string>& items = operand.value.items;
   const size_t index = random_.draw_below(items.size() + 1);
   const auto iterator = items.begin() + static_cast<ptrdiff_t>(index);
+  const ValueType type = operand.value.type;
   if (is_insertion || index == items.size()) {
-    operand.writer.insert_list_item(operand.key, index, *items.insert(iterator, draw_bytes()));
-  } else if (random_.draw_boolean(0.3)) {
+    operand.writer.insert_list_item(operand.key, index, *items.insert(iterator, draw_bytes()),
+                                    type);
+  } else if (type == ValueType::kStream && random_.draw_boolean(0.4)) {
+    const std::string suffix =
+        draw_bytes().substr(0, std::min(iterator->size(), kMaxItemSuffixBytes));
+    operand.writer.overwrite_item_suffix(operand.key, index, suffix, type);
+    iterator->replace(iterator->size() - suffix.size(), suffix.size(), suffix);
+  } else if (type == ValueType::kList && random_.draw_boolean(0.3)) {
     operand.writer.set_list_item(operand.key, index, *iterator = draw_bytes());
   } else {
     const size_t count =
         random_.draw_boolean(std::min(0.5, 2.0 / static_cast<double>(items.size())))
             ? 1 + random_.draw_below(items.size() - index)
             : 1;
-    operand.writer.erase_list_items(operand.key, index, count);
+    operand.writer.erase_list_items(operand.key, index, count, type);
     items.erase(iterator, iterator + static_cast<ptrdiff_t>(count));
   }
 }

@@ -153,7 +153,7 @@ Result<BackupFile> write_shard_file(FileSystem& directory, ShardId shard_id, con
   SLOTKV_RETURN_IF_ERROR(directory.remove_file(file.name));
   SLOTKV_ASSIGN_OR_RETURN(const auto output,
                           directory.open_file(file.name, {.should_create = true}));
-  RdbWriter writer(spool.has_field_deadlines());
+  RdbWriter writer(spool.get_contents());
   const auto append_output = [&](const ByteBuffer& bytes) {
     return output->write_at(std::exchange(file.byte_count, file.byte_count + bytes.size()),
                             bytes.get_view());

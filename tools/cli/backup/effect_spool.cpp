@@ -79,7 +79,8 @@ Status EffectSpool::append_effect(const Effect& effect, std::string_view bytes) 
     renamed_keys_.emplace(effect.key);
     renamed_keys_.emplace(effect.name);
   }
-  has_field_deadlines_ |= effect.has_field_deadlines();
+  contents_.has_field_deadlines |= effect.has_field_deadlines();
+  contents_.has_streams |= effect.type == ValueType::kStream;
   size_t sequence = kStructuralSequence;
   if (effect.has_key()) {
     sequence = select_key_sequence(effect.key);

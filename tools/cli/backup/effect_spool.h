@@ -5,6 +5,7 @@
 #include <set>
 
 #include "cli/record_spool.h"
+#include "rdb/rdb_writer.h"
 #include "storage/keyspace.h"
 
 namespace slotkv::cli {
@@ -27,7 +28,7 @@ class EffectSpool {
   // The size of the whole effects so far.
   uint64_t get_end_offset() const { return end_offset_; }
   // Whether any effect so far has written a field deadline.
-  bool has_field_deadlines() const { return has_field_deadlines_; }
+  RdbContents get_contents() const { return contents_; }
 
   // Returns a keyspace with the slot statuses and control records at `end_offset`, and no keys.
   Result<std::unique_ptr<Keyspace>> build_control_state(uint64_t end_offset) const;
@@ -51,7 +52,7 @@ class EffectSpool {
 
   RecordSpool spool_;  // The effects, tagged with their offsets.
   uint64_t end_offset_ = 0;
-  bool has_field_deadlines_ = false;
+  RdbContents contents_;
   ByteBuffer incomplete_effect_;
   std::set<std::string, std::less<>> renamed_keys_;
 };

@@ -26,7 +26,7 @@ Status LocalDatabase::execute_command(Arguments arguments) {
   }
   const Savepoint savepoint = keyspace_.get_savepoint();
   KeyWriter writer = make_writer();
-  WriteContext context{{arguments, command_keys_, UnixTime{}, random_}, writer};
+  WriteContext context{{arguments, command_keys_, UnixTime{}, random_}, writer, /*is_replay=*/true};
   reply_bytes_.clear();
   ReplyWriter reply(reply_bytes_, RespVersion::kResp2);
   (*handler)(context, reply);

@@ -21,8 +21,7 @@ std::optional<std::string_view> find_foreign_output(std::string_view name, Argum
   // clang-format off
   if (arguments.size() > 1 && is_one_of(name, {
           "pfcount", "geoadd", "geosearchstore", "move",
-          "xadd", "xack", "xackdel", "xautoclaim", "xcfgset", "xclaim", "xdel", "xdelex",
-          "xidmprecord", "xnack", "xsetid", "xtrim",
+          "xackdel", "xcfgset", "xdelex", "xidmprecord", "xnack",
           "arset", "armset", "ardel", "ardelrange", "arinsert", "arring", "arseek",
           "saddex", "spersist", "spexpireat", "phset", "phmset", "phdel", "phpathdel"})) {
     return arguments[1];

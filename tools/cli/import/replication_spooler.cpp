@@ -1,6 +1,7 @@
 #include "cli/import/replication_spooler.h"
 
 #include "cli/import/source_commands.h"
+#include "commands/command_errors.h"
 #include "commands/data/field_list.h"
 
 namespace slotkv::cli {
@@ -148,7 +149,7 @@ Status ReplicationSpooler::handle_unknown_write(const std::string& name, Argumen
   SLOTKV_ASSIGN_OR_RETURN(const std::vector<std::string> keys, fetch_key_names(name, arguments));
   for (const std::string& key : keys) {
     SLOTKV_RETURN_IF_ERROR(mark_dirty(key));
-    // Reports a command such as XADD now, rather than during the pause.
+    // Reports a command such as ARSET now, rather than during the pause.
     if (!context_.options.skips_unsupported && dirty_keys_.contains(key) &&
         probed_command_names_.insert(name).second) {
       SLOTKV_RETURN_IF_ERROR(fetcher_.fetch_keys({&key, 1}));
@@ -228,7 +229,8 @@ void ReplicationSpooler::track_field_deadlines(std::string_view name) {
 }
 
 // A handler validates its arguments before it reads a key, so an empty database reveals what the
-// target would refuse. A source replicates LSET and RENAME only if their key exists.
+// target would refuse. A source replicates LSET, RENAME and the commands of consumer groups only if
+// their key or group exists.
 bool ReplicationSpooler::can_replay_arguments(const std::string& name, Arguments arguments) {
   if (!check_reproducible(name, arguments) || find_name_range_key(name, arguments) ||
       may_name_expired_field(name, arguments)) {
@@ -244,7 +246,9 @@ bool ReplicationSpooler::can_replay_arguments(const std::string& name, Arguments
   for (const SlotKey& key : keys_) {
     empty_database_->delete_key(key.get_name());
   }
-  return status || status.get_error().message == "ERR no such key";
+  return status || status.get_error().message == kNoSuchKeyError ||
+         status.get_error().message == kGroupKeyError ||
+         status.get_error().message.starts_with("NOGROUP ");
 }
 
 // These commands share one string, since filling a new one up to each offset would be slow.

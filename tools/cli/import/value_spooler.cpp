@@ -10,7 +10,7 @@ namespace {
 constexpr size_t kTargetCommandBytes = 32 * kKiB;
 
 std::string_view get_insertion_command(ValueType type) {
-  constexpr std::array kCommandsByType{"SET", "HSET", "SADD", "ZADD", "RPUSH"};
+  constexpr std::array kCommandsByType{"SET", "HSET", "SADD", "ZADD", "RPUSH", "XRESTORE"};
   return kCommandsByType.at(static_cast<size_t>(type));
 }
 

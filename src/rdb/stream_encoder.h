@@ -1,0 +1,10 @@
+#pragma once
+
+#include "storage/streams/stream_view.h"
+
+namespace slotkv {
+
+// Appends `stream` in the encoding RdbTag::kStream3.
+void append_rdb_stream(ByteBuffer& output, const StreamView& stream);
+
+}  // namespace slotkv
