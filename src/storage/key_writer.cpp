@@ -400,8 +400,13 @@ void KeyWriter::overwrite_item_suffix(const SlotKey& key, size_t index, std::str
 void KeyWriter::delete_all_keys() {
   SLOTKV_CHECK(!get_staging_id() && keyspace_.count_slots(SlotState::kMigrating) == 0);
   keyspace_.execute_structural_effect({.kind = EffectKind::kDeleteAllKeys});
-  keyspace_.delete_record(kKeyOriginsRecordName);
-  keyspace_.set_record(kSlotImportsRecordName, "");  // An absent one is derived from old jobs.
+  // An absent import record would be derived from the other records of earlier transfers.
+  const RecordMap& records = keyspace_.get_records();
+  if (const auto record = records.lower_bound("transfer/");
+      record != records.end() && record->first.starts_with("transfer/")) {
+    keyspace_.delete_record(kKeyOriginsRecordName);
+    keyspace_.set_record(kSlotImportsRecordName, "");
+  }
 }
 
 }  // namespace slotkv

@@ -15,7 +15,7 @@ struct UnitLimits {
   uint64_t max_total_bytes = 0;  // Those, the undo records and the copies of the effects.
 };
 
-// The control record that says where served keys came from. delete_all_keys deletes it with them.
+// The control records that say where served keys came from. delete_all_keys clears both.
 inline constexpr std::string_view kKeyOriginsRecordName = "transfer/origins";  // Format version 3.
 inline constexpr std::string_view kSlotImportsRecordName = "transfer/slot-imports";
 
