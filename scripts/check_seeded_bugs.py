@@ -148,6 +148,20 @@ SEEDED_BUGS = (
         "if (false) state.watches.signal_slot(",
     ),
     SeededBug(
+        "waiter-survives-migration",
+        "src/storage/effects/structural_mutation.cpp",
+        "state.wait_queues.signal_slot(slot);",
+        "",
+        "queue",
+    ),
+    SeededBug(
+        "proxy-repeats-blocking-pop",
+        "src/proxy/request_pipeline.cpp",
+        "request->state != State::kBlocked",
+        "!request->may_block",
+        "queue,proxy,kill-process",
+    ),
+    SeededBug(
         "time-trusts-a-clock-step",
         "src/replication/shard_clock.cpp",
         "const std::optional<TimeBounds> bounds =",

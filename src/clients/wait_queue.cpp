@@ -242,9 +242,9 @@ void WaitQueue::request_next_barrier(ClientConnection& connection) {
 
 void WaitQueue::record_notice(ClientConnection& connection) {
   BlockedRequest& blocked = *connection.session.blocked;
-  blocked.notice = BlockedRequest::Notice::kRecent;
-  blocked.notice_deadline = node_.now.monotonic + kNoticeTimeout;
-  notice_deadlines_.emplace_back(blocked.notice_deadline, connection.session.id);
+  blocked.registration->set_state(KeyWaitQueues::State::kReserving);
+  blocked.reservation_deadline = node_.now.monotonic + kNoticeTimeout;
+  notice_deadlines_.emplace_back(blocked.reservation_deadline, connection.session.id);
 }
 
 bool WaitQueue::expire_notices() {
@@ -253,15 +253,15 @@ bool WaitQueue::expire_notices() {
     const auto [deadline, id] = notice_deadlines_.front();
     const ClientConnection* connection = clients_.find_connection(id);
     BlockedRequest* blocked = connection != nullptr ? connection->session.blocked.get() : nullptr;
-    if (blocked == nullptr || blocked->notice != BlockedRequest::Notice::kRecent ||
-        blocked->notice_deadline != deadline) {
+    if (blocked == nullptr ||
+        blocked->registration->get_state() != KeyWaitQueues::State::kReserving ||
+        blocked->reservation_deadline != deadline) {
       continue;
     }
     if (deadline > node_.now.monotonic) {
       break;
     }
-    blocked->notice = BlockedRequest::Notice::kOverdue;
-    blocked->registration->signal_keys();
+    blocked->registration->set_state(KeyWaitQueues::State::kAbsent);
     has_overdue_notice = true;
   }
   return has_overdue_notice;

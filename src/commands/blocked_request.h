@@ -1,5 +1,6 @@
 #pragma once
 
+#include <memory>
 #include <optional>
 
 #include "commands/key_wait.h"
@@ -22,23 +23,9 @@ inline MonotonicTime compute_wait_deadline(MonotonicTime start_time,
 // A blocking command from its first wait until its reply, on a node or in a proxy. The request
 // itself stays in the connection's input.
 struct BlockedRequest {
-  // Whether a node has told the waiter's proxy to send the request again.
-  enum class Notice : uint8_t {
-    kNone,
-    kRecent,   // One element of each of its keys is reserved against the waiters behind it.
-    kOverdue,  // The proxy has not reacted in time.
-  };
-
   BlockedRequest(MonotonicTime start_time, std::chrono::milliseconds timeout)
       : deadline(timeout.count() == 0 || timeout > std::chrono::years(100) ? MonotonicTime::max()
                                                                            : start_time + timeout) {
-  }
-  BlockedRequest(const BlockedRequest&) = delete;
-  BlockedRequest& operator=(const BlockedRequest&) = delete;
-  ~BlockedRequest() {
-    if (notice == Notice::kRecent) {
-      registration->signal_keys();  // NOLINT(bugprone-unchecked-optional-access)
-    }
   }
 
   // Writes the reply of a request that ends without a result.
@@ -53,10 +40,9 @@ struct BlockedRequest {
 
   // Only a node uses the rest.
   KeyWait wait;
-  std::optional<KeyWaitQueues::Registration> registration;
+  std::unique_ptr<KeyWaitQueues::Registration> registration;
   ByteCharge memory_charge;
-  Notice notice = Notice::kNone;
-  MonotonicTime notice_deadline;
+  MonotonicTime reservation_deadline;  // Since the last ready notice to its proxy.
 };
 
 }  // namespace slotkv

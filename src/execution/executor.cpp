@@ -335,8 +335,8 @@ ExecutionResult Executor::execute_transaction(const Request& request, Attempt& a
 // Discovery, subscriptions and administration continue, so that a paused node stays manageable.
 bool Executor::is_paused(const Unit& unit) const {
   const auto is_affected = [this](const CommandSpec& command) {
-    const bool is_read =
-        std::holds_alternative<ReadHandler>(command.handler) || command.is_script();
+    const bool is_read = std::holds_alternative<ReadHandler>(command.handler) ||
+                         command.is_script() || command.name == "ping";
     return !command.flags.is_admin &&
            (command.may_change_state() || (is_read && node_.client_pause.includes_reads));
   };

@@ -88,7 +88,7 @@ ExecutionResult Executor::execute_blocking_request(Request request, Attempt& att
   if (session.is_proxied) {
     write_blocked_notice(session.blocked->wait, attempt.output);
     session.blocked->wait.replacements.clear();  // The proxy applies them.
-    session.blocked->notice = BlockedRequest::Notice::kNone;
+    session.blocked->registration->set_state(KeyWaitQueues::State::kSleeping);
     return result;
   }
   return node_.now.monotonic < session.blocked->deadline ? ExecutionResult{WaitReason::kKey}
@@ -105,8 +105,9 @@ Status Executor::block_session(const Request& request, KeyWait wait, Session& se
   session.blocked = std::make_unique<BlockedRequest>(node_.now.monotonic, wait.timeout);
   BlockedRequest& blocked = *session.blocked;
   blocked.memory_charge.set_bytes(queued_bytes_, byte_count);
-  blocked.registration.emplace(keyspace_.get_wait_queues(), session.id, keys,
-                               /*is_observer=*/wait.is_ready != nullptr);
+  blocked.registration =
+      std::make_unique<KeyWaitQueues::Registration>(keyspace_.get_wait_queues(), session.id, keys,
+                                                    /*is_observer=*/wait.is_ready != nullptr);
   blocked.wait = std::move(wait);
   return {};
 }

@@ -10,8 +10,6 @@
 namespace slotkv {
 namespace {
 
-using Notice = BlockedRequest::Notice;
-
 size_t count_poppable_elements(const Entry* entry) {
   const bool is_poppable = entry != nullptr && (entry->get_type() == ValueType::kList ||
                                                 entry->get_type() == ValueType::kSortedSet);
@@ -28,11 +26,11 @@ void RequestRunner::serve_waiters(bool honors_reservations) {
 void RequestRunner::serve_queue(KeyWaitQueues::Queue& queue, bool honors_reservations) {
   // The waiters of a slot that has left the shard run to get their redirects.
   const bool is_slot_lost = !can_hold_keys(node_.keyspace.get_slot_state(queue.key.get_slot()));
-  size_t reserved_count = 0;
-  for (auto next = queue.positions.begin(); next != queue.positions.end();) {
+  for (auto next = queue.sleepers.begin(); next != queue.sleepers.end();) {
     const KeyWaitQueues::Position& position = *next++;
     const Entry* entry = executor_.make_key_reader().find_key(queue.key);
-    const bool has_free_element = count_poppable_elements(entry) > reserved_count;
+    const bool has_free_element =
+        count_poppable_elements(entry) > (honors_reservations ? queue.reserved_count : 0);
     if (!has_free_element && queue.observer_count == 0 && !is_slot_lost) {
       return;
     }
@@ -46,7 +44,6 @@ void RequestRunner::serve_queue(KeyWaitQueues::Queue& queue, bool honors_reserva
     }
     if (connection.session.is_proxied) {
       notify_proxy(connection);
-      reserved_count += honors_reservations && !is_observer && blocked.notice == Notice::kRecent;
     } else if (connection.wait.reason == WaitReason::kKey) {
       run_waiter(connection);
     }
@@ -73,8 +70,7 @@ void RequestRunner::run_waiter(ClientConnection& connection) {
 // A former primary stays silent. A request that it then held would have an unknown outcome, whereas
 // the proxy moves a sleeping waiter safely once its map names the successor.
 void RequestRunner::notify_proxy(ClientConnection& connection) {
-  BlockedRequest& blocked = *connection.session.blocked;
-  if (blocked.notice != Notice::kNone || !executor_.is_primary()) {
+  if (!executor_.is_primary()) {
     return;
   }
   wait_queue_.record_notice(connection);

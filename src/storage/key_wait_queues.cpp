@@ -9,6 +9,7 @@ KeyWaitQueues::Registration::Registration(KeyWaitQueues& queues, ClientId client
                                           std::span<const SlotKey> keys, bool is_observer)
     : queues_(queues), is_observer_(is_observer) {
   ++queues_.registration_count_;
+  const uint64_t sequence_number = ++queues_.last_sequence_number_;
   positions_.reserve(keys.size());  // A linked position must not move.
   for (const SlotKey& key : keys) {
     auto owner = queues_.queues_.find(key);
@@ -18,22 +19,22 @@ KeyWaitQueues::Registration::Registration(KeyWaitQueues& queues, ClientId client
                   .first;
     }
     Queue& queue = *owner->queue;
-    if (!queue.positions.empty() && queue.positions.back().client_id == client_id) {
-      continue;
+    if (std::exchange(queue.last_sequence_number, sequence_number) != sequence_number) {
+      ++queue.position_count;
+      positions_.push_back({.queue = &queue,
+                            .sequence_number = sequence_number,
+                            .client_id = client_id,
+                            .key_index = static_cast<size_t>(&key - keys.data())});
     }
-    positions_.push_back({.queue = &queue,
-                          .client_id = client_id,
-                          .key_index = static_cast<size_t>(&key - keys.data())});
-    queue.positions.push_back(positions_.back());
-    queue.observer_count += is_observer_ ? 1 : 0;
   }
+  set_state(State::kSleeping);
 }
 
 KeyWaitQueues::Registration::~Registration() {
+  set_state(State::kAbsent);
   --queues_.registration_count_;
-  for (Position& position : positions_) {
-    position.unlink();
-    position.queue->observer_count -= is_observer_ ? 1 : 0;
+  for (const Position& position : positions_) {
+    --position.queue->position_count;
     queues_.erase_if_unused(*position.queue);
   }
 }
@@ -46,9 +47,23 @@ size_t KeyWaitQueues::Registration::measure_bytes(std::span<const SlotKey> keys)
   return byte_count;
 }
 
-void KeyWaitQueues::Registration::signal_keys() {
-  for (const Position& position : positions_) {
-    queues_.signal_queue(*position.queue);
+void KeyWaitQueues::Registration::set_state(State state) {
+  const State old_state = std::exchange(state_, state);
+  for (Position& position : positions_) {
+    Queue& queue = *position.queue;
+    if (old_state == State::kSleeping) {
+      queue.sleepers.erase(queue.sleepers.iterator_to(position));
+      queue.observer_count -= is_observer_ ? 1 : 0;
+    } else if (old_state == State::kReserving && !is_observer_) {
+      --queue.reserved_count;
+      queues_.signal_queue(queue);
+    }
+    if (state == State::kSleeping) {
+      queue.sleepers.insert(queue.sleepers.end(), position);
+      queue.observer_count += is_observer_ ? 1 : 0;
+    } else if (state == State::kReserving && !is_observer_) {
+      ++queue.reserved_count;
+    }
   }
 }
 
@@ -112,7 +127,7 @@ void KeyWaitQueues::clear_signal(Queue& queue) {
 }
 
 void KeyWaitQueues::erase_if_unused(Queue& queue) {
-  if (queue.positions.empty() && !queue.is_signaled) {
+  if (queue.position_count == 0 && !queue.is_signaled) {
     queues_.erase(queues_.find(queue.key));
   }
 }

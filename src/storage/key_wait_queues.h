@@ -1,6 +1,7 @@
 #pragma once
 
 #include <bitset>
+#include <boost/intrusive/set.hpp>
 #include <boost/unordered/unordered_flat_set.hpp>
 #include <deque>
 #include <memory>
@@ -9,7 +10,6 @@
 #include <vector>
 
 #include "storage/slot_key.h"
-#include "util/auto_unlink_list.h"
 #include "util/identifiers.h"
 
 namespace slotkv {
@@ -20,8 +20,13 @@ class KeyWaitQueues {
  public:
   struct Queue;
   // One client's position in one queue.
-  struct Position : AutoUnlinkHook {
+  struct Position : boost::intrusive::set_base_hook<> {
+    friend bool operator<(const Position& left, const Position& right) {
+      return left.sequence_number < right.sequence_number;
+    }
+
     Queue* queue = nullptr;
+    uint64_t sequence_number = 0;
     ClientId client_id;
     size_t key_index = 0;  // Among the keys on which the client waits.
   };
@@ -31,9 +36,20 @@ class KeyWaitQueues {
 
     std::string name;
     SlotKey key;  // Points into `name`.
-    AutoUnlinkList<Position> positions;
-    size_t observer_count = 0;  // Of the positions whose Registration has `is_observer`.
+    boost::intrusive::set<Position> sleepers;
+    size_t position_count = 0;  // In any State.
+    size_t observer_count = 0;  // Among `sleepers`.
+    size_t reserved_count = 0;  // Of the key's elements.
+    uint64_t last_sequence_number = 0;
     bool is_signaled = false;
+  };
+
+  // A client that has been told to come back leaves the `sleepers`, so that no pass visits it. It
+  // regains its positions if it sleeps again.
+  enum class State : uint8_t {
+    kSleeping,
+    kReserving,  // Unless it is an observer, it reserves one element of each of its keys.
+    kAbsent,
   };
 
   // Keeps a client at the end of the queues of `keys` until it is destroyed. An observer may be
@@ -50,12 +66,15 @@ class KeyWaitQueues {
     static size_t measure_bytes(std::span<const SlotKey> keys);
     // A repeated key has only one position.
     std::span<const Position> get_positions() const { return positions_; }
-    void signal_keys();
+    State get_state() const { return state_; }
+    // The end of a reservation signals the keys.
+    void set_state(State state);
 
    private:
     KeyWaitQueues& queues_;
     std::vector<Position> positions_;
     bool is_observer_;
+    State state_ = State::kAbsent;
   };
 
   explicit KeyWaitQueues(const KeyHasher& hasher) : hasher_(hasher) {}
@@ -110,6 +129,7 @@ class KeyWaitQueues {
   bool has_slot_signals_ = false;
   const KeyHasher& hasher_;
   size_t registration_count_ = 0;
+  uint64_t last_sequence_number_ = 0;
   std::deque<Queue*> signaled_queues_;
   std::bitset<kSlotCount> signaled_slots_;
 };

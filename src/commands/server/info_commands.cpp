@@ -61,6 +61,12 @@ void add_clients_section(const NodeServices& node, InfoText& info) {
   info.add_number("maxclients", node.settings.clients.max_client_count);
   info.add_number("blocked_clients", totals.waiting_client_count);
   info.add_number("total_blocking_keys", node.keyspace.get_wait_queues().count_keys());
+  const ClientPause& pause = node.client_pause;
+  const bool is_paused = node.now.monotonic < pause.end_time;
+  info.add_text("paused_reason", is_paused ? "client_pause" : "none");
+  info.add_text("paused_actions", !is_paused ? "none" : pause.includes_reads ? "all" : "write");
+  info.add_number("paused_timeout_milliseconds",
+                  is_paused ? (pause.end_time - node.now.monotonic) / 1ms : 0);
   info.add_number("pubsub_clients", node.control.get_subscriptions().count_subscribers());
 }
 
