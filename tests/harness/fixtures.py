@@ -108,19 +108,6 @@ def start_proxy(
     return start
 
 
-@pytest.fixture(params=["direct", "proxied"])
-def server(
-    request: pytest.FixtureRequest,
-    start_cluster: Callable[..., Cluster],
-    start_proxy: Callable[..., Proxy],
-) -> Node | Proxy:
-    """The primary of a new cluster of one shard, and in a second run a proxy of it."""
-    cluster = start_cluster(1)
-    return (
-        start_proxy(cluster) if request.param == "proxied" else cluster.shards[0].wait_for_primary()
-    )
-
-
 @pytest.fixture
 def start_onsale(
     cleanup: ExitStack, tmp_path_factory: pytest.TempPathFactory

@@ -3,7 +3,7 @@
 import select
 import time
 from collections.abc import Callable
-from typing import Any, Protocol, TypeVar
+from typing import TypeVar
 
 from checker.resp import Client, ReplyError
 
@@ -36,14 +36,3 @@ def has_reply(client: Client, timeout: float) -> bool:
     poller = select.poll()
     poller.register(client.socket, select.POLLIN)
     return bool(poller.poll(timeout * 1000))
-
-
-class InfoSource(Protocol):
-    def get_info(self, section: str = "all") -> dict[str, Any]: ...
-
-
-def wait_for_blocked_clients(server: InfoSource, count: int) -> None:
-    wait_until(
-        lambda: server.get_info("clients")["blocked_clients"] == count,
-        f"{server} has {count} blocked clients",
-    )

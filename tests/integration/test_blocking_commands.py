@@ -7,31 +7,17 @@ import pytest
 from harness import ReplyError, compute_slot, get_error_code
 from harness.assertions import make_redirect
 from harness.transfers import ImportSource, migrate_slots
-from harness.waiting import wait_for_blocked_clients
+from harness.waiters import wait_for_waiters
 
 pytestmark = pytest.mark.sanitize
 
 
-@pytest.fixture
-def start_waiter(cleanup):
-    """Sends commands of which the first blocks, and returns the client once it is blocked."""
-
-    def start(server, *commands):
-        count = server.get_info("clients")["blocked_clients"]
-        client = cleanup.enter_context(server.connect())
-        client.send_commands(commands)
-        wait_for_blocked_clients(server, count + 1)
-        return client
-
-    return start
-
-
-def test_waiters_are_served_in_order_and_their_later_requests_follow(server, start_waiter):
+def test_waiters_are_served_in_order_and_their_later_requests_follow(node_or_proxy, start_waiter):
     waiters = [
-        start_waiter(server, ["BLPOP", "other", "jobs", 0], ["RPUSH", "done", index])
+        start_waiter(node_or_proxy, ["BLPOP", "other", "jobs", 0], ["RPUSH", "done", index])
         for index in range(4)
     ]
-    with server.connect() as client:
+    with node_or_proxy.connect() as client:
         assert client.execute("EXISTS", "done") == 0
         assert client.execute("CLIENT", "LIST").count(" flags=b ") == 4
         client.execute("RPUSH", "jobs", "a", "b", "c")
@@ -39,11 +25,11 @@ def test_waiters_are_served_in_order_and_their_later_requests_follow(server, sta
         assert [waiter.read_reply() for waiter in waiters[:3]] == [["jobs", job] for job in "abc"]
         assert sorted(waiter.read_reply() for waiter in waiters[:3]) == [1, 2, 3]
         assert client.execute("EXISTS", "jobs") == 0
-    wait_for_blocked_clients(server, 1)
+    wait_for_waiters(node_or_proxy, 1)
 
 
-def test_each_way_of_creating_a_key_wakes_a_waiter(server, start_waiter):
-    with server.connect() as client:
+def test_each_way_of_creating_a_key_wakes_a_waiter(node_or_proxy, start_waiter):
+    with node_or_proxy.connect() as client:
         client.execute("RPUSH", "template", "x")
         client.execute("ZADD", "scores", 1, "x")
         payload = client.execute("DUMP", "template")
@@ -58,7 +44,7 @@ def test_each_way_of_creating_a_key_wakes_a_waiter(server, start_waiter):
             [["MULTI"], ["RPUSH", "key", "y"], ["LPUSH", "key", "x"], ["EXEC"]],
             [["SET", "key", "text"], ["COPY", "template", "key", "REPLACE"]],
         ):
-            waiter = start_waiter(server, ["BLPOP", "key", 0])
+            waiter = start_waiter(node_or_proxy, ["BLPOP", "key", 0])
             client.execute_pipeline(commands)
             assert waiter.read_reply() == ["key", "x"], commands
             client.execute("DEL", "key")
@@ -66,14 +52,14 @@ def test_each_way_of_creating_a_key_wakes_a_waiter(server, start_waiter):
             ["ZUNIONSTORE", "key", 1, "scores"],
             ["ZRANGESTORE", "key", "scores", 0, 0],
         ):
-            waiter = start_waiter(server, ["BZPOPMIN", "key", 0])
+            waiter = start_waiter(node_or_proxy, ["BZPOPMIN", "key", 0])
             client.execute(*command)
             assert waiter.read_reply() == ["key", "x", "1"], command
 
 
-def test_rolled_back_push_and_another_type_wake_nobody(server, start_waiter):
-    waiter = start_waiter(server, ["BLPOP", "jobs", 0])
-    with server.connect() as client:
+def test_rolled_back_push_and_another_type_wake_nobody(node_or_proxy, start_waiter):
+    waiter = start_waiter(node_or_proxy, ["BLPOP", "jobs", 0])
+    with node_or_proxy.connect() as client:
         reply = client.execute_transaction(["RPUSH", "jobs", "a"], ["ASSERT", "none", "EXISTS"])
         assert get_error_code(reply) == "EXECABORT"
         client.execute_transaction(["RPUSH", "jobs", "b"], ["DEL", "jobs"])
@@ -82,57 +68,59 @@ def test_rolled_back_push_and_another_type_wake_nobody(server, start_waiter):
     assert waiter.read_reply() == ["jobs", "d"]
 
 
-def test_moved_item_wakes_the_next_waiter(server, start_waiter):
-    mover = start_waiter(server, ["BLMOVE", "first", "second", "LEFT", "RIGHT", 0])
-    consumer = start_waiter(server, ["BLMPOP", 0, 1, "second", "LEFT", "COUNT", 5])
-    with server.connect() as client:
+def test_moved_item_wakes_the_next_waiter(node_or_proxy, start_waiter):
+    mover = start_waiter(node_or_proxy, ["BLMOVE", "first", "second", "LEFT", "RIGHT", 0])
+    consumer = start_waiter(node_or_proxy, ["BLMPOP", 0, 1, "second", "LEFT", "COUNT", 5])
+    with node_or_proxy.connect() as client:
         client.execute("RPUSH", "first", "a")
 
     assert (mover.read_reply(), consumer.read_reply()) == ("a", ["second", ["a"]])
 
 
-def test_timeout_and_transactions_return_null_and_keep_the_watch(server):
-    with server.connect() as client:
+def test_timeout_and_transactions_return_null_and_keep_the_watch(node_or_proxy):
+    with node_or_proxy.connect() as client:
         client.execute("WATCH", "seat")
         assert client.execute("BRPOPLPUSH", "jobs", "active", 0.02) is None
         assert (
             client.execute_transaction(["BLPOP", "jobs", 0], ["BZPOPMAX", "jobs", 0]) == [None] * 2
         )
         assert client.execute("EVAL", "return redis.call('BRPOP', KEYS[1], 0)", 1, "jobs") is None
-    wait_for_blocked_clients(server, 0)
+    wait_for_waiters(node_or_proxy, 0)
 
 
-def test_client_unblock_ends_a_wait(server, cleanup):
-    waiter, client = (cleanup.enter_context(server.connect()) for _ in range(2))
+def test_client_unblock_ends_a_wait(node_or_proxy, cleanup):
+    waiter, client = (cleanup.enter_context(node_or_proxy.connect()) for _ in range(2))
     waiter_id = waiter.execute("CLIENT", "ID")
     error = ReplyError("UNBLOCKED client unblocked via CLIENT UNBLOCK")
     for options, expected in ([], None), (["TIMEOUT"], None), (["ERROR"], error):
         assert client.execute("CLIENT", "UNBLOCK", waiter_id) == 0
         waiter.send_commands([["BLPOP", "jobs", 0]])
-        wait_for_blocked_clients(server, 1)
+        wait_for_waiters(node_or_proxy, 1)
         unblock = ["CLIENT", "UNBLOCK", waiter_id, *options]
         assert client.execute_pipeline([unblock, ["RPUSH", "jobs", "a"]]) == [1, 1]
         assert waiter.read_reply() == expected
         assert client.execute("LPOP", "jobs") == "a"
 
 
-def test_disconnected_waiter_takes_nothing(server, start_waiter):
-    closed, half_closed, survivor = (start_waiter(server, ["BLPOP", "jobs", 0]) for _ in range(3))
+def test_disconnected_waiter_takes_nothing(node_or_proxy, start_waiter):
+    closed, half_closed, survivor = (
+        start_waiter(node_or_proxy, ["BLPOP", "jobs", 0]) for _ in range(3)
+    )
     closed.close()
     half_closed.socket.shutdown(socket.SHUT_WR)
-    wait_for_blocked_clients(server, 1)
+    wait_for_waiters(node_or_proxy, 1)
 
-    with server.connect() as client:
+    with node_or_proxy.connect() as client:
         client.execute("RPUSH", "jobs", "a", "b")
         assert survivor.read_reply() == ["jobs", "a"]
         assert client.execute("LRANGE", "jobs", 0, -1) == ["b"]
 
 
-def test_blocked_subscriber_gets_its_messages(server):
-    with server.connect() as subscriber, server.connect() as client:
+def test_blocked_subscriber_gets_its_messages(node_or_proxy):
+    with node_or_proxy.connect() as subscriber, node_or_proxy.connect() as client:
         subscriber.execute_pipeline([["HELLO", 3], ["SUBSCRIBE", "news"]])
         subscriber.send_commands([["BZPOPMIN", "scores", 0]])
-        wait_for_blocked_clients(server, 1)
+        wait_for_waiters(node_or_proxy, 1)
         client.execute("PUBLISH", "news", "hello")
         assert subscriber.read_reply() == ["message", "news", "hello"]
         client.execute("ZADD", "scores", 1.5, "a")
@@ -144,7 +132,7 @@ def test_import_commit_wakes_a_waiter(shard, start_waiter, cleanup):
     waiter = start_waiter(primary, ["BLPOP", "jobs", 0])
     source = ImportSource(cleanup.enter_context(primary.connect()), range(16384))
     source.try_apply("RPUSH", "jobs", "a")
-    wait_for_blocked_clients(primary, 1)
+    wait_for_waiters(primary, 1)
 
     source.try_commit()
 
@@ -160,15 +148,15 @@ def test_migration_and_failover_redirect_only_direct_waiters(cluster, start_prox
     migrate_slots(source, target, [slot])
     primary = target.wait_for_primary()
     assert direct.read_reply() == make_redirect("jobs", primary)
-    wait_for_blocked_clients(primary, 1)
+    wait_for_waiters(primary, 1)
 
     direct = start_waiter(primary, ["BLPOP", "jobs", 0])
     successor = target.get_replicas()[0]
     successor.execute("CLUSTER", "FAILOVER")
     assert direct.read_reply() == make_redirect("jobs", successor)
-    wait_for_blocked_clients(successor, 1)
+    wait_for_waiters(successor, 1)
 
     successor.kill()
-    wait_for_blocked_clients(target.wait_for_primary(excluded=successor), 1)
+    wait_for_waiters(target.wait_for_primary(excluded=successor), 1)
     cluster.execute("RPUSH", "jobs", "a")
     assert proxied.read_reply() == ["jobs", "a"]

@@ -3,13 +3,14 @@
 import pytest
 
 from harness import get_error_code
-from harness.waiting import has_reply, wait_for_blocked_clients
+from harness.waiters import wait_for_waiters
+from harness.waiting import has_reply
 
 pytestmark = pytest.mark.sanitize
 
 
-def test_reply_modes_discard_exactly_their_replies(server):
-    with server.connect() as client:
+def test_reply_modes_discard_exactly_their_replies(node_or_proxy):
+    with node_or_proxy.connect() as client:
         client.execute("SET", "large", "x" * 500_000)
         client.send_commands(
             [
@@ -45,12 +46,12 @@ def test_pause_holds_back_data_commands_until_it_ends(cluster, start_proxy, clea
     direct.send_commands([["EVAL", "return redis.call('SET', KEYS[1], 1)", 1, "a"]])
     assert [writer.read_reply(), writer.read_reply()] == ["OK", "QUEUED"]
     for primary in primaries:
-        wait_for_blocked_clients(primary, 1)
+        wait_for_waiters(primary, 1)
     assert reader.execute_transaction(["GET", "b"]) == [None]
 
     operator.execute("CLIENT", "PAUSE", 1, "ALL")
     reader.send_commands([["EXISTS", "absent{b}"]])
-    wait_for_blocked_clients(primaries[0], 2)
+    wait_for_waiters(primaries[0], 2)
     assert not any(has_reply(client, 0) for client in (writer, direct, reader))
 
     operator.execute("CLIENT", "UNPAUSE")

@@ -56,7 +56,8 @@ CommandGenerator::CommandGenerator(World& world, const KeyGroup& group,
     : world_(world), group_(group), has_streams_(kStreamsFeature.is_enabled(format_version)) {
   for (const CommandSpec& command : get_command_table()) {
     if (is_data_command(command) && !find_templates(command.name).empty() &&
-        (has_streams_ || command.group != "stream")) {
+        (has_streams_ || command.group != "stream") &&
+        (kSortStoreFeature.is_enabled(format_version) || command.name != "sort")) {
       (command.is_write() ? write_names_ : read_names_).push_back(command.name);
     }
   }
