@@ -51,13 +51,7 @@ class ClientMemoryLimiter {
     if (output_bytes_ >= half_limit) [[unlikely]] {
       return get_allowance_under_pressure(connection);
     }
-    // The output of a feed may never drain, and a subscription awaits its next filter.
-    const size_t queued_bytes = connection.output_charge.get_bytes();
-    return queued_bytes < kMaxPipelinedReplyBytes ||
-                   (connection.session.is_feed &&
-                    queued_bytes < limits_.max_subscriber_output_bytes)
-               ? half_limit
-               : 0;
+    return connection.output_charge.get_bytes() < kMaxPipelinedReplyBytes ? half_limit : 0;
   }
   // The free output memory from which a reply that has exceeded its allowance is worth a retry.
   size_t get_awaited_free_bytes(const ClientConnection& connection) const;

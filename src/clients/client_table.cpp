@@ -355,7 +355,6 @@ void ClientTable::update_connection(ClientConnection& connection,
     --(connection.session.is_proxied ? circuit_count_ : open_count_);
     unauthenticated_.update_connection(connection, now_);
     connection.session.subscriber.reset();
-    subscriptions_.get_feeds().erase(id);
     io_.close_client(id);
     if (connection.is_import_source) {
       closed_sources.push_back(id);
@@ -368,7 +367,7 @@ void ClientTable::update_connection(ClientConnection& connection,
     return;
   }
   const bool should_read = memory_.should_read(connection) && !connection.has_ended_input &&
-                           connection.session.awaited_filter_version == 0 &&
+                           !connection.session.is_output_held() &&
                            import_flow_.allows_reading(connection);
   if (should_read != connection.is_reading) {
     connection.is_reading = !connection.is_reading;
@@ -381,7 +380,7 @@ void ClientTable::send_output(ClientConnection& connection) {
   // Replies that need no commit, such as QUEUED, share one send with the held reply behind them.
   const bool is_due = connection.has_released_replies || connection.held_replies.empty();
   if (connection.output.empty() || connection.is_socket_full || !is_due ||
-      connection.session.awaited_filter_version != 0 || should_coalesce_replies(connection, now_)) {
+      connection.session.is_output_held() || should_coalesce_replies(connection, now_)) {
     return;
   }
   if (connection.shared_values.empty()) [[likely]] {

@@ -198,6 +198,9 @@ bool LinkServer::handle_data(CircuitAddress address, const Frame& frame) {
   session.resp_version = header.is_resp3 ? RespVersion::kResp3 : RespVersion::kResp2;
   session.allows_replica_reads = header.allows_replica_reads;
   // Requests that have yet to run keep their requirement and their view.
+  session.has_unordered_script =
+      header.value == kUnorderedScriptValue ||
+      (session.has_unordered_script && !circuit.connection->input.empty());
   session.min_read_position =
       std::max(ReadPosition{header.value},
                circuit.connection->input.empty() ? ReadPosition{} : session.min_read_position);

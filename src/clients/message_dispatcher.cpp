@@ -2,11 +2,11 @@
 
 #include "pubsub/subscription_replies.h"
 #include "util/log.h"
+#include "util/serialization.h"
 
 namespace slotkv {
 namespace {
 
-constexpr Duration kMaxConfirmationDelay = 1s;
 // About a millisecond. Only short iterations confirm the shard time, which writes may await.
 constexpr size_t kMaxSliceWorkBytes = kMiB;
 constexpr size_t kMaxQueuedMessageBytes = 32 * kMiB;
@@ -17,17 +17,20 @@ constexpr auto kMessageHeaders = std::to_array<std::string_view>(
 
 }  // namespace
 
-void MessageDispatcher::deliver_message(const PublishedMessage& message) {
+void MessageDispatcher::deliver_message(const PublishedMessage& message, MessageAudience audience) {
   if (queued_messages_.empty() && slice_work_bytes_ < kMaxSliceWorkBytes &&
       !needs_several_slices(message)) [[likely]] {
-    return deliver_to_topics(message);
+    return deliver_to_topics(message, audience);
   }
   if (queued_messages_.size() > kMaxQueuedMessageBytes &&
       !std::exchange(has_slice_overflowed_, true)) {
     log_warning("closing all pattern subscribers: queued_bytes={} of unmatched messages exceeds {}",
                 queued_messages_.size(), kMaxQueuedMessageBytes);
-    close_subscribers(/*requires_pattern=*/true);
+    close_subscribers([](const Subscriber& subscriber) {
+      return subscriber.count_subscriptions(SubscriptionKind::kPattern) > 0;
+    });
   }
+  append_value(queued_messages_, audience, kLatestFormatVersion);
   encode_effect(make_message_effect(message), queued_messages_);
 }
 
@@ -40,8 +43,10 @@ void MessageDispatcher::begin_slice() {
   std::string_view effects = queued_messages_.get_view();
   for (Effect effect; !effects.empty() && slice_work_bytes_ < kMaxSliceWorkBytes;) {
     ByteReader reader(effects);
+    MessageAudience audience;
+    read_value(reader, audience, kLatestFormatVersion);
     SLOTKV_CHECK(decode_effect(reader, effect));
-    if (deliver_queued_message(get_effect_message(effect))) {
+    if (deliver_queued_message(get_effect_message(effect), audience)) {
       effects = reader.get_remaining();
     }
   }
@@ -55,17 +60,18 @@ bool MessageDispatcher::needs_several_slices(const PublishedMessage& message) co
   return clients_.get_subscriptions().predict_matching_bytes(message) > kMaxSliceWorkBytes;
 }
 
-bool MessageDispatcher::deliver_queued_message(const PublishedMessage& message) {
+bool MessageDispatcher::deliver_queued_message(const PublishedMessage& message,
+                                               MessageAudience audience) {
   SubscriptionTable& subscriptions = clients_.get_subscriptions();
   if (!is_message_started_) {
     if (!needs_several_slices(message)) {
-      deliver_to_topics(message);
+      deliver_to_topics(message, audience);
       return true;
     }
     is_message_started_ = true;
     if (const Topic* topic =
             subscriptions.find_topic(SubscriptionKind::kChannel, message.channel)) {
-      deliver_to_topic(*topic, message);
+      deliver_to_topic(*topic, message, audience);
     }
     subscriptions.collect_candidate_patterns(message.channel);
   }
@@ -73,7 +79,7 @@ bool MessageDispatcher::deliver_queued_message(const PublishedMessage& message) 
     const Topic* topic = subscriptions.take_candidate_pattern();
     is_message_started_ = topic != nullptr;
     if (topic != nullptr && topic->pattern.matches(message.channel)) {
-      deliver_to_topic(*topic, message);
+      deliver_to_topic(*topic, message, audience);
     }
     slice_work_bytes_ += SubscriptionTable::kEvaluationBytes + message.channel.size();
   }
@@ -81,16 +87,18 @@ bool MessageDispatcher::deliver_queued_message(const PublishedMessage& message) 
   return !is_message_started_;
 }
 
-void MessageDispatcher::deliver_to_topics(const PublishedMessage& message) {
+void MessageDispatcher::deliver_to_topics(const PublishedMessage& message,
+                                          MessageAudience audience) {
   const size_t pattern_count = clients_.get_subscriptions().visit_matching_topics(
-      message, [&](const Topic& topic) { deliver_to_topic(topic, message); });
+      message, [&](const Topic& topic) { deliver_to_topic(topic, message, audience); });
   slice_work_bytes_ += SubscriptionTable::compute_matching_bytes(pattern_count, message.channel);
   if (push_.capacity() > kMiB) {
     push_ = {};
   }
 }
 
-void MessageDispatcher::deliver_to_topic(const Topic& topic, const PublishedMessage& message) {
+void MessageDispatcher::deliver_to_topic(const Topic& topic, const PublishedMessage& message,
+                                         MessageAudience audience) {
   push_.clear();
   push_.append(kMessageHeaders[static_cast<size_t>(topic.kind)]);
   ReplyWriter writer(push_, RespVersion::kResp2);
@@ -100,12 +108,18 @@ void MessageDispatcher::deliver_to_topic(const Topic& topic, const PublishedMess
   writer.write_bulk_string(message.channel);
   writer.write_bulk_string(message.payload);
   for (const Subscription& subscription : topic.subscriptions) {
+    if (subscription.subscribe_time > audience.max_receiver_time) [[unlikely]] {
+      if (subscription.subscribe_time <= audience.max_required_time) {
+        clients_.abort_connection(subscription.client_id);
+      }
+      continue;
+    }
+    ++statistics_.delivered_message_count;
     ClientConnection& connection = clients_.get_connection(subscription.client_id);
     // The two protocols differ only in this byte.
     *push_.data() = connection.session.resp_version == RespVersion::kResp3 ? '>' : '*';
     write_push(connection, push_.get_view());
   }
-  statistics_.delivered_message_count += topic.subscriber_count;
 }
 
 void MessageDispatcher::write_push(ClientConnection& connection, std::string_view push) {
@@ -133,58 +147,40 @@ void MessageDispatcher::end_slot_subscriptions(Slot slot) {
   }
 }
 
-void MessageDispatcher::close_subscribers(bool requires_pattern, uint64_t min_filter_version) {
-  if (!has_subscribers()) {
-    return;
-  }
-  for (const ClientSummary& client : clients_.list_clients()) {
-    const auto& subscriber = client.session->subscriber;
-    if (subscriber != nullptr && client.session->subscribed_filter_version >= min_filter_version &&
-        (!requires_pattern || subscriber->count_subscriptions(SubscriptionKind::kPattern) > 0)) {
+size_t MessageDispatcher::close_subscribers(
+    const std::function<bool(const Subscriber&)>& is_selected) {
+  size_t closed_count = 0;
+  for (const ClientSummary& client :
+       has_subscribers() ? clients_.list_clients() : std::vector<ClientSummary>()) {
+    if (client.session->subscriber != nullptr && is_selected(*client.session->subscriber)) {
       clients_.abort_connection(client.session->id);
+      ++closed_count;
     }
   }
+  return closed_count;
 }
 
-MonotonicTime MessageDispatcher::confirm_subscriptions(uint64_t confirmed_version,
-                                                       MonotonicTime now, bool can_time_out) {
-  MonotonicTime next_deadline = MonotonicTime::max();
-  std::erase_if(
-      clients_.get_subscriptions().get_unconfirmed_clients(), [&](const UnconfirmedClient& client) {
-        ClientConnection* connection = clients_.find_connection(client.id);
-        if (connection == nullptr) {
-          return true;
-        }
-        const MonotonicTime deadline =
-            can_time_out ? client.subscribe_time + kMaxConfirmationDelay : MonotonicTime::max();
-        if (connection->session.awaited_filter_version > confirmed_version && now < deadline) {
-          next_deadline = std::min(next_deadline, deadline);
-          return false;
-        }
-        connection->session.awaited_filter_version = 0;
-        clients_.schedule_update(*connection);
-        return true;
-      });
-  return next_deadline;
+void MessageDispatcher::confirm_subscription(ClientId id) {
+  if (ClientConnection* connection = clients_.find_connection(id)) {
+    --connection->session.unconfirmed_request_count;
+    clients_.schedule_update(*connection);
+  }
 }
 
-ExpiryConsumption MessageDispatcher::measure_expiry_consumption(bool includes_feeds) {
+ExpiryConsumption MessageDispatcher::measure_consumption(KeyEvent expiry_event) {
   constexpr size_t kBacklogBytes = 2 * kMiB;
   SubscriptionTable& subscriptions = clients_.get_subscriptions();
   std::string channel_buffer;
   ExpiryConsumption consumption = ExpiryConsumption::kNoSubscriber;
   const auto add_client = [&](ClientId id) {
     const ClientConnection& connection = clients_.get_connection(id);
-    // A feed's backlog adds to that of its proxy's subscribers.
-    const bool is_behind = connection.session.is_feed_behind || has_queued_messages() ||
-                           connection.output_charge.get_bytes() >
-                               (connection.session.is_feed ? kBacklogBytes / 4 : kBacklogBytes);
+    const bool is_behind =
+        has_queued_messages() || connection.output_charge.get_bytes() > kBacklogBytes;
     consumption =
         std::max(consumption, is_behind ? ExpiryConsumption::kBehind : ExpiryConsumption::kCurrent);
   };
   // Without a key, it finds the subscribers that receive the events of all keys.
-  const Effect event{.kind = EffectKind::kKeyEvent,
-                     .index = static_cast<uint64_t>(KeyEvent::kExpired)};
+  const Effect event{.kind = EffectKind::kKeyEvent, .index = static_cast<uint64_t>(expiry_event)};
   visit_effect_messages(event, kKeyspaceChannels | kKeyeventChannels | kExpiredEvents,
                         channel_buffer, [&](const PublishedMessage& message) {
                           subscriptions.visit_matching_topics(message, [&](const Topic& topic) {
@@ -192,11 +188,6 @@ ExpiryConsumption MessageDispatcher::measure_expiry_consumption(bool includes_fe
                               add_client(subscription.client_id);
                             }
                           });
-                          for (const auto& [client_id, filter] : subscriptions.get_feeds()) {
-                            if (includes_feeds && filter.may_match(message)) {
-                              add_client(client_id);
-                            }
-                          }
                         });
   return consumption;
 }

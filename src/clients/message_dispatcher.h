@@ -7,6 +7,13 @@
 
 namespace slotkv {
 
+// Selects the receivers of a message by the times of their subscriptions.
+struct MessageAudience {
+  MonotonicTime max_receiver_time;
+  // A later subscription through this time can neither receive nor miss it, and so is closed.
+  MonotonicTime max_required_time;
+};
+
 // Writes messages to the subscribed connections of a node or a proxy.
 class MessageDispatcher {
  public:
@@ -19,7 +26,7 @@ class MessageDispatcher {
   // None of these may be called while a request runs.
 
   // Queues `message` instead if pattern matching has used up the current slice.
-  void deliver_message(const PublishedMessage& message);
+  void deliver_message(const PublishedMessage& message, MessageAudience audience);
   // Starts a slice, and delivers queued messages in it. Call in each iteration that has subscribers
   // or queued messages.
   void begin_slice();
@@ -29,25 +36,27 @@ class MessageDispatcher {
   void write_push(ClientConnection& connection, std::string_view push);
   // Unsubscribes every client from the shard channels of `slot`, and tells it so.
   void end_slot_subscriptions(Slot slot);
-  // Tells every subscriber that it has missed messages, or would.
-  void close_subscribers(bool requires_pattern = false, uint64_t min_filter_version = 0);
-  // Resumes the connections whose subscriptions the publishers know of, because they have
-  // `confirmed_version` of the filter. Returns the time at which the next of the others times out.
-  MonotonicTime confirm_subscriptions(uint64_t confirmed_version, MonotonicTime now,
-                                      bool can_time_out = true);
-  ExpiryConsumption measure_expiry_consumption(bool includes_feeds = false);
+  // Tells the selected subscribers that they have missed messages, or would. Returns their number.
+  size_t close_subscribers(const std::function<bool(const Subscriber&)>& is_selected);
+  // Sends the confirmation of the client's oldest unconfirmed request, once it has no later one.
+  void confirm_subscription(ClientId id);
+  ExpiryConsumptions measure_expiry_consumption() {
+    return {measure_consumption(KeyEvent::kExpired), measure_consumption(KeyEvent::kHexpired)};
+  }
 
  private:
+  ExpiryConsumption measure_consumption(KeyEvent expiry_event);
   bool needs_several_slices(const PublishedMessage& message) const;
   // Returns false if the next slice must continue with `message`.
-  bool deliver_queued_message(const PublishedMessage& message);
-  void deliver_to_topics(const PublishedMessage& message);
-  void deliver_to_topic(const Topic& topic, const PublishedMessage& message);
+  bool deliver_queued_message(const PublishedMessage& message, MessageAudience audience);
+  void deliver_to_topics(const PublishedMessage& message, MessageAudience audience);
+  void deliver_to_topic(const Topic& topic, const PublishedMessage& message,
+                        MessageAudience audience);
 
   ClientTable& clients_;
   PubSubStatistics& statistics_;
   PushHolder hold_push_;
-  ByteBuffer queued_messages_;  // Encoded as effects.
+  ByteBuffer queued_messages_;  // Each is an encoded MessageAudience and effect.
   size_t slice_work_bytes_ = 0;
   bool is_message_started_ = false;  // The table holds the first one's remaining patterns.
   bool has_slice_overflowed_ = false;

@@ -7,6 +7,8 @@
 #include <cstdlib>
 #include <string>
 
+#include "util/glob.h"
+
 namespace slotkv {
 
 Result<int64_t> parse_bounded_integer(std::string_view text, int64_t min, int64_t max) {
@@ -34,7 +36,6 @@ Result<size_t> parse_limit(std::string_view text, std::string_view option_name) 
 }
 
 Result<std::string_view> parse_pattern(std::string_view text) {
-  constexpr size_t kMaxPatternBytes = 512;
   if (text.size() > kMaxPatternBytes) {
     return make_error("ERR pattern exceeds the maximum size of {} bytes", kMaxPatternBytes);
   }

@@ -17,8 +17,9 @@
 namespace slotkv {
 
 class ClusterMap;
+class EventDemand;
+class FeedProducer;
 class Keyspace;
-class PubSubRouter;
 class PeerSender;
 class ReplicatedLog;
 class TransferManager;
@@ -88,7 +89,8 @@ struct NodeServices {
   ClusterMap& cluster_map;
   TransferManager& transfers;
   ScriptEngine& scripts;
-  PubSubRouter& pubsub;
+  FeedProducer& feeds;
+  EventDemand& event_demand;
   const PeerSender& peers;
   NodeControl& control;
   ShardControl& shard;
@@ -97,9 +99,7 @@ struct NodeServices {
   ClientPause client_pause;
   bool is_membership_check_pending = false;
   bool awaits_handoff_survey = false;
-  SlotSet disputed_slots;         // See HandoffVerifier.
-  LogPosition notified_position;  // The messages of all later entries have yet to be delivered.
-  uint64_t unlogged_publication_count = 0;           // See FeedReply.
+  SlotSet disputed_slots;                            // See HandoffVerifier.
   std::array<CachedReply, 2> cluster_slots_replies;  // RESP2 and RESP3.
   SlowLog slow_log;
   std::weak_ptr<BackupCopier> backup;              // Owned by the session that reads it.

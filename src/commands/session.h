@@ -39,13 +39,13 @@ struct Session {
   bool is_closing = false;            // Close once the replies so far are sent.
   bool is_link = false;               // Its input is a proxy's frames.
   bool is_proxied = false;            // It is a circuit of a link.
+  bool has_unordered_script = false;  // See kUnorderedScriptValue.
   ReadPosition min_read_position;     // A replica that is behind it first catches up.
   std::shared_ptr<const ProxyView> proxy_view;
   const CommandSpec* last_command = nullptr;
-  std::unique_ptr<Subscriber> subscriber;  // Null without subscriptions.
-  // Unless it is zero, nothing is sent or read until the publishers have this ChannelFilter.
-  uint64_t awaited_filter_version = 0;
-  uint64_t subscribed_filter_version = 0;  // The first that has all of its subscriptions.
+  std::unique_ptr<Subscriber> subscriber;    // Null without subscriptions.
+  uint32_t unconfirmed_request_count = 0;    // Of subscriptions. See FeedConsumer.
+  uint32_t forwarded_publication_count = 0;  // See PublishForwarder.
   MonotonicTime connect_time;
   MonotonicTime last_request_time;
   UnixTime reported_time;  // The last shard time that TIME has returned.
@@ -59,13 +59,16 @@ struct Session {
   std::string user_name;
   bool has_subscribed = false;  // At any time.
   bool is_feed = false;         // It has sent PUBSUB FEED.
-  bool is_feed_behind = false;  // Its proxy's subscribers of `expired` are.
   size_t credential_index = 0;  // In the settings.
   std::string name;
   std::string library_name;
   std::string library_version;
 
   bool is_authenticated() const { return permissions.contains(Permission::kConnect); }
+  // Meanwhile, nothing is sent to the client or read from it.
+  bool is_output_held() const {
+    return unconfirmed_request_count + forwarded_publication_count > 0;
+  }
   // Messages and replies look alike in RESP2, so a subscriber may run only a few commands.
   bool is_in_subscribed_mode() const {
     return subscriber != nullptr && resp_version == RespVersion::kResp2;

@@ -348,6 +348,9 @@ std::vector<SettingSpec> build_settings_table() {
       define_setting<SizeCodec<>>("max-subscription-memory", kRuntime,
           FIELD(clients.max_subscription_bytes),
           "Limit on the subscriptions of all clients together"),
+      define_setting<SizeCodec<>>("max-message-history", kRuntime,
+          FIELD(clients.max_feed_history_bytes),
+          "Committed messages and events that a member keeps for nodes and proxies that are behind"),
 
       define_setting<DurationCodec>("execution-timeout-ms", kRuntime, FIELD(execution_timeout),
           "A transaction, pattern search or set operation is rolled back after running this long"),

@@ -194,6 +194,10 @@ ExecutionResult Executor::execute_request(const Request& request, Attempt& attem
   if (session.is_in_subscribed_mode() && !command.flags.allows_subscribed_mode) [[unlikely]] {
     return refuse_before_admission(request, attempt, make_subscribed_mode_error(command));
   }
+  // The subscription must start before a later request of its connection can publish.
+  if (session.unconfirmed_request_count > 0 && !command.flags.allows_subscribed_mode) [[unlikely]] {
+    return {WaitReason::kLog};
+  }
   if (session.transaction.is_open() && !command.flags.bypasses_transaction) {
     return queue_request(request, attempt);
   }

@@ -87,9 +87,12 @@ class Executor {
   size_t get_max_reply_bytes() const { return node_.settings.clients.max_output_bytes / 2; }
   // Whether a reply of this batch depends on an expiry that is later than the log's last entry.
   bool needs_time_entry() const;
-  // The effects of the last request's notifications that bypass the log. The caller delivers them
-  // if the request has succeeded, and clears them.
-  ByteBuffer& get_immediate_notifications() { return immediate_notifications_; }
+  // The last request's notifications that are not in the open batch: a replica's messages, and the
+  // events of reads. The caller has them logged if the request has succeeded, and clears them.
+  ByteBuffer& get_unlogged_notifications() { return unlogged_notifications_; }
+  // Decides whether this node may add notifications to its log now.
+  Admission admit_publication(std::span<const SlotKey> shard_channels,
+                              const RequestProgress& progress) const;
 
  private:
   // The commands that run atomically: one request, or the queue of an EXEC.
@@ -154,8 +157,8 @@ class Executor {
   // executor_pubsub.cpp
   ExecutionResult execute_pubsub_request(const Request& request, Attempt& attempt);
   void run_publish(const Request& request, Unit& unit, Attempt& attempt, ReplyWriter& reply);
-  Admission admit_message(const PublishedMessage& message, bool is_logged, const Unit& unit,
-                          const RequestProgress& progress) const;
+  Admission admit_message(const PublishedMessage& message, const SubscriptionTable& subscriptions,
+                          const Request& request, const Unit& unit, const Attempt& attempt) const;
   void record_misses(const Request& request);
   // Makes CONFIG SET apply to the rest of its batch.
   void adopt_event_setting();
@@ -200,7 +203,7 @@ class Executor {
   WorkLimiter work_limiter_{[this] { return check_execution_time(); }};
   RequestList transaction_requests_;
   UndeclaredKey undeclared_key_;
-  ByteBuffer immediate_notifications_;
+  ByteBuffer unlogged_notifications_;
 };
 
 }  // namespace slotkv

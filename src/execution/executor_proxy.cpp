@@ -2,6 +2,7 @@
 // to one server. See docs/proxy.md.
 
 #include "execution/executor.h"
+#include "protocol/link_frame.h"
 #include "util/slot_tags.h"
 
 namespace slotkv {
@@ -81,6 +82,9 @@ Admission Executor::admit_in_view(const AdmissionRequirements& requirements,
 Admission Executor::admit_proxied_command(const Request& request, const Unit& unit,
                                           Attempt& attempt) const {
   const CommandSpec& command = *request.command;
+  if (command.is_publication() && attempt.session.has_unordered_script) {
+    return {.refusal = Error{std::string(kUnorderedScriptError), ErrorCode::kUnavailable}};
+  }
   if (command.is_publication() && attempt.session.proxy_view) {
     return admit_in_view({.is_write = true}, attempt.session);
   }

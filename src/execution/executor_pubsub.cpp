@@ -1,11 +1,12 @@
-// A message is either *logged*, as an effect that is delivered when it commits, or *immediate*,
-// and then delivered as soon as its request has succeeded. See docs/pubsub.md.
+// Every message is an effect in the primary's log. A replica collects those of a request, and its
+// PublishForwarder sends them there. See docs/pubsub.md.
 
 #include "execution/executor.h"
-#include "pubsub/event_settings.h"
-#include "pubsub/pubsub_router.h"
+#include "pubsub/event_demand.h"
+#include "pubsub/feed_producer.h"
 #include "pubsub/subscription_replies.h"
 #include "transfer/transfer_environment.h"
+#include "util/features.h"
 
 namespace slotkv {
 
@@ -19,12 +20,18 @@ Error make_subscribed_mode_error(const CommandSpec& command) {
 // A shard channel is routed as a key, but every member serves it and no reply depends on its slot's
 // data.
 ExecutionResult Executor::execute_pubsub_request(const Request& request, Attempt& attempt) {
-  if (std::ranges::count(kSubscribeNames, request.command->name) > 0 && request.keys.empty() &&
-      !is_message_recipient(node_.cluster_map, admission_state_.shard_id, node_.log.get_node_id(),
-                            node_.settings.address)) {
-    return refuse_before_admission(
-        request, attempt,
-        Error{"CLUSTERDOWN This node is not a member of a shard, so it receives no messages"});
+  if (std::ranges::count(kSubscribeNames, request.command->name) > 0) {
+    if (request.keys.empty() &&
+        !is_listed_member(node_.cluster_map, admission_state_.shard_id, node_.log.get_node_id(),
+                          node_.settings.address)) {
+      return refuse_before_admission(
+          request, attempt,
+          Error{"CLUSTERDOWN This node is not a member of a shard, so it receives no messages"});
+    }
+    if (const Status status = kCommittedFeedFeature.check_enabled(format_version_);
+        !status && admission_state_.role != ServingRole::kUnconfigured) {
+      return refuse_before_admission(request, attempt, status.get_error());
+    }
   }
   Unit unit{request, {.keys = request.keys, .allows_replica_reads = true}};
   ExecutionResult result = execute_unit(unit, attempt);
@@ -36,32 +43,26 @@ ExecutionResult Executor::execute_pubsub_request(const Request& request, Attempt
 
 void Executor::run_publish(const Request& request, Unit& unit, Attempt& attempt,
                            ReplyWriter& reply) {
-  PublishedMessage message{
+  const PublishedMessage message{
       request.arguments[1], request.arguments[2],
       std::get<Publication>(request.command->handler) == Publication::kSharded};
-  // A message must not overtake the connection's earlier requests, whose replies are still held.
-  const bool is_logged = writer_ && (unit.requirements.is_transaction || !attempt.output.empty());
-  node_.pubsub.set_environment(
-      {node_.now.monotonic, node_.log.get_node_id(), admission_state_.shard_id});
-  MessageForwarder& forwarder = node_.pubsub.get_forwarder();
-  forwarder.follow_recipients(message);
-  const bool is_for_replicas = writer_ && forwarder.may_reach_own_shard(message);
-  message.is_replica_copy = is_for_replicas && !is_logged;
-  unit.outcome = admit_message(message, is_logged, unit, attempt.progress);
+  // A proxy poses as one server, so its replies count the subscribers of the whole cluster.
+  const SubscriptionTable& subscriptions = attempt.session.is_proxied
+                                               ? node_.feeds.get_subscriptions()
+                                               : node_.control.get_subscriptions();
+  unit.outcome = admit_message(message, subscriptions, request, unit, attempt);
   if (!unit.outcome.is_granted()) {
     return;
   }
-  unit.requirements.is_write |= is_logged;
-  if (is_logged || message.is_replica_copy) {
+  if (writer_) {
+    unit.requirements.is_write = true;
     keyspace_.record_notification(make_message_effect(message));
+    if (node_.feeds.count_sessions() > 1) {
+      node_.log.expedite_next_entry();
+    }
+  } else {
+    encode_effect(make_message_effect(message), unlogged_notifications_);
   }
-  if (is_for_replicas) {
-    node_.log.expedite_next_entry();
-  }
-  if (!is_logged) {
-    encode_effect(make_message_effect(message), immediate_notifications_);
-  }
-  const SubscriptionTable& subscriptions = node_.control.get_subscriptions();
   const uint64_t old_counting_bytes = subscriptions.get_counting_bytes();
   reply.write_count(subscriptions.count_receivers(message));
   // A pipeline yields by this reading. A transaction's timeout counts from the previous one.
@@ -71,47 +72,60 @@ void Executor::run_publish(const Request& request, Unit& unit, Attempt& attempt,
   }
 }
 
-Admission Executor::admit_message(const PublishedMessage& message, bool is_logged, const Unit& unit,
-                                  const RequestProgress& progress) const {
-  // Recipients expect no message of a shard after its removal.
+Admission Executor::admit_message(const PublishedMessage& message,
+                                  const SubscriptionTable& subscriptions, const Request& request,
+                                  const Unit& unit, const Attempt& attempt) const {
+  if (const Status status = subscriptions.check_matching_cost(message); !status) {
+    return {.refusal = status.get_error()};
+  }
+  const size_t unit_bytes = keyspace_.get_open_effects().size() - unit.savepoint.effect_bytes +
+                            unlogged_notifications_.size();
+  if (unit_bytes + message.channel.size() + message.payload.size() > kMaxUnitEffectBytes) {
+    return {.refusal = make_effect_limit_error()};
+  }
+  const bool is_forwarded = !writer_ && !attempt.session.is_proxied &&
+                            kCommittedFeedFeature.is_enabled(format_version_) &&
+                            admission_state_.remote_primary != nullptr &&
+                            is_listed_member(node_.cluster_map, admission_state_.shard_id,
+                                             node_.log.get_node_id(), node_.settings.address);
+  if (is_forwarded) {
+    return {};
+  }
+  // A unit that has written could be waiting for memory that only its own commit frees.
+  if (Admission admission = admit_publication(request.keys, attempt.progress);
+      !admission.is_granted() &&
+      !(admission.wait_reason == WaitReason::kLog && unit.requirements.is_write)) {
+    return admission;
+  }
+  // A transaction, such as a checkout, never waits for the subscribers of another node.
+  const bool must_wait = attempt.session.forwarded_publication_count > 0 ||
+                         (!unit.requirements.is_transaction && node_.feeds.is_congested(message));
+  return {must_wait ? WaitReason::kLog : WaitReason::kNone};
+}
+
+Admission Executor::admit_publication(std::span<const SlotKey> shard_channels,
+                                      const RequestProgress& progress) const {
+  // Consumers expect no message of a shard after its removal.
   if (keyspace_.get_records().contains(kRetiredRecordName) ||
       node_.cluster_map.is_shard_removed(admission_state_.shard_id)) {
     return {.refusal =
                 Error{"CLUSTERDOWN This node's shard is removed, so it publishes no messages",
                       ErrorCode::kUnavailable}};
   }
-  // A proxy has no feed of a node that the map does not list.
-  if (const ShardRecord* shard = node_.cluster_map.find_shard(admission_state_.shard_id);
-      !writer_ && shard != nullptr && shard->find_node(node_.log.get_node_id()) == nullptr) {
+  if (!writer_ && !is_listed_member(node_.cluster_map, admission_state_.shard_id,
+                                    node_.log.get_node_id(), node_.settings.address)) {
     return {.refusal = Error{
                 "CLUSTERDOWN This node is not a member of a shard, so it publishes no messages",
                 ErrorCode::kUnavailable}};
   }
-  if (const Status status = node_.control.get_subscriptions().check_matching_cost(message);
-      !status) {
+  if (const Status status = kCommittedFeedFeature.check_enabled(format_version_); !status) {
     return {.refusal = status.get_error()};
   }
-  const size_t unit_bytes = keyspace_.get_open_effects().size() - unit.savepoint.effect_bytes +
-                            immediate_notifications_.size();
-  if (unit_bytes + message.channel.size() + message.payload.size() > kMaxUnitEffectBytes) {
-    return {.refusal = make_effect_limit_error()};
-  }
-  if (is_logged && !unit.requirements.is_write) {
-    if (Admission admission = admit_request(admission_state_, {.is_write = true}, progress);
-        !admission.is_granted()) {
-      return admission;
-    }
-  }
-  // A transaction, such as a checkout, never waits for the subscribers of another node.
-  const bool must_wait = (message.is_replica_copy && !admission_state_.has_proposal_capacity) ||
-                         (!unit.requirements.is_transaction &&
-                          (node_.pubsub.get_forwarder().is_congested() ||
-                           node_.control.get_subscriptions().may_reach_congested_feed(message)));
-  return {must_wait ? WaitReason::kLog : WaitReason::kNone};
+  return admit_request(admission_state_, {.keys = shard_channels, .is_write = true}, progress);
 }
 
 void Executor::adopt_event_setting() {
-  keyspace_.set_event_classes(node_.pubsub.get_shard_event_classes() |
+  keyspace_.set_event_classes(node_.event_demand.get_shard_classes() |
                               get_published_classes(node_.settings.keyspace_event_flags));
 }
 
@@ -119,11 +133,11 @@ void Executor::record_misses(const Request& request) {
   for (const SlotKey& key :
        request.command->keys.is_cursor ? request.keys.first(0) : request.keys) {
     if (get_reader().find_key(key) == nullptr &&
-        immediate_notifications_.size() < kMaxUnitEffectBytes) {
+        unlogged_notifications_.size() < kMaxUnitEffectBytes) {
       encode_effect({.kind = EffectKind::kKeyEvent,
                      .key = key.get_name(),
                      .index = static_cast<uint64_t>(KeyEvent::kKeymiss)},
-                    immediate_notifications_);
+                    unlogged_notifications_);
     }
   }
 }

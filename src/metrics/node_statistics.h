@@ -65,8 +65,6 @@ struct SlotStatistics {
 
 struct PubSubStatistics {
   uint64_t delivered_message_count = 0;  // Once for each subscription.
-  uint64_t forwarded_message_count = 0;  // Once for each peer.
-  uint64_t dropped_message_count = 0;    // Not forwarded, because the peer was too far behind.
   uint64_t evicted_subscriber_count = 0;
 };
 

@@ -36,35 +36,25 @@ Status KeyspaceStateMachine::apply_effects(std::string_view effects) {
   return keyspace_.apply_effects(effects);
 }
 
-void KeyspaceStateMachine::advance_position(LogPosition position) {
-  has_skipped_entry_ |= position.index != applied_position_.index + 1;
-  applied_position_ = position;
-  pipeline_.handle_committed_entry(position);
-}
-
 void KeyspaceStateMachine::confirm_proposal(const LogEntry& entry) {
   keyspace_.confirm_oldest_batch();
-  if (!notifying_proposals_.empty() && notifying_proposals_.front() == entry.get_position()) {
+  const bool has_notifications =
+      !notifying_proposals_.empty() && notifying_proposals_.front() == entry.get_position();
+  if (has_notifications) {
     notifying_proposals_.pop_front();
-    notifying_entries_.push_back(entry);
   }
-  advance_position(entry.get_position());
+  history_.append_entry(entry, has_notifications);
+  pipeline_.handle_committed_entry(entry.get_position());
 }
 
 Status KeyspaceStateMachine::apply_entry(const LogEntry& entry) {
-  advance_position(entry.get_position());
-  if (entry.get_header().type != LogEntryType::kEffects || entry.get_payload().empty()) {
-    return {};
+  pipeline_.handle_committed_entry(entry.get_position());
+  const bool has_effects =
+      entry.get_header().type == LogEntryType::kEffects && !entry.get_payload().empty();
+  if (has_effects) {
+    SLOTKV_RETURN_IF_ERROR(apply_effects(entry.get_payload()));
   }
-  SLOTKV_RETURN_IF_ERROR(apply_effects(entry.get_payload()));
-  if (!keyspace_.take_notification_flag()) {
-    return {};
-  }
-  if (entry.get_header().shard_time >= min_notification_time_) {
-    notifying_entries_.push_back(entry);
-  } else {
-    has_skipped_entry_ = true;
-  }
+  history_.append_entry(entry, has_effects && keyspace_.take_notification_flag());
   return {};
 }
 
@@ -117,7 +107,6 @@ std::unique_ptr<SnapshotSource> KeyspaceStateMachine::open_snapshot() {
 void KeyspaceStateMachine::clear_state() {
   keyspace_.clear();
   has_hash_seed_ = false;
-  is_replacing_state_ = has_snapshot_event_ = true;
   pipeline_.handle_skipped_entries();
 }
 

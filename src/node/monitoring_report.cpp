@@ -211,10 +211,6 @@ void add_connection_metrics(const NodeServices& node, PrometheusText& text) {
   text.add_counter("pubsub_delivered_messages_total",
                    "Messages and keyspace events written to subscribers.",
                    statistics.pubsub.delivered_message_count);
-  text.add_counter("pubsub_dropped_messages_total",
-                   "Messages not forwarded, because the other node was too far behind.",
-                   statistics.pubsub.dropped_message_count);
-  text.begin_counter("client_bytes_total", "Client traffic.");
   text.add_sample(R"(direction="input")", statistics.input_bytes);
   text.add_sample(R"(direction="output")", statistics.output_bytes);
 }

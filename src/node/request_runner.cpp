@@ -292,9 +292,12 @@ ExecutionResult RequestRunner::attempt_request(ClientConnection& connection, con
     hold_reply(connection, reply_offset, result);
   }
   clients_.charge_output(connection);
-  if (!executor_.get_immediate_notifications().empty()) [[unlikely]] {
-    finish_notifications(result.wait_reason == WaitReason::kNone && !result.is_refused &&
-                         !is_error);
+  if (ByteBuffer& effects = executor_.get_unlogged_notifications(); !effects.empty()) [[unlikely]] {
+    if (result.wait_reason == WaitReason::kNone && !result.is_refused && !is_error) {
+      notifier_.log_notifications(effects.get_view(), connection,
+                                  attempt.output.size() - reply_offset);
+    }
+    effects = {};
   }
   client_request_count_ += connection.is_import_source ? 0 : 1;
   if (connection.is_import_source && result.wait_reason == WaitReason::kNone) {
@@ -317,24 +320,6 @@ void RequestRunner::hold_reply(ClientConnection& connection, size_t reply_offset
     connection.held_replies.clear();
   } else {
     pipeline_.hold_reply(connection, connection.held_replies.size() - reply_offset, result);
-  }
-}
-
-void RequestRunner::finish_notifications(bool has_succeeded) {
-  // Each batch costs a send for each subscriber, which takes far longer than a small delivery.
-  constexpr uint64_t kMaxUntimedDeliveryBytes = 256 * kKiB;
-  ByteBuffer& effects = executor_.get_immediate_notifications();
-  const uint64_t& delivery_count = node_.statistics.pubsub.delivered_message_count;
-  const uint64_t old_delivery_count = delivery_count;
-  if (has_succeeded) {
-    notifier_.deliver_immediate(effects.get_view());
-  }
-  if ((delivery_count - old_delivery_count) * effects.size() > kMaxUntimedDeliveryBytes) {
-    executor_.start_timing();
-  }
-  effects.clear();
-  if (effects.capacity() > kMiB) {
-    effects.shrink_to_fit();
   }
 }
 

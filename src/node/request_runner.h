@@ -50,7 +50,6 @@ class RequestRunner {
                                   uint64_t end_offset);
   // Passes on the reply that starts at `reply_offset` of the held replies.
   void hold_reply(ClientConnection& connection, size_t reply_offset, const ExecutionResult& result);
-  void finish_notifications(bool has_succeeded);
   // Returns false if the connection's next request would make it an import source, and is
   // refused because the sources' share is used up.
   bool admit_source(ClientConnection& connection);

@@ -16,8 +16,9 @@ ShardReplica::ShardReplica(NodeSettings settings, SharedServices& shared, ClockR
            shared.io.disk, now, seeds.log),
       transfers_(settings_.transfer, keyspace_, shared.cluster_map, pipeline_, shared.io.peers,
                  seeds.transfers),
-      services_{settings_,      statistics_, keyspace_,       log_,  shared.cluster_map, transfers_,
-                shared.scripts, pubsub_,     shared.io.peers, *this, manager_,           now},
+      services_{settings_,  statistics_,    keyspace_, log_,          shared.cluster_map,
+                transfers_, shared.scripts, feeds_,    event_demand_, shared.io.peers,
+                *this,      manager_,       now},
       executor_(services_, keyspace_, queued_transaction_bytes_, seeds.executor) {
   keyspace_.set_max_memory_bytes(settings_.memory.max_memory_bytes);
   clients_.get_import_flow().set_max_socket_count(shared.io.clients.get_max_connection_count());
@@ -113,16 +114,11 @@ void ShardReplica::advance_log() {
     notifier_.handle_record_change(name);
   }
   manager_.update_serving_state();
-  // A new process does not announce what was committed before it accepted subscribers.
-  const ServingRole role = log_.get_serving_role();
-  state_machine_.enable_notifications_from(
-      role == ServingRole::kPrimary || role == ServingRole::kReplica ? UnixTime::min()
-                                                                     : services_.now.wall);
 }
 
 // The replies of a deposed primary become redirects, so they need this batch's admission state.
 void ShardReplica::release_replies() {
-  deliver_notifications();
+  notifier_.flush_if_due();  // A message precedes the reply to its publisher.
   begin_batch();
   pipeline_.resolve_batches(log_, executor_.get_admission_state(), services_.now.monotonic);
 }
@@ -133,13 +129,9 @@ void ShardReplica::run_requests() {
   report_routing_change();
   wait_queue_.wake_connections();
   request_runner_.run_requests();
-  if (clients_.get_subscriptions().has_clients()) {
-    // The wall clock cannot tell which entries follow a subscription.
-    state_machine_.enable_notifications_from(UnixTime::min());
-  }
   notifier_.flush_if_due();
   if (can_propose()) {
-    notifier_.store_event_classes();
+    notifier_.add_effects();
   }
   transfers_.finish_client_batch();
   reclaim_expired_keys();
@@ -197,25 +189,6 @@ ClientTotals ShardReplica::get_client_totals() const {
   totals.waiting_client_count = wait_queue_.count_connections();
   totals.buffer_bytes += queued_transaction_bytes_;
   return totals;
-}
-
-// Precedes the release of replies, so that a connection's next message cannot overtake these.
-void ShardReplica::deliver_notifications() {
-  if (state_machine_.take_skip_flag()) [[unlikely]] {
-    notifier_.restart_feeds();
-  }
-  if (state_machine_.take_snapshot_flag()) [[unlikely]] {
-    notifier_.close_subscribers();
-  }
-  if (std::vector<LogEntry>& entries = state_machine_.get_notifying_entries(); !entries.empty())
-      [[unlikely]] {
-    for (const LogEntry& entry : entries) {
-      notifier_.deliver_committed_entry(entry, state_machine_.get_own_term());
-    }
-    entries.clear();
-  }
-  services_.notified_position = state_machine_.get_applied_position();
-  notifier_.flush_if_due();
 }
 
 void ShardReplica::begin_batch() {

@@ -73,7 +73,6 @@ class ShardReplica final : public ClientReceiver, private NodeControl {
   void run_requests();
   void run_transfers();
 
-  void deliver_notifications();
   void begin_batch();
   void advance_backup();
   void reclaim_expired_keys();
@@ -105,16 +104,19 @@ class ShardReplica final : public ClientReceiver, private NodeControl {
       [this] { return derive_hash_seed(settings_.cluster_secret, log_.get_shard_id()); }};
   ReplicatedLog log_;
   TransferManager transfers_;
-  PubSubRouter pubsub_{shared_.cluster_map, shared_.io.peers,
-                       clients_.get_subscriptions().get_filter(), statistics_.pubsub,
-                       statistics_.run_id};
+  PubSubSender pubsub_sender_{shared_.cluster_map, shared_.io.peers, statistics_.run_id};
+  FeedProducer feeds_{state_machine_.get_history(), log_, settings_.clients.max_subscription_bytes,
+                      KeyHasher(statistics_.run_id).hash_bytes(settings_.cluster_secret)};
+  EventDemand event_demand_{shared_.cluster_map, pubsub_sender_};
   NodeServices services_;
   ShardManager manager_{services_, keyspace_, pipeline_, shared_.io.peers};
   Executor executor_;
   WaitQueue wait_queue_{services_, clients_};
   WorkScheduler scheduler_{*this};
   BackgroundJobs background_jobs_{services_, keyspace_, scheduler_, wait_queue_};
-  Notifier notifier_{services_, keyspace_, clients_, pipeline_, wait_queue_};
+  Notifier notifier_{services_,   keyspace_,     state_machine_.get_history(),
+                     executor_,   clients_,      pipeline_,
+                     wait_queue_, pubsub_sender_};
   RequestRunner request_runner_{services_, clients_,  scheduler_, wait_queue_,
                                 executor_, pipeline_, notifier_};
   ReplicaShutdown shutdown_{log_, shared_.cluster_map};

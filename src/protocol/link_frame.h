@@ -33,6 +33,12 @@ inline constexpr char kRefusalMarker = '?';
 inline constexpr char kNoticeMarker = '>';
 inline constexpr std::string_view kReadyNotice = ">0\r\n";
 
+// Replaces the ReadPosition of a script that may run before an earlier write of its client, or on
+// another shard than the client's messages. If it publishes, the node refuses it with this error.
+inline constexpr uint64_t kUnorderedScriptValue = UINT64_MAX - 1;
+inline constexpr std::string_view kUnorderedScriptError =
+    "TRYAGAIN The script publishes, so it must follow the earlier requests";
+
 enum class FrameKind : uint8_t {
   kData,    // RESP bytes of a circuit. `value` is a ReadPosition.
   kCredit,  // The circuit may send `value` more bytes.

@@ -306,6 +306,54 @@ class BroadcastOperation final : public ClusterOperation {
   const RequestPipeline& pipeline_;
 };
 
+// PUBSUB SHARDCHANNELS and SHARDNUMSUB. Each primary counts the subscribers of all proxies, but
+// only the owner of a shard channel is sure to count those on its members.
+class ShardChannelOperation final : public ClusterOperation {
+ public:
+  ShardChannelOperation(const Request& request, const RoutingTable& routes)
+      : lists_channels_(request.command->name == "pubsub|shardchannels"),
+        command_(encode_command(request.arguments)),
+        routes_(routes) {
+    for (const std::string_view name : request.arguments.subspan(2)) {
+      slots_.insert_slot(compute_slot(name));
+    }
+  }
+
+  bool has_large_replies() const override { return lists_channels_; }
+
+  std::optional<Round> plan_round(std::vector<ShardReply> replies, ReplyWriter& reply) override {
+    if (replies.empty()) {
+      std::vector<Slot> slots =
+          routes_.select_slot_per_owner(lists_channels_ ? SlotSet{{kAllSlots}} : slots_);
+      slots.resize(std::max<size_t>(slots.size(), 1));
+      return Round{{command_}, std::move(slots)};
+    }
+    std::vector<std::string_view> elements;
+    for (const ShardReply& shard_reply : replies) {
+      const std::vector<std::string_view> parts = split_array_reply(shard_reply.bytes.get_view());
+      if (lists_channels_ || elements.empty()) {
+        elements.insert(elements.end(), parts.begin(), parts.end());
+        continue;
+      }
+      for (size_t index = 1; index < std::min(parts.size(), elements.size()); index += 2) {
+        elements[index] = std::ranges::max(elements[index], parts[index], {}, get_reply_integer);
+      }
+    }
+    if (lists_channels_) {
+      std::ranges::sort(elements);
+      elements.erase(std::ranges::unique(elements).begin(), elements.end());
+    }
+    write_elements(elements, reply);
+    return std::nullopt;
+  }
+
+ private:
+  bool lists_channels_;
+  std::string command_;
+  const RoutingTable& routes_;
+  SlotSet slots_;
+};
+
 }  // namespace
 
 bool has_valid_flush_options(Arguments arguments, size_t option_index) {
@@ -317,7 +365,8 @@ bool has_valid_flush_options(Arguments arguments, size_t option_index) {
 
 bool is_cluster_operation(const CommandSpec& command) {
   constexpr auto kNames = std::to_array<std::string_view>(
-      {"dbsize", "flushall", "flushdb", "keys", "randomkey", "scan", "wait", "waitaof"});
+      {"dbsize", "flushall", "flushdb", "keys", "pubsub|shardchannels", "pubsub|shardnumsub",
+       "randomkey", "scan", "wait", "waitaof"});
   return std::ranges::count(kNames, command.name) > 0;
 }
 
@@ -330,6 +379,9 @@ std::unique_ptr<ClusterOperation> create_cluster_operation(const Request& reques
   }
   if (request.command->is_write()) {
     return std::make_unique<FlushOperation>(request, proxy.routes);
+  }
+  if (request.command->flags.is_pubsub) {
+    return std::make_unique<ShardChannelOperation>(request, proxy.routes);
   }
   if (name == "randomkey") {
     return std::make_unique<RandomKeyOperation>(request, proxy);

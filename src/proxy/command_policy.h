@@ -12,7 +12,6 @@ enum class CommandPolicy : uint8_t {
   kStateless,      // The proxy answers it at once.
   kLocal,          // The proxy answers it once all earlier requests are answered.
   kClusterWide,    // See ClusterOperation.
-  kPublish,
   kNodeBroadcast,
   kMulti,
   kExec,

@@ -32,11 +32,7 @@ class ProxyInfoText {
   explicit ProxyInfoText(Arguments names) : names_(names) {}
 
   void begin_section(std::string_view title) {
-    is_selected_ =
-        names_.empty() || std::ranges::any_of(names_, [&](std::string_view name) {
-          return equals_ignoring_case(name, title) || equals_ignoring_case(name, "all") ||
-                 equals_ignoring_case(name, "default") || equals_ignoring_case(name, "everything");
-        });
+    is_selected_ = selects_info_section(names_, title);
     text_ += is_selected_ ? format_text("{}# {}\r\n", text_.empty() ? "" : "\r\n", title) : "";
   }
   void add_field(std::string_view name, const auto& value) {
@@ -91,6 +87,7 @@ void execute_info(ProxyServices& proxy, Arguments arguments, ReplyWriter& reply)
   info.add_field("connected_clients", proxy.clients.get_totals().client_count);
   info.add_field("maxclients", settings.clients.max_client_count);
   info.add_field("blocked_clients", proxy.blocked_clients.size());
+  info.add_field("pubsub_clients", proxy.clients.get_subscriptions().count_subscribers());
   info.begin_section("Memory");
   info.add_field("used_memory", usage.heap_bytes);
   info.add_field("used_memory_rss", usage.resident_bytes);
@@ -113,6 +110,11 @@ void execute_info(ProxyServices& proxy, Arguments arguments, ReplyWriter& reply)
   info.begin_section("Cluster");
   info.add_field("cluster_enabled", 1);
   add_proxy_section(proxy, info);
+  info.begin_section("Keyspace");
+  if (const KeyCounter::Counts counts = proxy.key_counter.sum_counts(); counts.key_count > 0) {
+    info.add_field("db0", format_text("keys={},expires={},avg_ttl=0", counts.key_count,
+                                      counts.expiring_key_count));
+  }
   reply.write_verbatim_text(info.get_text());
 }
 
@@ -187,6 +189,13 @@ void execute_keyslot(ProxyServices& /*proxy*/, Arguments arguments, ReplyWriter&
 }
 
 }  // namespace
+
+bool selects_info_section(Arguments names, std::string_view title) {
+  return names.empty() || std::ranges::any_of(names, [&](std::string_view name) {
+           return equals_ignoring_case(name, title) || equals_ignoring_case(name, "all") ||
+                  equals_ignoring_case(name, "default") || equals_ignoring_case(name, "everything");
+         });
+}
 
 LocalHandler find_local_handler(const CommandSpec& command) {
   static const std::map<std::string_view, LocalHandler> handlers = {

@@ -10,5 +10,7 @@ using LocalHandler = void (*)(ProxyServices& proxy, Arguments arguments, ReplyWr
 
 // Returns null for any other command.
 LocalHandler find_local_handler(const CommandSpec& command);
+// `names` are the arguments of INFO.
+bool selects_info_section(Arguments names, std::string_view title);
 
 }  // namespace slotkv

@@ -41,6 +41,7 @@ struct RequestRoute {
   bool allows_replica = false;
   bool is_expensive = false;  // It can occupy a node until the execution timeout.
 
+  bool has_writing_script() const { return has_script && may_write; }
   bool is_keyless_message() const { return may_publish && !slot && !reads_keys; }
   void add_slot(Slot added) {
     if (!slot) {
@@ -102,9 +103,8 @@ struct PendingRequest {
   // Its bytes stay in the client's input, unless it has `generated_bytes`.
   uint64_t input_offset = 0;
   uint64_t input_bytes = 0;
-  uint32_t preceding_reply_count = 0;      // For MULTI and the queued commands.
-  uint32_t skipped_reply_count = 0;        // That have yet to arrive.
-  std::optional<uint32_t> receiver_count;  // Of a message, among the proxy's own subscribers.
+  uint32_t preceding_reply_count = 0;  // For MULTI and the queued commands.
+  uint32_t skipped_reply_count = 0;    // That have yet to arrive.
   RequestRoute route;
   uint64_t first_map_version = 0;  // When it was submitted.
   uint64_t last_map_version = 0;   // When it was last sent.

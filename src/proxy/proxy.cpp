@@ -74,6 +74,9 @@ void Proxy::close_client(ClientId id) {
 
 void Proxy::run_iteration() {
   const bool has_route_changed = links_.take_route_change();
+  if (has_route_changed) {
+    feeds_.handle_route_change();
+  }
   if (has_route_changed || now_ >= maintenance_time_) {
     run_maintenance();
   }
@@ -109,7 +112,8 @@ void Proxy::run_maintenance() {
   links_.maintain_links();
   check_circuits();
   check_ended_clients();
-  feeds_.handle_route_change();
+  feeds_.update_if_due();  // A new link counts the subscribers before it takes a PUBLISH.
+  services_.key_counter.run_timers();
   services_.wake_collecting_client();
   std::ranges::for_each(services_.broadcasts, &NodeBroadcast::check_completion);
   scripts_.send_deferred_loads();
@@ -162,11 +166,6 @@ void Proxy::check_ended_clients() {
 }
 
 void Proxy::run_ready_clients() {
-  for (const ClientId id : std::exchange(services_.yielded_client_ids, {})) {
-    if (const auto entry = clients_.find(id); entry != clients_.end()) {
-      entry->second->resume_requests();
-    }
-  }
   for (ScheduleList& ready = connections_.get_ready_connections(); !ready.empty();) {
     ClientConnection& connection = ready.front();
     ProxyClient& client = *clients_.at(connection.session.id);
@@ -247,7 +246,7 @@ MonotonicTime Proxy::get_next_wakeup() const {
   const auto next_blocked = services_.blocked_clients.upper_bound({now_, ClientId{UINT64_MAX}});
   const MonotonicTime block_deadline =
       next_blocked != services_.blocked_clients.end() ? next_blocked->first : MonotonicTime::max();
-  return links_.has_route_changed() || !services_.yielded_client_ids.empty()
+  return links_.has_route_changed()
              ? now_
              : std::min({maintenance_time_, block_deadline, connections_.get_next_wakeup(),
                          links_.get_next_flush_time(), feeds_.get_next_wakeup()});

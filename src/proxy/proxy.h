@@ -2,8 +2,8 @@
 
 #include <deque>
 
-#include "proxy/feed_merger.h"
 #include "proxy/proxy_client.h"
+#include "proxy/proxy_feeds.h"
 #include "util/byte_parts.h"
 
 namespace slotkv {
@@ -102,12 +102,9 @@ class Proxy final : public ClientReceiver, private ClientIo, private ClientDirec
   ProxyServices services_;
   boost::unordered_flat_map<ClientId, std::unique_ptr<ProxyClient>> clients_;
   boost::unordered_flat_set<ClientId> disconnected_client_ids_;  // Their sockets are closed.
-  FeedMerger feeds_{settings_,
-                    links_,
-                    connections_,
-                    client_statistics_.pubsub,
-                    std::bind_front(&Proxy::hold_push, this),
-                    now_};
+  MessageDispatcher dispatcher_{connections_, client_statistics_.pubsub,
+                                std::bind_front(&Proxy::hold_push, this)};
+  ProxyFeeds feeds_{services_, dispatcher_};
   std::deque<std::pair<MonotonicTime, ClientId>> ended_clients_;  // With their next check.
   RequestList requests_;
   ByteBuffer scratch_;

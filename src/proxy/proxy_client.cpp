@@ -6,9 +6,6 @@
 namespace slotkv {
 namespace {
 
-// After this much pattern matching for its PUBLISH commands, a client waits for the next iteration.
-constexpr uint64_t kMaxTurnMatchingBytes = kMiB;
-
 Error make_unsupported_error(const CommandSpec& command) {
   return make_error("ERR The command '{}' is not available through a proxy; send it to a node",
                     command.name);
@@ -26,9 +23,6 @@ bool may_block(const Request& request) {
 }  // namespace
 
 bool ProxyClient::run_requests(RequestList& requests, ByteBuffer& scratch) {
-  if (has_yielded_) [[unlikely]] {
-    return false;
-  }
   Session& session = connection_.session;
   if (session.blocked) [[unlikely]] {
     pipeline_.advance_waiter();
@@ -38,8 +32,6 @@ bool ProxyClient::run_requests(RequestList& requests, ByteBuffer& scratch) {
   }
   session.last_request_time = proxy_.now;
   connection_.parser.release_arguments();
-  const SubscriptionTable& subscriptions = proxy_.clients.get_subscriptions();
-  const uint64_t max_counting_bytes = subscriptions.get_counting_bytes() + kMaxTurnMatchingBytes;
   bool is_unblocked = true;
   for (bool has_more_input = true; is_unblocked && has_more_input && !session.is_closing;) {
     const size_t max_reply_bytes = proxy_.settings.common.clients.max_output_bytes / 2;
@@ -61,11 +53,6 @@ bool ProxyClient::run_requests(RequestList& requests, ByteBuffer& scratch) {
       scratch.clear();
     }
     pipeline_.release_input(transaction_ ? transaction_->input_offset : parse_offset_);
-    if (subscriptions.get_counting_bytes() > max_counting_bytes) [[unlikely]] {
-      has_yielded_ = true;
-      proxy_.yielded_client_ids.push_back(session.id);
-      return false;
-    }
   }
   if (has_ended_input_ && is_unblocked) [[unlikely]] {
     is_unblocked = pipeline_.is_empty();
@@ -135,7 +122,7 @@ bool ProxyClient::run_request(const Request& request, size_t request_bytes, Repl
     return true;
   }
   // No node sees these commands.
-  if (request.command->flags.is_pubsub && !request.command->is_publication() &&
+  if (request.command->flags.is_pubsub && request.command->flags.allows_subscribed_mode &&
       proxy_.links.denies_reads(session.credential_index)) [[unlikely]] {
     reject_command(request, Error{"NOPERM A node does not let this user read with this password"},
                    reply);
@@ -160,8 +147,8 @@ bool ProxyClient::run_command(const Request& request, size_t request_bytes, Repl
       !pipeline_.is_empty()) {
     return false;
   }
-  // The nodes must have the filter of an earlier subscription before a request can publish.
-  if (connection_.session.awaited_filter_version != 0 && policy != CommandPolicy::kLocal &&
+  // An earlier subscription must start before a request can publish.
+  if (connection_.session.unconfirmed_request_count > 0 && policy != CommandPolicy::kLocal &&
       policy != CommandPolicy::kStateless) [[unlikely]] {
     return false;
   }
@@ -185,6 +172,9 @@ bool ProxyClient::run_command(const Request& request, size_t request_bytes, Repl
         reset_transaction();
         return run_command(request, request_bytes, reply);
       }
+      if (request.command->name == "info" && !await_key_counts(request)) {
+        return false;
+      }
       run_local_command(request, reply);
       break;
     case CommandPolicy::kClusterWide:
@@ -192,9 +182,6 @@ bool ProxyClient::run_command(const Request& request, size_t request_bytes, Repl
           std::make_unique<OperationRunner>(request, connection_.session, proxy_, pipeline_);
       restart_operation_timer();
       pipeline_.charge_operation_bytes(request_bytes);
-      break;
-    case CommandPolicy::kPublish:
-      run_publish(request, request_bytes, reply);
       break;
     case CommandPolicy::kNodeBroadcast:
       return pipeline_.is_empty() && run_broadcast(request, reply);
@@ -246,16 +233,19 @@ bool ProxyClient::run_blocking_command(const Request& request, size_t request_by
   return true;
 }
 
-void ProxyClient::run_publish(const Request& request, size_t request_bytes, ReplyWriter& reply) {
-  const SubscriptionTable& subscriptions = proxy_.clients.get_subscriptions();
-  const PublishedMessage message{.channel = request.arguments[1],
-                                 .is_sharded = !request.keys.empty()};
-  if (const Status status = subscriptions.check_matching_cost(message); !status) {
-    return reply.write_error(status.get_error());
+bool ProxyClient::await_key_counts(const Request& request) {
+  KeyCounter& counter = proxy_.key_counter;
+  const Arguments names = request.arguments.subspan(1);
+  if (key_count_round_ == 0) {
+    if (!selects_info_section(names, "keyspace") ||
+        (names.empty() && counter.has_recent_counts())) {
+      return true;
+    }
+    key_count_round_ = counter.count_started_rounds() + 1;
   }
-  std::unique_ptr<PendingRequest> pending = create_request(request, request_bytes);
-  pending->receiver_count = subscriptions.count_receivers(message);
-  forward_request(std::move(pending));
+  const bool has_ended = counter.await_round(key_count_round_, connection_.session);
+  key_count_round_ = has_ended ? 0 : key_count_round_;
+  return has_ended;
 }
 
 bool ProxyClient::run_broadcast(const Request& request, ReplyWriter& reply) {
@@ -414,9 +404,6 @@ void ProxyClient::add_command(const Request& request, PendingRequest& pending) {
       policy == CommandPolicy::kForwardScript) {
     proxy_.scripts.record_request(request, connection_.session.credential_index,
                                   pending.script_digests);
-    pending.route.may_publish |=
-        !request.command->is_subcommand() && !request.command->flags.is_read_only_script &&
-        proxy_.scripts.may_publish(request, connection_.session.credential_index);
   } else if (policy == CommandPolicy::kForwardToSlot) {
     pending.route.add_slot(parse_slot(request.arguments[2]).value_or(Slot{}));
   }

@@ -26,11 +26,6 @@ class ProxyClient {
   void restart_operation_timer() { operation_start_time_ = proxy_.now; }
   void end_input() { has_ended_input_ = true; }
   bool has_ended_input() const { return has_ended_input_; }
-  // For a client in ProxyServices::yielded_client_ids, which the caller removes from there.
-  void resume_requests() {
-    has_yielded_ = false;
-    proxy_.clients.wake_connection(connection_);
-  }
 
  private:
   // These return false if the request must be passed again later.
@@ -38,6 +33,7 @@ class ProxyClient {
   bool run_request(const Request& request, size_t request_bytes, ReplyWriter& reply);
   bool run_command(const Request& request, size_t request_bytes, ReplyWriter& reply);
   bool advance_operation(ReplyWriter& reply);
+  bool await_key_counts(const Request& request);
   bool run_watch(const Request& request, size_t request_bytes);
   bool run_blocking_command(const Request& request, size_t request_bytes);
   bool run_broadcast(const Request& request, ReplyWriter& reply);
@@ -46,7 +42,6 @@ class ProxyClient {
   void reject_command(const Request& request, const Error& error, ReplyWriter& reply);
   void queue_command(const Request& request, size_t request_bytes, ReplyWriter& reply);
   void run_exec(size_t request_bytes, ReplyWriter& reply);
-  void run_publish(const Request& request, size_t request_bytes, ReplyWriter& reply);
   // Returns whether one shard has both `route` and the earlier writes, and if so routes there.
   bool route_to_written_shard(RequestRoute& route) const;
   // Leaves MULTI, and makes the node forget the watched keys.
@@ -61,8 +56,8 @@ class ProxyClient {
   ClientConnection& connection_;
   uint64_t parse_offset_ = 0;  // Of the next request, counted like ClientConnection::input_offset.
   uint64_t finished_request_count_ = 0;  // Of those that it has answered or submitted.
+  uint64_t key_count_round_ = 0;         // That the present INFO awaits, or zero.
   bool has_ended_input_ = false;
-  bool has_yielded_ = false;
   bool has_queued_wait_ = false;                 // The last transaction has WAIT or WAITAOF.
   std::unique_ptr<PendingRequest> transaction_;  // From MULTI on, unless it has failed.
   std::shared_ptr<WatchState> watch_;

@@ -4,6 +4,7 @@
 #include <set>
 
 #include "clients/client_table.h"
+#include "proxy/key_counter.h"
 #include "proxy/script_registry.h"
 #include "proxy/shard_circuit.h"
 
@@ -38,11 +39,11 @@ struct ProxyServices {
   std::set<std::pair<MonotonicTime, ClientId>> blocked_clients;  // By BlockedRequest::deadline.
   std::vector<NodeBroadcast*> broadcasts;
   std::vector<ClientId> waiting_client_ids;  // They have a request that no node accepts yet.
-  std::vector<ClientId> yielded_client_ids;  // They continue in the next iteration.
   // They have an operation that collects large replies. Only the first runs.
   std::list<ClientId> collecting_client_ids;
   std::vector<ShardSize> shard_sizes;
   MonotonicTime shard_sizes_expiry;
+  KeyCounter key_counter{routes, clients, now};
 
   void wake_collecting_client() const {
     if (!collecting_client_ids.empty()) {

@@ -252,9 +252,7 @@ void RequestPipeline::handle_reply(PendingRequest& request, std::string_view las
   if (request.loads_scripts && reply.front() != '-') {
     proxy_.scripts.mark_loaded(request.script_digests, circuit.link);
   }
-  // The reply to SPUBLISH awaits no commit, so it shows nothing about the shard's state.
-  if (ShardLinks& shard = circuit.shard;
-      reply.front() != '-' && request.route.reads_keys && !request.receiver_count) {
+  if (ShardLinks& shard = circuit.shard; reply.front() != '-' && request.route.reads_keys) {
     shard.is_down &= !circuit.was_primary;
     shards_[shard.index].has_unknown_write &= !circuit.was_primary;
     if (shard.min_position == kUnknownReadPosition &&
@@ -265,10 +263,6 @@ void RequestPipeline::handle_reply(PendingRequest& request, std::string_view las
       request.watch->circuit_number = circuit.number;
     }
   }
-  if (request.receiver_count > 0 && reply.front() == ':') [[unlikely]] {
-    return finish_request(
-        request, format_text(":{}\r\n", get_reply_integer(reply) + *request.receiver_count));
-  }
   finish_request(request, reply);
 }
 
@@ -278,6 +272,7 @@ void RequestPipeline::handle_refusal(PendingRequest& request, std::string_view r
   if (reply.substr(1).starts_with("NOSCRIPT") || reply.substr(1).starts_with("EXECABORT")) {
     return handle_missing_script(request, reply);
   }
+  has_publishing_script_ |= reply.substr(1).starts_with(kUnorderedScriptError);
   request.is_refused = true;
   request.last_error = reply;
   request.last_error.front() = '-';

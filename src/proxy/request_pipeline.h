@@ -175,6 +175,7 @@ class RequestPipeline {
   std::unique_ptr<std::bitset<kSlotCount>> written_slots_;
   bool has_paused_circuit_ = false;
   bool is_registered_as_waiting_ = false;
+  bool has_publishing_script_ = false;   // Its later scripts are ordered like messages.
   Slot home_slot_;                       // For requests without keys.
   ShardLinks* message_shard_ = nullptr;  // Of the last of them that publishes.
   // A write has had to wait for a read on a replica, so reads stay on the primary for a while.

@@ -45,6 +45,9 @@ bool RequestPipeline::dispatch_request(PendingRequest& request) {
   if (!routes.is_complete() || request.route.has_slot_that(lacks_owner)) [[unlikely]] {
     return wait_for_route(request, nullptr);
   }
+  // The refusal of an unordered script would end a watch.
+  request.route.may_publish |=
+      request.route.has_writing_script() && (has_publishing_script_ || request.watch);
   if (request.route.is_keyless_message()) [[unlikely]] {
     if (ShardLinks* shard = select_message_shard()) {
       // The node tells its recipients of the removal, so that they await the earlier messages.
@@ -207,11 +210,16 @@ void RequestPipeline::record_write(const RequestRoute& route, ShardState& state)
 void RequestPipeline::send_request(PendingRequest& request, ShardCircuit& circuit) {
   ShardState& state = shards_[circuit.shard.index];
   const Session& session = connection_.session;
-  const FrameHeader header{.user_index = static_cast<uint16_t>(session.credential_index),
-                           .is_resp3 = session.resp_version == RespVersion::kResp3,
-                           .allows_replica_reads = uses_replicas(session),
-                           .is_in_lockstep = connection_.lockstep.is_in_lockstep(),
-                           .value = std::max(state.position, circuit.shard.min_position).value};
+  const bool is_unordered_script =
+      request.route.has_writing_script() && !request.route.may_publish &&
+      (!request.route.slot || may_message_overtake_write(circuit.shard));
+  const FrameHeader header{
+      .user_index = static_cast<uint16_t>(session.credential_index),
+      .is_resp3 = session.resp_version == RespVersion::kResp3,
+      .allows_replica_reads = uses_replicas(session),
+      .is_in_lockstep = connection_.lockstep.is_in_lockstep(),
+      .value = is_unordered_script ? kUnorderedScriptValue
+                                   : std::max(state.position, circuit.shard.min_position).value};
   proxy_.routes.send_view(circuit.shard, circuit.link);
   request.skipped_reply_count = request.preceding_reply_count;
   if (!request.script_digests.empty()) {

@@ -4,7 +4,7 @@
 
 #include "commands/command_table.h"
 #include "commands/scripts/script_cache.h"
-#include "proxy/script_classifier.h"
+#include "proxy/link_table.h"
 
 namespace slotkv {
 
@@ -16,10 +16,6 @@ class ScriptRegistry {
   // Takes a request of the group "scripting". Appends the digests that it names to `digests`.
   void record_request(const Request& request, size_t credential_index,
                       std::vector<std::string>& digests);
-  // Takes EVAL or EVALSHA.
-  bool may_publish(const Request& request, size_t credential_index) {
-    return classifier_.may_publish(request, cache_, credential_index);
-  }
   // Returns SCRIPT LOAD for each known script among `digests`. Unless `sends_all`, it omits those
   // that the node has had.
   std::vector<std::string> encode_missing_scripts(std::span<const std::string> digests,
@@ -66,7 +62,6 @@ class ScriptRegistry {
   const ScriptLimits& limits_;
   LinkTable& links_;
   ScriptCache cache_;
-  ScriptClassifier classifier_{links_};
   uint64_t last_script_id_ = 0;
   std::map<LoadKey, PendingLoad> pending_loads_;
   // For each link, the credential index by digest.

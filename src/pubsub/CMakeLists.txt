@@ -1,1 +1,1 @@
-slotkv_add_library(pubsub slotkv_metrics slotkv_protocol slotkv_storage slotkv_topology slotkv_wal)
+slotkv_add_library(pubsub slotkv_metrics slotkv_protocol slotkv_replication slotkv_storage slotkv_topology slotkv_wal)

@@ -46,7 +46,6 @@ bool ChannelFilter::may_match(const PublishedMessage& message) const {
 }
 
 void CountingFilter::update_counts(SubscriptionKind kind, std::string_view name, int delta) {
-  ++change_count_;
   if (kind == SubscriptionKind::kShardChannel) {
     shard_channel_count_ += delta;
     exact_filter_.has_shard_channels = shard_channel_count_ > 0;

@@ -56,8 +56,6 @@ class CountingFilter {
   const ChannelFilter& get_filter() const { return filter_; }
   // Increases with each change of the filter. Never zero.
   uint64_t get_version() const { return version_; }
-  // Counts the added and the removed names.
-  uint64_t get_change_count() const { return change_count_; }
 
  private:
   // Adds `delta` to the counters of `name`, and updates exact_filter_.
@@ -66,7 +64,6 @@ class CountingFilter {
   ChannelFilter filter_;
   ChannelFilter exact_filter_;  // Without the removed names.
   uint64_t version_ = 1;
-  uint64_t change_count_ = 0;
   bool can_shrink_ = false;
   MonotonicTime shrink_time_ = MonotonicTime::max();
   std::vector<int> bit_counts_;  // Allocated at the first use.

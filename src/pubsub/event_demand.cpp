@@ -8,8 +8,15 @@ namespace slotkv {
 namespace {
 
 constexpr Duration kRetryInterval = 200ms;
+// An EventRequest holds for this long.
+constexpr Duration kLeaseDuration = 10s;
+constexpr Duration kRenewalInterval = 3s;
 
 }  // namespace
+
+void EventDemand::handle_request(const Endpoint& peer, EventRequest request, MonotonicTime now) {
+  requests_[peer] = {request, now + kLeaseDuration};
+}
 
 void EventDemand::handle_disconnect(MonotonicTime now) {
   announcement_time_ = std::min(announcement_time_, now + kRetryInterval);
@@ -62,7 +69,9 @@ void EventDemand::update_member_classes(KeyEventFlags local_classes) {
   }
 }
 
-MonotonicTime EventDemand::flush_output(EventRequest local_request) {
+MonotonicTime EventDemand::flush_output(const PubSubEnvironment& environment,
+                                        EventRequest local_request) {
+  environment_ = environment;
   const MonotonicTime now = environment_.now;
   // A member that has restarted without its classes must withdraw them.
   const bool is_renewing = (local_request.classes | get_stored_classes(environment_.node_id)) != 0;
@@ -70,7 +79,7 @@ MonotonicTime EventDemand::flush_output(EventRequest local_request) {
       (is_renewing && now >= announcement_time_)) {
     announcement_time_ = now + kRetryInterval;
     if (const ShardRecord* shard = map_.find_shard(environment_.shard_id)) {
-      announcement_time_ = now + kPubSubRenewalInterval;
+      announcement_time_ = now + kRenewalInterval;
       for (const NodeRecord& node : shard->nodes) {
         if (node.id != environment_.node_id) {
           sender_.send_message(node.address.get_peer_endpoint(), local_request);
@@ -83,17 +92,17 @@ MonotonicTime EventDemand::flush_output(EventRequest local_request) {
   std::erase_if(requests_, [&](const auto& entry) {
     return entry.second.lease_end <= now && !is_member(entry.first);
   });
-  shard_request_ = local_request;
+  shard_classes_ = local_request.classes;
+  member_progress_ = {};
+  member_progress_.add_process(local_request.get_consumptions(), local_request.consumed_index);
   update_member_classes(local_request.classes);
   for (const MemberEventClasses& member : member_classes_) {
-    shard_request_.classes |= member.classes;
+    shard_classes_ |= member.classes;
   }
   for (const auto& [peer, lease] : requests_) {
-    shard_request_.classes |= lease.request.classes;
+    shard_classes_ |= lease.request.classes;
     if (lease.lease_end > now) {
-      std::tie(shard_request_.consumption, shard_request_.consumed_index) =
-          std::max(std::pair(shard_request_.consumption, shard_request_.consumed_index),
-                   std::pair(lease.request.consumption, lease.request.consumed_index));
+      member_progress_.add_process(lease.request.get_consumptions(), lease.request.consumed_index);
       wakeup = std::min(wakeup, lease.lease_end);
     }
   }

@@ -2,7 +2,7 @@
 
 #include <map>
 
-#include "pubsub/message_forwarder.h"
+#include "pubsub/peer_messages.h"
 
 namespace slotkv {
 
@@ -17,23 +17,28 @@ struct MemberEventClasses {
   friend bool operator==(MemberEventClasses, MemberEventClasses) = default;
 };
 
+// The node's situation during one batch.
+struct PubSubEnvironment {
+  MonotonicTime now;
+  NodeId node_id;
+  ShardId shard_id;
+};
+
 // Only the primary knows which command made a change. So each member that publishes keyspace events
 // tells the others its classes, and the primary logs the union. They stay in force until that
 // member withdraws them or leaves the shard.
 class EventDemand {
  public:
-  EventDemand(const ClusterMap& map, const PubSubEnvironment& environment, PubSubSender& sender)
-      : map_(map), environment_(environment), sender_(sender) {}
+  EventDemand(const ClusterMap& map, PubSubSender& sender) : map_(map), sender_(sender) {}
 
-  void handle_request(const Endpoint& peer, EventRequest request, MonotonicTime now) {
-    requests_[peer] = {request, now + kPubSubLease};
-  }
+  void handle_request(const Endpoint& peer, EventRequest request, MonotonicTime now);
   // The peer may restart and so forget the request.
   void handle_disconnect(MonotonicTime now);
   // Announces `local_request` if that is due. Returns the time for the next call.
-  MonotonicTime flush_output(EventRequest local_request);
+  MonotonicTime flush_output(const PubSubEnvironment& environment, EventRequest local_request);
   // The combination of all members' requests, as of flush_output.
-  EventRequest get_shard_request() const { return shard_request_; }
+  KeyEventFlags get_shard_classes() const { return shard_classes_; }
+  const FastestExpiryProgress& get_member_progress() const { return member_progress_; }
   // Takes the value of the record, which is empty if there is none.
   void set_stored_classes(std::string_view value);
   // Returns the value that the record should have as of flush_output, if that differs.
@@ -50,12 +55,13 @@ class EventDemand {
   void update_member_classes(KeyEventFlags local_classes);
 
   const ClusterMap& map_;
-  const PubSubEnvironment& environment_;
+  PubSubEnvironment environment_;
   PubSubSender& sender_;
   std::map<Endpoint, LeasedRequest> requests_;
   std::vector<MemberEventClasses> stored_classes_;
   std::vector<MemberEventClasses> member_classes_;
-  EventRequest shard_request_;
+  KeyEventFlags shard_classes_ = 0;
+  FastestExpiryProgress member_progress_;
   EventRequest announced_request_;
   MonotonicTime announcement_time_ = MonotonicTime::min();
 };

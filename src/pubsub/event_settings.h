@@ -7,14 +7,43 @@
 #include "pubsub/message.h"
 #include "storage/key_event.h"
 #include "util/result.h"
+#include "wal/log_entry.h"
 
 namespace slotkv {
 
 inline constexpr KeyEventFlags kKeyspaceChannels = 1 << 9;
 inline constexpr KeyEventFlags kKeyeventChannels = 1 << 10;
 
-// How the fastest subscriber of `expired` events keeps up. The maximum combines several nodes.
+// How the fastest subscriber of an expiry event keeps up. The maximum combines several processes.
 enum class ExpiryConsumption : uint8_t { kNoSubscriber, kBehind, kCurrent };
+
+// That of a process, for `expired` and for `hexpired`.
+struct ExpiryConsumptions {
+  ExpiryConsumption keys = ExpiryConsumption::kNoSubscriber;
+  ExpiryConsumption fields = ExpiryConsumption::kNoSubscriber;
+
+  bool contains(ExpiryConsumption value) const { return keys == value || fields == value; }
+  bool is_valid() const { return std::max(keys, fields) <= ExpiryConsumption::kCurrent; }
+  friend bool operator==(ExpiryConsumptions, ExpiryConsumptions) = default;
+};
+
+struct ExpiryProgress {
+  ExpiryConsumption consumption = ExpiryConsumption::kNoSubscriber;
+  LogIndex index;  // The process has read the log through it.
+
+  friend auto operator<=>(const ExpiryProgress&, const ExpiryProgress&) = default;
+};
+
+// The fastest of several processes, for each of the two events.
+struct FastestExpiryProgress {
+  ExpiryProgress keys;
+  ExpiryProgress fields;
+
+  void add_process(ExpiryConsumptions consumptions, LogIndex index) {
+    keys = std::max(keys, {consumptions.keys, index});
+    fields = std::max(fields, {consumptions.fields, index});
+  }
+};
 
 Result<KeyEventFlags> parse_event_flags(std::string_view text);
 std::string format_event_flags(KeyEventFlags flags);

@@ -11,15 +11,12 @@ struct PublishedMessage {
   std::string_view channel;
   std::string_view payload;
   bool is_sharded = false;
-  // The primary has already delivered and forwarded it, and logs it only for its replicas.
-  bool is_replica_copy = false;
 };
 
 inline Effect make_message_effect(const PublishedMessage& message) {
   return {.kind = message.is_sharded ? EffectKind::kShardMessage : EffectKind::kMessage,
           .name = message.channel,
-          .value = message.payload,
-          .index = message.is_replica_copy ? 1U : 0U};
+          .value = message.payload};
 }
 
 inline bool is_message_effect(const Effect& effect) {
@@ -28,7 +25,7 @@ inline bool is_message_effect(const Effect& effect) {
 
 // Requires is_message_effect.
 inline PublishedMessage get_effect_message(const Effect& effect) {
-  return {effect.name, effect.value, effect.kind == EffectKind::kShardMessage, effect.index != 0};
+  return {effect.name, effect.value, effect.kind == EffectKind::kShardMessage};
 }
 
 // Calls `visitor` with each notification among `effects` and its encoding. Stops at a malformed

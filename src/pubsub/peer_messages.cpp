@@ -7,8 +7,7 @@ namespace slotkv {
 void PubSubSender::send_message(const Endpoint& recipient, PubSubPeerMessage::Body body) {
   peers_.send_message(
       recipient, PeerChannel::kPubSub,
-      encode_value(PubSubPeerMessage{map_.get_cluster_id(), run_id_, std::move(body)},
-                   peers_.find_peer_version(recipient).value_or(kMinPeerFormatVersion)));
+      encode_value(PubSubPeerMessage{map_.get_cluster_id(), run_id_, std::move(body)}));
 }
 
 }  // namespace slotkv

@@ -1,63 +1,14 @@
 #pragma once
 
-// The messages of PeerChannel::kPubSub, between a publishing node P and any other node S:
-//
-//   P -> S  FilterRequest        repeated while P publishes, and after each FilterUpdate
-//   S -> P  FilterUpdate         whenever P's copy of the filter is out of date
-//   P -> S  MessageBatch         the messages that match the filter
-//   S -> P  BatchAcknowledgement for flow control only. Nothing is sent twice
-//   S -> P  ProgressRequest      while S holds messages that depend on the log of P's shard
-//   P -> S  ProgressReport       from a primary, after the batches of the entries that it covers
-//   S -> P  DependencyReceipt    for a batch with dependencies, which P then stops repeating
-//   P -> S  RemovedShards        before the first batch after P has learned of a removal
+// The messages of PeerChannel::kPubSub.
 
 #include <variant>
 
-#include "pubsub/channel_filter.h"
-#include "pubsub/event_settings.h"
+#include "pubsub/feed_protocol.h"
 #include "topology/cluster_map.h"
 #include "util/peer_sender.h"
-#include "wal/log_entry.h"
 
 namespace slotkv {
-
-// A FilterRequest or EventRequest holds for this long.
-inline constexpr Duration kPubSubLease = 10s;
-inline constexpr Duration kPubSubRenewalInterval = 3s;
-
-// Where a sequence of messages stands relative to its shard's log.
-struct MessageOrigin {
-  ShardId shard_id;
-  LogPosition position;
-  // They are in the entry at `position`, so that a later primary may forward them again. Otherwise
-  // they were published after it.
-  bool is_logged = false;
-};
-
-// Names the recipient's filter that the sender holds, or zeros.
-struct FilterRequest {
-  uint64_t run_id = 0;
-  uint64_t version = 0;
-  uint64_t lease_number = 0;  // Changes whenever the sender discards its copy.
-};
-
-struct FilterUpdate {
-  uint64_t version = 0;
-  ChannelFilter filter;
-  uint64_t lease_number =
-      0;  // Of the last request, so that an update which was queued for long is ignored.
-};
-
-struct MessageBatch {
-  uint64_t end_offset = 0;  // Increases by the size of each batch to this recipient.
-  MessageOrigin origin;
-  std::string_view effects;  // An empty batch requests an acknowledgement.
-};
-
-struct BatchAcknowledgement {
-  uint64_t run_id = 0;  // Of the recipient.
-  uint64_t end_offset = 0;
-};
 
 // Asks the members of the sender's shard to log the events of `classes` while they are primary.
 struct EventRequest {
@@ -67,30 +18,42 @@ struct EventRequest {
   static constexpr size_t kVersion2FieldCount = 2;
   // With kCurrent, the member had delivered the log through this index.
   LogIndex consumed_index{UINT64_MAX};
+  static constexpr size_t kVersion3FieldCount = 3;
+  ExpiryConsumption field_consumption = ExpiryConsumption::kNoSubscriber;
 
-  bool is_valid() const { return consumption <= ExpiryConsumption::kCurrent; }
+  ExpiryConsumptions get_consumptions() const { return {consumption, field_consumption}; }
+  bool is_valid() const { return get_consumptions().is_valid(); }
   friend bool operator==(EventRequest, EventRequest) = default;
 };
 
-struct ProgressRequest {
+// Asks the primary of `term` to log a replica's notifications, at most once for each `number`.
+struct PublishRequest {
   ShardId shard_id;
+  Term term;
+  uint64_t number = 0;  // Increases with each new request of the process.
+  std::string effects;
 };
-struct ProgressReport {
-  ShardId shard_id;
-  LogPosition position;
+
+// Follows the commit of a PublishRequest, or its refusal.
+struct PublishResponse {
+  uint64_t run_id = 0;  // Of the recipient.
+  uint64_t number = 0;
+  std::string error;
 };
-struct DependencyReceipt {
-  ShardId shard_id;
-  uint64_t digest = 0;
-};
-struct RemovedShards {
-  std::vector<ShardId> shard_ids;
+
+// Reserves the index of a message that only format version 3 had.
+template <size_t kIndex>
+struct RetiredMessage {
+  bool is_unused = false;
+
+  static bool is_valid() { return false; }
 };
 
 struct PubSubPeerMessage {
   using Body =
-      std::variant<FilterRequest, FilterUpdate, MessageBatch, BatchAcknowledgement, EventRequest,
-                   ProgressRequest, ProgressReport, DependencyReceipt, RemovedShards>;
+      std::variant<RetiredMessage<0>, RetiredMessage<1>, RetiredMessage<2>, RetiredMessage<3>,
+                   EventRequest, RetiredMessage<5>, RetiredMessage<6>, RetiredMessage<7>,
+                   RetiredMessage<8>, FeedRequest, FeedResponse, PublishRequest, PublishResponse>;
 
   ClusterId cluster_id;
   uint64_t run_id = 0;  // Of the sending process.
@@ -110,5 +73,24 @@ class PubSubSender {
   PeerSender& peers_;
   uint64_t run_id_;
 };
+
+// Whether the map lists the node, which is then neither a spare nor replaced.
+inline bool is_listed_member(const ClusterMap& map, ShardId shard_id, NodeId node_id,
+                             const NodeAddress& address) {
+  const ShardRecord* shard = map.find_shard(shard_id);
+  const NodeRecord* node = shard != nullptr ? shard->find_node(node_id) : nullptr;
+  return node != nullptr && node->address == address;
+}
+
+// Returns the members of `shard`, with its primary first.
+inline std::vector<Endpoint> list_feed_members(const ShardRecord& shard,
+                                               Endpoint (NodeAddress::*get_endpoint)() const) {
+  std::vector<Endpoint> members;
+  for (const NodeRecord& node : shard.nodes) {
+    members.insert(node.id == shard.primary_id ? members.begin() : members.end(),
+                   (node.address.*get_endpoint)());
+  }
+  return members;
+}
 
 }  // namespace slotkv

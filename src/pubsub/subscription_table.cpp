@@ -38,21 +38,36 @@ Subscriber::~Subscriber() {
 void Subscriber::add_subscription(SubscriptionKind kind, std::string_view name) {
   auto& subscriptions = subscriptions_[static_cast<size_t>(kind)];
   if (!subscriptions.contains(name)) {
-    Topic& topic = table_.acquire_topic(kind, name);
+    Topic& topic = table_.acquire_topic(kind, name, 1);
+    table_.memory_bytes_ += SubscriptionTable::compute_subscription_bytes(kind, name);
+    table_.record_change(topic);
     Subscription& subscription = subscriptions[topic.name];
     subscription.client_id = client_id_;
+    subscription.subscribe_time = table_.last_subscribe_time_;
     topic.subscriptions.push_back(subscription);
   }
 }
 
 void Subscriber::remove_subscription(SubscriptionKind kind, std::string_view name) {
   if (subscriptions_[static_cast<size_t>(kind)].erase(name) > 0) {
-    table_.release_topic(kind, name);
+    table_.memory_bytes_ -= SubscriptionTable::compute_subscription_bytes(kind, name);
+    table_.release_topic(kind, name, 1);
   }
 }
 
 bool Subscriber::is_empty() const {
   return std::ranges::all_of(subscriptions_, [](const auto& names) { return names.empty(); });
+}
+
+bool Subscriber::has_subscription_through(MonotonicTime subscribe_time,
+                                          bool includes_shard_channels) const {
+  const auto& shard_channels = subscriptions_[static_cast<size_t>(SubscriptionKind::kShardChannel)];
+  return std::ranges::any_of(subscriptions_, [&](const auto& subscriptions) {
+    return (includes_shard_channels || &subscriptions != &shard_channels) &&
+           std::ranges::any_of(subscriptions, [&](const auto& entry) {
+             return entry.second.subscribe_time <= subscribe_time;
+           });
+  });
 }
 
 std::vector<std::string_view> Subscriber::list_names(SubscriptionKind kind) const {
@@ -146,7 +161,58 @@ std::vector<std::string_view> SubscriptionTable::list_names(SubscriptionKind kin
   return list_keys(topics_[static_cast<size_t>(kind)]);
 }
 
-Topic& SubscriptionTable::acquire_topic(SubscriptionKind kind, std::string_view name) {
+void SubscriptionTable::add_remote_subscribers(SubscriptionKind kind, std::string_view name,
+                                               int64_t delta) {
+  if (delta > 0) {
+    acquire_topic(kind, name, delta);
+  } else if (delta < 0) {
+    release_topic(kind, name, -delta);
+  }
+  new_slots_.clear();
+}
+
+void SubscriptionTable::record_change(Topic& topic) {
+  constexpr size_t kMaxRemovedTopicBytes = kMiB;
+  topics_by_version_.erase(std::exchange(topic.version, ++version_));
+  if (topic.subscriber_count > 0) {
+    topics_by_version_.emplace_hint(topics_by_version_.end(), version_, &topic);
+    return;
+  }
+  removed_topics_.push_back({version_, topic.kind, topic.name});
+  removed_topic_bytes_ += sizeof(RemovedTopic) + topic.name.size();
+  for (; removed_topic_bytes_ > kMaxRemovedTopicBytes; removed_topics_.pop_front()) {
+    removed_topic_bytes_ -= sizeof(RemovedTopic) + removed_topics_.front().name.size();
+    evicted_removal_version_ = removed_topics_.front().version;
+  }
+}
+
+TopicChanges SubscriptionTable::list_changes_after(uint64_t version) const {
+  constexpr size_t kMaxChangeBytes = 128 * kKiB;
+  TopicChanges changes{version, version};
+  auto topic = topics_by_version_.upper_bound(version);
+  auto removed =
+      version == 0 ? removed_topics_.end()
+                   : std::ranges::upper_bound(removed_topics_, version, {}, &RemovedTopic::version);
+  for (size_t byte_count = 0; byte_count < kMaxChangeBytes;) {
+    if (removed != removed_topics_.end() &&
+        (topic == topics_by_version_.end() || removed->version < topic->first)) {
+      changes.counts.push_back({removed->kind, removed->name});
+      changes.version = removed++->version;
+    } else if (topic != topics_by_version_.end()) {
+      changes.counts.push_back({topic->second->kind, topic->second->name,
+                                static_cast<uint32_t>(topic->second->subscriber_count)});
+      changes.version = topic++->first;
+    } else {
+      changes.version = version_;
+      break;
+    }
+    byte_count += sizeof(TopicCount) + changes.counts.back().name.size();
+  }
+  return changes;
+}
+
+Topic& SubscriptionTable::acquire_topic(SubscriptionKind kind, std::string_view name,
+                                        size_t count) {
   TopicMap& topics = topics_[static_cast<size_t>(kind)];
   auto position = topics.find(name);
   if (position == topics.end()) {
@@ -164,17 +230,19 @@ Topic& SubscriptionTable::acquire_topic(SubscriptionKind kind, std::string_view 
     const std::string_view key = topic->name;
     position = topics.emplace(key, std::move(topic)).first;
   }
-  memory_bytes_ += compute_subscription_bytes(kind, name);
-  ++position->second->subscriber_count;
+  position->second->subscriber_count += count;
   return *position->second;
 }
 
-void SubscriptionTable::release_topic(SubscriptionKind kind, std::string_view name) {
+void SubscriptionTable::release_topic(SubscriptionKind kind, std::string_view name, size_t count) {
   TopicMap& topics = topics_[static_cast<size_t>(kind)];
   const auto position = topics.find(name);
   Topic& topic = *position->second;
-  memory_bytes_ -= compute_subscription_bytes(kind, name);
-  if (--topic.subscriber_count > 0) {
+  topic.subscriber_count -= count;
+  if (topic.version != 0) {  // A remote topic has none.
+    record_change(topic);
+  }
+  if (topic.subscriber_count > 0) {
     return;
   }
   if (kind == SubscriptionKind::kPattern) {

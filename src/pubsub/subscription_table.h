@@ -2,6 +2,7 @@
 
 #include <array>
 #include <boost/unordered/unordered_flat_map.hpp>
+#include <deque>
 #include <map>
 #include <memory>
 #include <string>
@@ -21,6 +22,7 @@ class SubscriptionTable;
 
 struct Subscription : AutoUnlinkHook {
   ClientId client_id;
+  MonotonicTime subscribe_time;  // See SubscriptionTable::get_last_subscribe_time.
 };
 
 // A channel, pattern or shard channel that has subscribers. Its hook links a pattern to its group
@@ -35,6 +37,22 @@ struct Topic : PatternIndexHook {
   GlobPattern pattern{name};
   AutoUnlinkList<Subscription> subscriptions;
   size_t subscriber_count = 0;
+  uint64_t version = 0;  // Of the table, at the last change of `subscriber_count`.
+};
+
+struct TopicCount {
+  SubscriptionKind kind = SubscriptionKind::kChannel;
+  std::string_view name;
+  uint32_t subscriber_count = 0;
+
+  bool is_valid() const { return static_cast<size_t>(kind) < kSubscriptionKindCount; }
+};
+
+// Brings a copy of a SubscriptionTable's counts from at least `base_version` to `version`.
+struct TopicChanges {
+  uint64_t base_version = 0;  // Zero replaces the copy.
+  uint64_t version = 0;
+  std::vector<TopicCount> counts;
 };
 
 // The subscriptions of one connection. Destruction ends them.
@@ -53,6 +71,7 @@ class Subscriber {
     return subscriptions_[static_cast<size_t>(kind)].size();
   }
   bool is_empty() const;
+  bool has_subscription_through(MonotonicTime subscribe_time, bool includes_shard_channels) const;
   // Each name is valid until its subscription ends.
   std::vector<std::string_view> list_names(SubscriptionKind kind) const;
 
@@ -63,10 +82,11 @@ class Subscriber {
   std::array<std::map<std::string_view, Subscription>, kSubscriptionKindCount> subscriptions_;
 };
 
-// A client that has subscribed, and whose output waits until all publishers know of that.
+// A client that has subscribed, and whose output waits until the feeds have passed a barrier.
 struct UnconfirmedClient {
   ClientId id;
   MonotonicTime subscribe_time;
+  uint64_t filter_version = 0;  // It includes the subscription.
 };
 
 // The subscriptions of all connections of a process. It must outlive its Subscribers.
@@ -105,7 +125,9 @@ class SubscriptionTable {
     return evaluated_count;
   }
   size_t count_receivers(const PublishedMessage& message) const;
-  // The sum of compute_matching_bytes over all those calls.
+  // Counts the subscribers of another process, in a table that has no Subscriber.
+  void add_remote_subscribers(SubscriptionKind kind, std::string_view name, int64_t delta);
+  // The sum of compute_matching_bytes over all calls of count_receivers.
   uint64_t get_counting_bytes() const { return counting_bytes_; }
 
   // Matching is charged by bytes. The first patterns of a message are exempt, because their cost is
@@ -135,17 +157,25 @@ class SubscriptionTable {
   CountingFilter& get_filter() { return filter_; }
   // Returns the slots that have gained their first shard channel since the last call.
   std::vector<Slot> take_new_slots() { return std::exchange(new_slots_, {}); }
-  std::vector<UnconfirmedClient>& get_unconfirmed_clients() { return unconfirmed_clients_; }
-  // The filters of the connections that have sent PUBSUB FEED.
-  std::map<ClientId, ChannelFilter>& get_feeds() { return feeds_; }
-  // Those of them for which publishers wait, in ascending order.
-  std::vector<ClientId>& get_congested_feeds() { return congested_feeds_; }
-  bool may_reach_congested_feed(const PublishedMessage& message) const {
-    return std::ranges::any_of(congested_feeds_, [&](ClientId id) {
-      const auto feed = feeds_.find(id);
-      return feed != feeds_.end() && feed->second.may_match(message);
-    });
+  // A request that subscribes calls the first before it adds its subscriptions, and then the
+  // second.
+  void advance_subscribe_time(MonotonicTime now) {
+    last_subscribe_time_ = std::max(now, last_subscribe_time_ + Duration{1});
+    ++version_;
   }
+  void add_unconfirmed_client(ClientId id) {
+    unconfirmed_clients_.push_back({id, last_subscribe_time_, filter_.get_version()});
+  }
+  // It is unique to each request, and so also orders the subscriptions.
+  MonotonicTime get_last_subscribe_time() const { return last_subscribe_time_; }
+  std::deque<UnconfirmedClient>& get_unconfirmed_clients() { return unconfirmed_clients_; }
+
+  // Increases with each change of a topic's subscriber count, and with each subscribing request.
+  uint64_t get_version() const { return version_; }
+  // Returns the first changes after `version`, up to a size limit.
+  TopicChanges list_changes_after(uint64_t version) const;
+  // Whether list_changes_after includes every topic that was removed after `version`.
+  bool has_removals_after(uint64_t version) const { return version >= evicted_removal_version_; }
 
  private:
   friend class Subscriber;
@@ -158,9 +188,17 @@ class SubscriptionTable {
   };
   using TopicMap = boost::unordered_flat_map<std::string_view, std::unique_ptr<Topic>, NameHash>;
 
-  // Each counts one subscriber, and creates or destroys the topic as needed.
-  Topic& acquire_topic(SubscriptionKind kind, std::string_view name);
-  void release_topic(SubscriptionKind kind, std::string_view name);
+  struct RemovedTopic {
+    uint64_t version = 0;
+    SubscriptionKind kind;
+    std::string name;
+  };
+
+  // Each counts subscribers, and creates or destroys the topic as needed.
+  Topic& acquire_topic(SubscriptionKind kind, std::string_view name, size_t count);
+  void release_topic(SubscriptionKind kind, std::string_view name, size_t count);
+  // Follows each change of the count of `topic` by a Subscriber.
+  void record_change(Topic& topic);
 
   std::array<TopicMap, kSubscriptionKindCount> topics_;
   PatternIndex patterns_;
@@ -168,9 +206,13 @@ class SubscriptionTable {
   std::map<Slot, AutoUnlinkList<Topic>> shard_channels_by_slot_;
   CountingFilter filter_;
   std::vector<Slot> new_slots_;
-  std::vector<UnconfirmedClient> unconfirmed_clients_;
-  std::map<ClientId, ChannelFilter> feeds_;
-  std::vector<ClientId> congested_feeds_;
+  std::deque<UnconfirmedClient> unconfirmed_clients_;
+  MonotonicTime last_subscribe_time_;
+  uint64_t version_ = 1;
+  std::map<uint64_t, const Topic*> topics_by_version_;
+  std::deque<RemovedTopic> removed_topics_;  // The latest ones, oldest first.
+  size_t removed_topic_bytes_ = 0;
+  uint64_t evicted_removal_version_ = 0;
   size_t subscriber_count_ = 0;
   size_t memory_bytes_ = 0;
   mutable uint64_t counting_bytes_ = 0;

@@ -8,6 +8,8 @@
 
 namespace slotkv {
 
+inline constexpr size_t kMaxPatternBytes = 512;
+
 // A KEYS pattern: `*`, `?`, `[a-z]`, `[^a]` and backslash escapes. Does not own its text. Matching
 // takes amortized time proportional to the subject's size times (1 + the pattern's size / 64).
 class GlobPattern {

@@ -126,7 +126,6 @@ def test_proxy_of_either_release_serves_throughout_the_upgrade(
             assert client.execute("DBSIZE") == 0
             assert [client.execute("EVALSHA", digest, 1, key) for key in keys] == [1, 1]
             assert client.execute_pipeline([["DBSIZE"], ["FLUSHALL"]]) == [2, "OK"]
-            check_delivery(proxy, keys)
 
         for shard in old_cluster.shards:
             check_requests()
@@ -136,6 +135,12 @@ def test_proxy_of_either_release_serves_throughout_the_upgrade(
         check_requests()
         migrate_slots(*old_cluster.shards, [0])
         check_requests()
+    if is_proxy_old:
+        with pytest.raises(ConnectionError), proxy.connect() as subscriber:
+            subscriber.execute("SUBSCRIBE", "news")
+            subscriber.read_reply()
+    else:
+        check_delivery(proxy, keys)
 
 
 def check_delivery(proxy, keys):
@@ -148,18 +153,23 @@ def check_delivery(proxy, keys):
         assert {subscriber.read_reply()[-1] for _ in range(3)} == {"plain", *keys}
 
 
-def test_direct_subscribers_of_both_releases_get_each_message(old_cluster):
+def test_upgraded_programs_refuse_or_close_subscribers_beside_an_old_shard(
+    old_cluster, start_proxy
+):
     upgraded_shard, mixed_shard = old_cluster.shards
     finish_upgrade(upgraded_shard)
-    upgrade_node(mixed_shard, mixed_shard.nodes[0])
-    for mixed_primary in mixed_shard.nodes[:2]:
-        make_primary(mixed_shard, mixed_primary)
-        for node in (upgraded_shard.nodes[0], *mixed_shard.nodes[:2]):
-            with node.connect() as subscriber:
-                subscriber.execute("SUBSCRIBE", "news")
-                for publisher in old_cluster.nodes:
-                    publisher.execute("PUBLISH", "news", publisher.address)
-                    assert subscriber.read_reply() == ["message", "news", publisher.address]
+    for server in (upgraded_shard.nodes[0], start_proxy(old_cluster)):
+        with pytest.raises(ConnectionError), server.connect() as subscriber:
+            subscriber.execute("SUBSCRIBE", "news")
+            subscriber.read_reply()
+
+    node = mixed_shard.nodes[0]
+    upgrade_node(mixed_shard, node)
+    for primary in mixed_shard.nodes[:2]:
+        make_primary(mixed_shard, primary)
+        for command in (["PUBLISH", "news", "a"], ["SUBSCRIBE", "news"]):
+            with pytest.raises(ReplyError, match=REFUSAL):
+                node.execute(*command)
 
 
 def test_transfers_and_topology_changes_wait_for_the_upgrade(old_cluster):

@@ -17,10 +17,8 @@ from harness import (
 )
 from harness.keys import execute_in_batches
 from harness.operations import run_operation
-from harness.programs import get_program
 from harness.subscribers import read_payloads, read_until_pong
 from harness.transfers import ImportSource, migrate_slots
-from harness.upgrades import find_previous_release
 
 pytestmark = pytest.mark.sanitize
 
@@ -137,13 +135,15 @@ def test_mass_expiry_slows_down_for_a_subscriber(
     assert len(set(read_payloads(subscriber, 250_000))) == 250_000
 
 
-def test_misses_are_announced_by_the_node_that_reads(start_cluster, subscribe):
+def test_misses_of_each_member_reach_every_member(start_cluster, subscribe):
     shard = start_cluster(1, {"notify-keyspace-events": "Em"}).shards[0]
     subscribers = [subscribe(node, "SUBSCRIBE", "__keyevent@0__:keymiss") for node in shard.nodes]
     for node in shard.nodes:
         node.execute("GET", node.port)
-    for node, subscriber in zip(shard.nodes, subscribers, strict=True):
-        assert [event[-1] for event in read_until_pong(subscriber)] == [str(node.port)]
+    for subscriber in subscribers:
+        assert sorted(read_payloads(subscriber, 3)) == sorted(
+            str(node.port) for node in shard.nodes
+        )
 
 
 def test_subscribers_that_do_not_read_are_closed_and_a_reading_one_stays(start_cluster, subscribe):
@@ -294,24 +294,21 @@ def test_messages_of_a_proxy_connection_keep_their_order_across_a_migration(
     assert read_payloads(subscriber, 2) == ["held", "sold"]
 
 
-def test_idle_proxy_subscriber_outlasts_the_upgrade_of_the_nodes(
+def test_each_proxy_counts_the_subscribers_and_keys_of_the_cluster(
     start_cluster, start_proxy, subscribe
 ):
-    cluster = start_cluster(1, program_directory=find_previous_release())
-    subscriber = subscribe(start_proxy(cluster), "SUBSCRIBE", "news")
-    node = cluster.shards[0].get_replicas()[0]
-    node.terminate()
-    node.program = get_program("slotkv-server")
-    node.start()
-    cluster.wait_until_replicated()
-
-    def publish_and_check_delivery() -> bool:
-        node.execute("PUBLISH", "news", "a")
-        return has_reply(subscriber, timeout=0.1)
-
-    wait_until(publish_and_check_delivery, "the upgraded node has a feed")
-    assert read_payloads(subscriber, 1) == ["a"]
-    assert all(message[-1] == "a" for message in read_until_pong(subscriber))
+    cluster = start_cluster(2)
+    proxies = [start_proxy(cluster) for _ in range(3)]
+    for proxy in proxies:
+        subscribe(proxy, "SUBSCRIBE", "requests")
+    with proxies[0].connect() as client:
+        client.execute("SET", make_key(0, "seat"), "held")
+        client.execute("SET", make_key(16383, "seat"), "held")
+    for proxy in proxies:
+        with proxy.connect() as client:
+            assert client.execute("PUBSUB", "NUMSUB", "requests") == ["requests", 3]
+            assert client.execute("PUBLISH", "requests", "list") == 3
+            assert client.get_info("keyspace")["db0"].startswith("keys=2,")
 
 
 def test_message_of_an_assembled_command_name_follows_a_write_on_another_shard(

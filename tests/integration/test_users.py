@@ -9,13 +9,12 @@ import pytest
 
 from harness import Client, ReplyError, encode_command, get_error_code, run_program, wait_until
 from harness.metrics import fetch_path
-from harness.waiting import has_reply
 
 pytestmark = pytest.mark.sanitize
 
 DEFAULT_PASSWORD = "s3cr3t-default"
 ROLES = {"ops": "admin", "shop": "application", "reports": "read-only", "exporter": "monitor"}
-START_SHARD_CHANNEL_FEED = ["PUBSUB", "FEED", "\0\0\1"]
+START_FEED = ["PUBSUB", "FEED", "\1\1" + "\0" * 17]  # The first request of consumer 1.
 INSPECTING_COMMANDS = {
     *("acl|list", "acl|users", "client|list", "cluster|getslotmigrations", "config|get"),
     *("cluster|getgroups", "import|list", "import|status", "latency|histogram", "latency|latest"),
@@ -320,7 +319,7 @@ def test_monitor_sees_no_value_that_a_script_returns_as_its_error(connect_as):
     ]
 
 
-@pytest.mark.parametrize("command", [["SSUBSCRIBE", "orders"], START_SHARD_CHANNEL_FEED])
+@pytest.mark.parametrize("command", [["SSUBSCRIBE", "orders"], START_FEED])
 def test_subscriber_cannot_become_a_monitor(connect_as, command):
     client = connect_as("reports")
     commands = [["HELLO", "3"], command, ["AUTH", "exporter", get_password("exporter")], ["QUIT"]]
@@ -332,11 +331,11 @@ def test_subscriber_cannot_become_a_monitor(connect_as, command):
 
 
 def test_reset_ends_a_feed(connect_as):
-    client, control_client = connect_as("reports"), connect_as("reports")
-    assert client.execute_pipeline([START_SHARD_CHANNEL_FEED, ["RESET"]])[1] == "RESET"
-    control_client.execute(*START_SHARD_CHANNEL_FEED)
+    client, monitor = connect_as("reports"), connect_as("exporter")
+    client.execute(*START_FEED)
+    assert monitor.get_info("stats")["pubsub_feeds"] == 1
 
-    connect_as("shop").execute("SPUBLISH", "orders", "order-17")
+    assert client.execute("RESET") == "RESET"
 
-    assert has_reply(control_client, 30)
+    assert monitor.get_info("stats")["pubsub_feeds"] == 0
     assert client.execute("AUTH", "exporter", get_password("exporter")) == "OK"

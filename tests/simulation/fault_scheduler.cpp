@@ -97,9 +97,6 @@ void FaultScheduler::inject_fault(const FaultInjector::Fault& fault, Machine& ma
     const std::optional<Duration> duration = injector_.take_slow_command_duration();
     const Duration max_outage =
         duration ? *duration + LivenessProbe::kMaxHandoffOutage : fault.max_outage;
-    if (duration) {
-      slow_command_end_times_[world_.get_elapsed()] = world_.get_elapsed() + max_outage;
-    }
     probe_->begin_fault(description, max_outage);
   }
 }

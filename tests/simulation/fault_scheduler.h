@@ -17,11 +17,6 @@ class FaultScheduler final : public Actor {
                  FaultInjector& injector, LivenessProbe* probe);
 
   size_t count_faults() const { return fault_count_; }
-  // Whether `time` is within the allowed outage of a single fault that is a primary's slow command.
-  bool is_during_slow_command(Duration time) const {
-    const auto next = slow_command_end_times_.upper_bound(time);
-    return next != slow_command_end_times_.begin() && time <= std::prev(next)->second;
-  }
 
  private:
   struct WeightedFault {
@@ -41,7 +36,6 @@ class FaultScheduler final : public Actor {
   std::vector<WeightedFault> faults_;
   std::vector<Machine*> outdated_machines_;
   size_t fault_count_ = 0;
-  std::map<Duration, Duration> slow_command_end_times_;  // By start time.
 };
 
 }  // namespace slotkv::simulation

@@ -1,6 +1,7 @@
 #include "simulation/pubsub_checker.h"
 
 #include <algorithm>
+#include <functional>
 #include <map>
 #include <ranges>
 
@@ -22,8 +23,8 @@ class PubSubChecker {
     for (const SubscriberHistory& subscriber : history_.subscribers) {
       check_messages(subscriber);
       check_expiries(subscriber);
-      check_completeness(subscriber);
-      check_gaps(subscriber);
+      check_transaction_gaps(subscriber);
+      check_plain_gaps(subscriber);
     }
     for (const uint64_t number : history_.committed_transactions) {
       if (history_.is_complete && !history_.renewed_holds.contains(number) &&
@@ -38,20 +39,27 @@ class PubSubChecker {
   void require(bool condition, const SubscriberHistory& subscriber, std::string_view problem,
                uint64_t number) {
     if (!condition) {
-      violations_.push_back(format_text("a subscriber on {} {}: number={}", subscriber.machine_name,
-                                        problem, number));
+      violations_.push_back(
+          format_text("a subscriber on {} {}: number={} subscribe_time_ms={} first_number={}",
+                      subscriber.machine_name, problem, number, subscriber.subscribe_time / 1ms,
+                      subscriber.first_number));
     }
   }
 
   void check_messages(const SubscriberHistory& subscriber) {
     for (const std::vector<uint64_t>* numbers :
-         {&subscriber.transaction_messages, &subscriber.shard_messages,
-          &subscriber.immediate_messages, &subscriber.expired_holds}) {
+         {&subscriber.transaction_messages, &subscriber.shard_messages, &subscriber.plain_messages,
+          &subscriber.expired_holds}) {
       std::set<uint64_t> received;
       for (const uint64_t number : *numbers) {
         require(received.insert(number).second, subscriber, "received a duplicate", number);
-        require(numbers == &subscriber.immediate_messages || commit_indexes_.contains(number),
+        require(numbers == &subscriber.plain_messages || commit_indexes_.contains(number),
                 subscriber, "observed an uncommitted transaction", number);
+        const auto message = history_.acknowledged_messages.find(number);
+        require(numbers == &subscriber.expired_holds ||
+                    message == history_.acknowledged_messages.end() ||
+                    message->second.reply_time >= subscriber.subscribe_time,
+                subscriber, "received a message from before its subscription", number);
       }
     }
     size_t last_index = 0;
@@ -74,24 +82,40 @@ class PubSubChecker {
     }
   }
 
-  void check_completeness(const SubscriberHistory& subscriber) {
-    for (const uint64_t number : history_.committed_transactions) {
-      if (subscriber.first_required_number != 0 && number >= subscriber.first_required_number) {
-        require(std::ranges::count(subscriber.transaction_messages, number) > 0, subscriber,
-                "missed a committed message", number);
-      }
-    }
+  static bool is_promised(const SubscriberHistory& subscriber, uint64_t number) {
+    return subscriber.first_number != 0 && number >= subscriber.first_number;
   }
 
-  void check_gaps(const SubscriberHistory& subscriber) {
-    const auto is_promised = [&](uint64_t number) {
-      return subscriber.first_gapless_number != 0 && number >= subscriber.first_gapless_number;
-    };
-    auto committed = history_.committed_transactions | std::views::filter(is_promised);
-    auto received = subscriber.transaction_messages | std::views::filter(is_promised);
+  void check_transaction_gaps(const SubscriberHistory& subscriber) {
+    const auto promised = std::views::filter(std::bind_front(is_promised, std::cref(subscriber)));
+    auto committed = history_.committed_transactions | promised;
+    auto received = subscriber.transaction_messages | promised;
     if (const auto [expected, actual] = std::ranges::mismatch(committed, received);
         expected != committed.end()) {
       require(actual == received.end(), subscriber, "stayed connected across a gap", *expected);
+      require(actual != received.end() || !subscriber.is_current, subscriber,
+              "missed a committed message", *expected);
+    }
+  }
+
+  // A message must precede each one of its shard that was sent after its reply.
+  void check_plain_gaps(const SubscriberHistory& subscriber) {
+    const std::vector<uint64_t>& numbers = subscriber.plain_messages;
+    for (const auto& [number, message] : history_.acknowledged_messages) {
+      if (!message.shard_id || !is_promised(subscriber, number)) {
+        continue;
+      }
+      const auto is_later = [&](uint64_t other_number) {
+        const auto other = history_.acknowledged_messages.find(other_number);
+        return other != history_.acknowledged_messages.end() &&
+               other->second.shard_id == message.shard_id &&
+               other->second.send_time > message.reply_time;
+      };
+      const auto position = std::ranges::find(numbers, number);
+      const bool has_gap = std::any_of(numbers.begin(), position, is_later);
+      require(!has_gap, subscriber, "stayed connected across a gap", number);
+      require(has_gap || position != numbers.end() || !subscriber.is_current, subscriber,
+              "missed an acknowledged message", number);
     }
   }
 

@@ -1,10 +1,12 @@
 #pragma once
 
 #include <cstdint>
+#include <map>
 #include <set>
 #include <string>
 #include <vector>
 
+#include "util/clock.h"
 #include "util/identifiers.h"
 
 namespace slotkv::simulation {
@@ -15,20 +17,26 @@ struct SubscriberHistory {
   ShardId shard_id;  // Zero on a proxy.
   std::vector<uint64_t> transaction_messages;
   std::vector<uint64_t> shard_messages;  // Of the same transactions.
-  std::vector<uint64_t> immediate_messages;
+  std::vector<uint64_t> plain_messages;  // Of PUBLISH outside a transaction.
   std::vector<uint64_t> expired_holds;
-  // Unless it is zero, the subscriber must have received each committed message from this number
-  // on.
-  uint64_t first_required_number = 0;
-  // Unless it is zero, those from this number on must arrive in order and without a gap for as long
-  // as the connection lasts.
-  uint64_t first_gapless_number = 0;
+  // The first number after the confirmation, or zero without one. From it on, the messages must
+  // arrive in order and without a gap for as long as the connection lasts.
+  uint64_t first_number = 0;
+  bool is_current = false;  // It is still open on a healthy process, so it must have all of them.
+  Duration subscribe_time{};
+};
+
+struct AcknowledgedMessage {
+  Duration send_time{};
+  Duration reply_time{};
+  ShardId shard_id;  // Only for a plain message.
 };
 
 struct PubSubHistory {
   std::vector<SubscriberHistory> subscribers;
   std::vector<uint64_t> committed_transactions;  // In the order of their commits. Each sets a hold.
   std::set<uint64_t> renewed_holds;
+  std::map<uint64_t, AcknowledgedMessage> acknowledged_messages;
   bool is_complete = false;  // There was no fault, so no `expired` event may be missing.
 };
 

@@ -3,6 +3,7 @@
 #include <sstream>
 
 #include "topology/cluster_map.h"
+#include "util/features.h"
 
 namespace slotkv::simulation {
 namespace {
@@ -22,8 +23,7 @@ void PubSubClient::run_step() {
   }
   Machine* owner = cluster_.find_owner(slot_);
   if (is_first_step || random_.draw_boolean(0.3)) {
-    send_with_redirects(machine, {"PUBLISH", "immediate", std::to_string(next_number_++)},
-                        [](const Reply& /*reply*/) {});
+    send_plain_message(machine);
   } else {
     send_transaction(owner != nullptr && random_.draw_boolean(0.8) ? *owner : machine,
                      random_.draw_boolean(0.2));
@@ -42,9 +42,13 @@ void PubSubClient::connect_subscribers() {
         connect_subscriber(machine, cluster_.get_shard_of(machine).id);
   }
   if (!proxy_connection_ || !proxy_connection_->socket->is_open()) {
-    if (proxy_connection_) {
-      proxy_close_times_.push_back(world_.get_elapsed());
-    }
+    proxy_close_count_ += proxy_connection_ && was_upgraded_ ? 1 : 0;
+    was_upgraded_ =
+        was_upgraded_ || std::ranges::all_of(cluster_.get_shards(), [](const Shard& shard) {
+          const Machine* primary = Cluster::find_primary(shard);
+          return primary != nullptr &&
+                 kCommittedFeedFeature.is_enabled(primary->get_services().log.get_format_version());
+        });
     proxy_connection_ = connect_subscriber(proxy_, {});
     proxy_connection_->socket->send_bytes(format_text("SSUBSCRIBE {}\r\n", make_name("channel")), 0,
                                           {});
@@ -53,16 +57,19 @@ void PubSubClient::connect_subscribers() {
 
 PubSubClient::Connection PubSubClient::connect_subscriber(SocketServer& server, ShardId shard_id) {
   const Connection connection{Socket::connect_to(world_, server), history_.subscribers.size()};
-  history_.subscribers.push_back({server.get_name(), shard_id});
+  history_.subscribers.push_back({.machine_name = server.get_name(),
+                                  .shard_id = shard_id,
+                                  .subscribe_time = world_.get_elapsed()});
   connection.socket->set_push_handler(
       std::bind_front(&PubSubClient::record_push, this, connection.history_index));
-  connection.socket->send_bytes("PSUBSCRIBE imm* __keyevent@*:expired\r\nSUBSCRIBE transaction\r\n",
+  connection.socket->send_bytes("PSUBSCRIBE pla* __keyevent@*:expired\r\nSUBSCRIBE transaction\r\n",
                                 0, {});
   return connection;
 }
 
 void PubSubClient::record_push(size_t history_index, const Reply& push) {
-  if (push.text.ends_with("receives no messages")) {
+  if (push.text.ends_with("receives no messages") ||
+      push.text.ends_with("finish the upgrade first")) {
     const Machine& machine =
         cluster_.get_machine_at(history_.subscribers[history_index].machine_name);
     return connections_.at(machine.get_index()).socket->close_socket();
@@ -77,17 +84,33 @@ void PubSubClient::record_push(size_t history_index, const Reply& push) {
   const std::string hold_prefix = make_name(kAnnouncedHoldPrefix);
   delivery_count_ += kind.ends_with("message") ? 1 : 0;
   if (kind == "subscribe") {
-    subscriber.first_required_number = next_number_;
-    subscriber.first_gapless_number =
-        !subscriber.shard_id && has_started_upgraded_ ? next_number_ : 0;
+    subscriber.first_number = next_number_;
   } else if (kind == "message") {
     subscriber.transaction_messages.push_back(std::stoull(payload));
   } else if (kind == "smessage") {
     subscriber.shard_messages.push_back(std::stoull(payload));
-  } else if (channel == "immediate") {
-    subscriber.immediate_messages.push_back(std::stoull(payload));
+  } else if (channel == "plain") {
+    subscriber.plain_messages.push_back(std::stoull(payload));
   } else if (payload.starts_with(hold_prefix)) {
     subscriber.expired_holds.push_back(std::stoull(payload.substr(hold_prefix.size())));
+  }
+}
+
+void PubSubClient::send_plain_message(Machine& machine) {
+  const uint64_t number = next_number_++;
+  const AcknowledgedMessage message{
+      .send_time = world_.get_elapsed(),
+      .shard_id = machine.is_running() ? machine.get_services().log.get_shard_id() : ShardId{}};
+  Socket::connect_to(world_, machine)
+      ->send_with_timeout({{"PUBLISH", "plain", std::to_string(number)}, {"QUIT"}}, kClientTimeout,
+                          std::bind_front(&PubSubClient::record_replies, this, number, message, 0));
+}
+
+void PubSubClient::record_replies(uint64_t number, AcknowledgedMessage message, size_t reply_index,
+                                  const std::vector<Reply>& replies) {
+  if (reply_index < replies.size() && !replies[reply_index].is_error()) {
+    message.reply_time = world_.get_elapsed();
+    history_.acknowledged_messages[number] = message;
   }
 }
 
@@ -106,7 +129,9 @@ void PubSubClient::send_transaction(Machine& machine, bool is_rolled_back) {
                            {is_rolled_back ? "INCR" : "STRLEN", journal_key},
                            {"EXEC"},
                            {"QUIT"}},
-                          kClientTimeout, [](const std::vector<Reply>& /*replies*/) {});
+                          kClientTimeout,
+                          std::bind_front(&PubSubClient::record_replies, this, number,
+                                          AcknowledgedMessage{}, /*reply_index=*/6));
   if (random_.draw_boolean(0.5)) {
     schedule_before_end(lifetime + world_.draw_duration(-10ms, 5ms),
                         [=, this] { renew_hold(number); });
@@ -126,32 +151,29 @@ void PubSubClient::renew_hold(uint64_t number) {
 }
 
 void PubSubClient::check_deliveries(bool has_had_faults) {
-  // Within that time, each publisher has replaced the filters that faults have outdated.
+  // Within that time, each consumer has resumed the feeds that faults have interrupted.
   constexpr Duration kSettlingTime = 3500ms;
   world_.run_for(kSettlingTime);
   connect_subscribers();  // Including those on members that a late repair has added.
   world_.run_for(1100ms);
   history_.is_complete = !has_had_faults;
-  for (SubscriberHistory& subscriber : history_.subscribers) {
-    subscriber.first_required_number = has_had_faults ? 0 : subscriber.first_required_number;
-  }
   Machine* owner = cluster_.find_owner(slot_);
   if (owner == nullptr) {
     return world_.report_violation("the slot of the shard channel has no owner");
   }
-  for (const auto& [shard_id, shard] : owner->get_services().cluster_map.get_shards()) {
-    for (const NodeRecord& node :
-         has_had_faults&& cluster_.is_upgraded() ? shard.nodes : std::vector<NodeRecord>()) {
-      const Connection& connection =
-          connections_.at(cluster_.get_machine_at(node.address.host).get_index());
-      history_.subscribers[connection.history_index].first_required_number = next_number_;
-    }
-  }
-  if (has_had_faults && cluster_.is_upgraded()) {
-    history_.subscribers[proxy_connection_->history_index].first_required_number = next_number_;
-  }
   send_transaction(*owner, /*is_rolled_back=*/false);
   world_.run_for(600ms);
+  const auto mark_if_open = [this](const Connection& connection) {
+    history_.subscribers[connection.history_index].is_current = connection.socket->is_open();
+  };
+  for (const NodeRecord& node : owner->get_services().cluster_map.list_members()) {
+    mark_if_open(connections_.at(cluster_.get_machine_at(node.address.host).get_index()));
+  }
+  mark_if_open(*proxy_connection_);
+  if (!has_had_faults &&
+      !std::ranges::all_of(history_.subscribers, &SubscriberHistory::is_current)) {
+    world_.report_violation("a subscriber was closed without a fault");
+  }
   std::istringstream journal(
       cluster_.connect_to(*owner).run_command({"GET", make_name(kPublicationJournalName)}));
   for (uint64_t number = 0; journal >> number;) {

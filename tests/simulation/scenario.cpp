@@ -214,11 +214,7 @@ class Scenario {
         pubsub_client_->check_deliveries(scheduler_->count_faults() > 0 ||
                                          features_.contains(Feature::kReplaceNode) ||
                                          features_.contains(Feature::kUpgrade));
-        // A primary sends no messages during a slow command, so the proxy cannot exclude a gap.
-        if (features_.contains(Feature::kSingleFault) &&
-            !std::ranges::all_of(pubsub_client_->get_proxy_close_times(), [this](Duration time) {
-              return scheduler_->is_during_slow_command(time);
-            })) {
+        if (features_.contains(Feature::kSingleFault) && pubsub_client_->count_proxy_closes() > 0) {
           world_.report_violation("a single fault has closed the proxy's subscriber");
         }
       }

@@ -148,8 +148,7 @@ void execute_reset(ConnectionContext& context, ReplyWriter& reply) {
   Session& session = context.session;
   session.transaction.reset();
   session.subscriber.reset();
-  session.is_feed = session.is_feed_behind = false;
-  context.clients.get_subscriptions().get_feeds().erase(session.id);
+  session.is_feed = false;
   session.resp_version = RespVersion::kResp2;
   session.reset_user(context.settings.credentials);
   session.allows_replica_reads = false;

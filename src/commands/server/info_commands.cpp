@@ -7,6 +7,7 @@
 #include "commands/compatible_version.h"
 #include "commands/server/node_role.h"
 #include "commands/server_context.h"
+#include "pubsub/feed_producer.h"
 #include "storage/key_reader.h"
 #include "transfer/transfer_manager.h"
 
@@ -126,8 +127,7 @@ void add_stats_section(const NodeServices& node, InfoText& info) {
   info.add_number("pubsubshard_channels",
                   subscriptions.count_topics(SubscriptionKind::kShardChannel));
   info.add_number("pubsub_delivered_messages", statistics.pubsub.delivered_message_count);
-  info.add_number("pubsub_forwarded_messages", statistics.pubsub.forwarded_message_count);
-  info.add_number("pubsub_dropped_messages", statistics.pubsub.dropped_message_count);
+  info.add_number("pubsub_feeds", node.feeds.count_sessions());
   info.add_number("client_output_buffer_limit_disconnections",
                   statistics.pubsub.evicted_subscriber_count);
   info.add_number("total_error_replies", statistics.errors.count_errors());

@@ -5,10 +5,8 @@
 #include "commands/argument_parsing.h"
 #include "commands/command_families.h"
 #include "commands/server_context.h"
-#include "pubsub/feed_batch.h"
-#include "pubsub/pubsub_router.h"
+#include "pubsub/feed_producer.h"
 #include "pubsub/subscription_replies.h"
-#include "replication/replicated_log.h"
 #include "util/serialization.h"
 
 namespace slotkv {
@@ -46,6 +44,11 @@ Status check_new_subscriptions(ConnectionContext& context, SubscriptionKind kind
   return {};
 }
 
+void await_confirmation(ConnectionContext& context) {
+  ++context.session.unconfirmed_request_count;
+  context.clients.get_subscriptions().add_unconfirmed_client(context.session.id);
+}
+
 // SUBSCRIBE, PSUBSCRIBE and SSUBSCRIBE: name [name ...]
 template <SubscriptionKind kKind>
 void execute_subscribe(ConnectionContext& context, ReplyWriter& reply) {
@@ -60,15 +63,13 @@ void execute_subscribe(ConnectionContext& context, ReplyWriter& reply) {
     session.subscriber = std::make_unique<Subscriber>(table, session.id);
     session.has_subscribed = true;
   }
+  table.advance_subscribe_time(context.now);
   for (const std::string_view name : names) {
     session.subscriber->add_subscription(kKind, name);
     write_subscription_reply(kSubscribeNames[static_cast<size_t>(kKind)], kKind, name,
                              session.subscriber.get(), reply);
   }
-  session.subscribed_filter_version = table.get_filter().get_version();
-  if (std::exchange(session.awaited_filter_version, session.subscribed_filter_version) == 0) {
-    table.get_unconfirmed_clients().push_back({session.id, context.now});
-  }
+  await_confirmation(context);
 }
 
 // UNSUBSCRIBE, PUNSUBSCRIBE and SUNSUBSCRIBE: [name ...]
@@ -86,12 +87,22 @@ void execute_unsubscribe(ConnectionContext& context, ReplyWriter& reply) {
     for (const std::string_view name : names) {
       end_subscription(subscriber, kKind, std::string(name), reply);
     }
+    // The primaries hold the counts that a proxy reports.
+    if (context.server_mode == "standalone") {
+      context.clients.get_subscriptions().advance_subscribe_time(context.now);
+      await_confirmation(context);
+    }
   }
+}
+
+const SubscriptionTable& get_visible_subscriptions(const ServerContext& context) {
+  return context.session.is_proxied ? context.node.feeds.get_subscriptions()
+                                    : context.node.control.get_subscriptions();
 }
 
 // PUBSUB CHANNELS and PUBSUB SHARDCHANNELS: [pattern]
 template <SubscriptionKind kKind>
-void execute_channels(ConnectionContext& context, ReplyWriter& reply) {
+void execute_channels(ServerContext& context, ReplyWriter& reply) {
   if (context.arguments.size() > 3) {
     return reply.write_error(
         make_error("ERR unknown subcommand or wrong number of arguments for '{}'. Try PUBSUB HELP.",
@@ -100,7 +111,7 @@ void execute_channels(ConnectionContext& context, ReplyWriter& reply) {
   SLOTKV_ASSIGN_OR_REPLY(const GlobPattern pattern,
                          parse_pattern(context.arguments.size() == 3 ? context.arguments[2] : "*"),
                          reply);
-  std::vector<std::string_view> names = context.clients.get_subscriptions().list_names(kKind);
+  std::vector<std::string_view> names = get_visible_subscriptions(context).list_names(kKind);
   std::erase_if(names, [&](std::string_view name) { return !pattern.matches(name); });
   reply.write_array_header(names.size());
   for (const std::string_view name : names) {
@@ -110,44 +121,36 @@ void execute_channels(ConnectionContext& context, ReplyWriter& reply) {
 
 // PUBSUB NUMSUB and PUBSUB SHARDNUMSUB: [name ...]
 template <SubscriptionKind kKind>
-void execute_numsub(ConnectionContext& context, ReplyWriter& reply) {
+void execute_numsub(ServerContext& context, ReplyWriter& reply) {
   const Arguments names = context.arguments.subspan(2);
   reply.write_array_header(2 * names.size());
   for (const std::string_view name : names) {
-    const Topic* topic = context.clients.get_subscriptions().find_topic(kKind, name);
+    const Topic* topic = get_visible_subscriptions(context).find_topic(kKind, name);
     reply.write_bulk_string(name);
     reply.write_count(topic != nullptr ? topic->subscriber_count : 0);
   }
 }
 
 // PUBSUB NUMPAT
-void execute_numpat(ConnectionContext& context, ReplyWriter& reply) {
-  reply.write_count(context.clients.get_subscriptions().count_topics(kPattern));
+void execute_numpat(ServerContext& context, ReplyWriter& reply) {
+  reply.write_count(get_visible_subscriptions(context).count_topics(kPattern));
 }
 
-// PUBSUB FEED filter [BEHIND]. See FeedBatch.
+// PUBSUB FEED request. The reply is a FeedResponse in a bulk string. A later request supersedes one
+// that is unanswered.
 void execute_feed(ServerContext& context, ReplyWriter& reply) {
-  const bool is_behind = context.arguments.size() > 3;
-  if (context.arguments.size() > 4 ||
-      (is_behind && !equals_ignoring_case(context.arguments[3], "behind"))) {
-    return reply.write_error("ERR syntax error");
+  std::optional<FeedRequest> request = decode_value<FeedRequest>(context.arguments[2]);
+  // A proxy of release 0.3 closes its subscribers after two such replies, but not after an error.
+  if (!request && context.session.is_proxied) {
+    context.session.is_closing = true;
+    return reply.write_ok();
   }
-  std::optional<ChannelFilter> filter = decode_value<ChannelFilter>(context.arguments[2]);
-  if (!filter) {
-    return reply.write_error("ERR the channel filter is malformed");
+  if (!request) {
+    return reply.write_error("ERR the feed request is malformed");
   }
-  ChannelFilter& feed_filter =
-      context.node.control.get_subscriptions().get_feeds()[context.session.id];
-  FeedReply fields{{context.node.log.get_shard_id(), context.node.notified_position},
-                   context.node.unlogged_publication_count};
-  if (const std::optional<MonotonicTime> omission_time =
-          context.node.pubsub.get_publication_history().find_last_omission(feed_filter, *filter)) {
-    fields.omission_age = context.node.now.monotonic - *omission_time;
-  }
-  feed_filter = *std::move(filter);
   context.session.is_feed = true;
-  context.session.is_feed_behind = is_behind;
-  reply.write_simple_string(format_feed_reply(fields));
+  context.node.feeds.handle_request({.client_id = context.session.id}, *std::move(request),
+                                    context.node.now.monotonic);
 }
 
 constexpr KeyPositions kOneChannel{.first = 1, .last = 1};
@@ -177,11 +180,11 @@ constexpr auto kCommands = std::to_array<CommandSpec>({
      kInspects,
      "Lists the channels that have subscribers on this node."},
     {"pubsub|feed",
-     -3,
+     3,
      execute_feed,
      {},
      {.forbids_transaction = true, .is_pubsub = true},
-     "For slotkv-proxy: streams this node's messages and events."},
+     "For slotkv-proxy: reads the shard's committed messages and events."},
     {"pubsub|numpat",
      2,
      execute_numpat,

@@ -1,4 +1,5 @@
-#include "pubsub/pubsub_router.h"
+#include "pubsub/event_demand.h"
+#include "pubsub/feed_producer.h"
 #include "simulation/recording_subscriber.h"
 #include "unit/node/shard_fixture.h"
 
@@ -43,9 +44,6 @@ class PubSubTest : public ShardTest {
     ASSERT_TRUE(
         world.run_until([&] { return cluster.find_owner(Slot{1}) == &foreign_primary; }, 1s));
   }
-  static const PubSubStatistics& get_statistics(const Machine& machine) {
-    return machine.get_services().statistics.pubsub;
-  }
 
   Machine& foreign_replica = *cluster.get_shards()[1].machines[1];
   const std::vector<Machine*> machines{&primary, &replica, &foreign_primary, &foreign_replica};
@@ -66,7 +64,7 @@ TEST_F(PubSubTest, ConfirmedSubscriptionIsKnownToADistantPublisher) {
   network.set_extra_delay(foreign_replica, {.output = 80ms});
   RecordingSubscriber subscriber(world, foreign_replica, "SUBSCRIBE news");
   ASSERT_EQ(client.run_command({"PUBLISH", "news", "a"}), "0");
-  EXPECT_THAT(subscriber.take_texts(), ElementsAre("[message, news, a]"));
+  EXPECT_THAT(subscriber.take_texts(100ms), ElementsAre("[message, news, a]"));
 }
 
 TEST_F(PubSubTest, SubscriptionThatEndsInItsOwnBatchIsConfirmed) {
@@ -100,22 +98,6 @@ TEST_F(PubSubTest, PausedPublisherDelaysOnlyOneSubscriptionAndLearnsOfAll) {
   RecordingSubscriber third(world, foreign_primary, "SUBSCRIBE third");
   ASSERT_EQ(replica_client.run_command({"PUBLISH", "third", "a"}), "0");
   EXPECT_THAT(third.take_texts(), ElementsAre("[message, third, a]"));
-}
-
-TEST_F(PubSubTest, ForwardsOnlyToNodesWithMatchingSubscribers) {
-  RecordingSubscriber subscriber(world, foreign_replica, "SUBSCRIBE news");
-  auto others = subscribe_on(machines, "PSUBSCRIBE weather:*");
-  client.run_command({"PUBLISH", "news", "a"});
-  world.run_for(50ms);
-  const LogPosition position = primary.get_services().log.get_last_position();
-  client.run_command({"PUBLISH", "news", "b"});
-  client.run_command({"PUBLISH", "sports", "c"});
-  client.run_command({"SPUBLISH", key, "d"});
-  subscriber.send_request("UNSUBSCRIBE");
-  world.run_for(1s);
-  client.run_command({"PUBLISH", "news", "e"});
-  EXPECT_EQ(get_statistics(primary).forwarded_message_count, 2);
-  EXPECT_EQ(primary.get_services().log.get_last_position(), position);
 }
 
 TEST_F(PubSubTest, MessageOfATransactionWaitsForItsCommit) {
@@ -167,7 +149,7 @@ TEST_P(InheritedMessageTest, TransactionThatTheSuccessorCommitsIsDeliveredOnce) 
   expect_texts(subscribers, {"[message, news, 1]"});
 }
 
-TEST_F(PubSubTest, LoggedAndImmediateMessagesOfAConnectionKeepTheirOrder) {
+TEST_F(PubSubTest, MessagesBetweenWritesKeepTheirOrder) {
   auto subscribers = subscribe_on(machines, "SUBSCRIBE news");
   std::vector<std::string> expected_texts;
   for (int index = 0; index < 200; ++index) {
@@ -232,21 +214,62 @@ TEST_F(PubSubTest, SlowSubscriberIsClosedAndOthersMissNothing) {
   EXPECT_EQ(client.run_command({"PUBSUB", "NUMSUB", "news"}), "[news, 1]");
 }
 
-TEST_F(PubSubTest, StalledPeerHasABoundedQueueAndLaterReceivesAgain) {
-  constexpr uint64_t kMessageCount = 40;
+TEST_F(PubSubTest, BrokenLinksToAnotherShardLoseNoMessage) {
   RecordingSubscriber subscriber(world, foreign_replica, "SUBSCRIBE news");
-  client.run_command({"PUBLISH", "news", "a"});
-  ASSERT_THAT(subscriber.take_texts(), SizeIs(1));
-  network.cut_link(primary, foreign_replica);
-  for (uint64_t count = 0; count < kMessageCount; ++count) {
-    ASSERT_EQ(client.run_command({"PUBLISH", "news", std::string(kMiB, 'x')}), "0");
+  for (const Machine* machine : shard.machines) {
+    network.cut_link(*machine, foreign_replica);
   }
-  EXPECT_EQ(get_statistics(primary).dropped_message_count,
-            kMessageCount - MessageForwarder::kMaxPeerBytes / kMiB);
+  client.run_command({"PUBLISH", "news", "a"});
+  replica_client.run_command({"PUBLISH", "news", "b"});
+  EXPECT_THAT(subscriber.take_texts(20s), IsEmpty());
   network.restore_all_links();
-  world.run_for(kPubSubRenewalInterval + 10ms);
-  client.run_command({"PUBLISH", "news", std::string(kMiB, 'y')});
-  EXPECT_EQ(subscriber.take_texts().size(), 1);
+  EXPECT_THAT(subscriber.take_texts(1s), ElementsAre("[message, news, a]", "[message, news, b]"));
+}
+
+TEST_F(PubSubTest, FeedsExistOnlyWhileThereAreSubscribers) {
+  const auto count_sessions = [this] { return primary.get_services().feeds.count_sessions(); };
+  client.run_command({"PUBLISH", "news", "a"});
+  const RecordingSubscriber shard_subscriber(world, foreign_replica,
+                                             "SSUBSCRIBE " + make_key(kForeignSlot));
+  EXPECT_EQ(count_sessions(), 0);
+  RecordingSubscriber subscriber(world, foreign_replica, "SUBSCRIBE news");
+  EXPECT_EQ(count_sessions(), 1);
+  subscriber.send_request("UNSUBSCRIBE");
+  world.run_for(7s);
+  EXPECT_EQ(count_sessions(), 0);
+}
+
+TEST_F(PubSubTest, ReplicaForwardsAPipelineOnceAndInOrderOverALossyNetwork) {
+  RecordingSubscriber subscriber(world, primary, "SUBSCRIBE news");
+  network.set_message_filter(
+      [this](const Endpoint& /*recipient*/, PeerChannel channel, std::string& /*message*/) {
+        return channel != PeerChannel::kPubSub || world.get_random().draw_boolean(0.8);
+      });
+  std::vector<std::string> expected_texts;
+  for (int index = 0; index < 200; ++index) {
+    replica_client.send_command({"PUBLISH", "news", std::to_string(index)});
+    expected_texts.push_back(format_text("[message, news, {}]", index));
+    world.run_for(world.draw_duration({}, 20ms));
+  }
+  for (int index = 0; index < 200; ++index) {
+    ASSERT_EQ(replica_client.receive_text(), "0");
+  }
+  EXPECT_EQ(subscriber.take_texts(), expected_texts);
+}
+
+TEST_F(PubSubTest, ReplicaThatIsCutOffAcknowledgesNoMessage) {
+  network.isolate_machine(replica);
+  replica_client.send_bytes("PUBLISH news a\r\nECHO between\r\nPUBLISH news b\r\n", 3);
+  EXPECT_THAT(replica_client.receive_text(), StartsWith("-UNKNOWN"));
+  EXPECT_EQ(replica_client.receive_text(), "between");
+  EXPECT_THAT(replica_client.receive_text(), StartsWith("-UNKNOWN"));
+}
+
+TEST_F(PubSubTest, ConnectionReceivesTheMessageThatItPipelinesBehindItsSubscription) {
+  RecordingSubscriber subscriber(world, primary, "HELLO 3");
+  subscriber.send_request("SUBSCRIBE news\r\nPUBLISH news a");
+  EXPECT_THAT(subscriber.take_texts(),
+              ElementsAre("[subscribe, news, 1]", "1", "[message, news, a]"));
 }
 
 TEST_F(PubSubTest, PublisherWaitsForASlowPeerInsteadOfDropping) {
@@ -258,7 +281,7 @@ TEST_F(PubSubTest, PublisherWaitsForASlowPeerInsteadOfDropping) {
   for (size_t count = 0; count < kMessageCount; ++count) {
     client.send_command({"PUBLISH", "news", std::string(kMiB, 'x')});
   }
-  EXPECT_EQ(subscriber.take_texts(3s).size(), kMessageCount);
+  EXPECT_EQ(subscriber.take_texts(10s).size(), kMessageCount);
 }
 
 TEST_F(PubSubTest, SubscriptionsBeyondTheMemoryLimitAreRefused) {
@@ -345,12 +368,12 @@ TEST_F(PubSubTest, RestartedPrimaryKnowsTheEventClassesOfAPausedMember) {
 TEST_F(PubSubTest, MemberThatRestartsWithoutItsEventClassesWithdrawsThem) {
   subscribe_to_expiries(replica);
   world.run_for(100ms);
-  ASSERT_NE(primary.get_services().pubsub.get_shard_event_classes(), 0);
+  ASSERT_NE(primary.get_services().event_demand.get_shard_classes(), 0);
   replica.kill_process();
   replica.start_process();
   world.run_for(5s);
   for (const Machine* machine : {&primary, &replica, &other_replica}) {
-    EXPECT_EQ(machine->get_services().pubsub.get_shard_event_classes(), 0);
+    EXPECT_EQ(machine->get_services().event_demand.get_shard_classes(), 0);
   }
 }
 
@@ -414,7 +437,7 @@ TEST_F(PubSubTest, RestartedNodeWithAFastWallClockDropsNoMessage) {
   EXPECT_THAT(subscriber.take_texts(3s), ElementsAre("[message, news, a]"));
 }
 
-TEST_F(PubSubTest, RepeatedBatchIsDiscardedAfterAClockStep) {
+TEST_F(PubSubTest, RepeatedResponseIsDiscardedAfterAClockStep) {
   RecordingSubscriber subscriber(world, foreign_replica, "SUBSCRIBE news");
   const auto batch = std::make_shared<std::string>();
   network.set_message_filter(
@@ -436,6 +459,19 @@ TEST_F(PubSubTest, RepeatedBatchIsDiscardedAfterAClockStep) {
   EXPECT_THAT(subscriber.take_texts(), IsEmpty());
 }
 
+class Version3PubSubTest : public PubSubTest {
+ protected:
+  Version3PubSubTest() : PubSubTest({.replication = {.initial_format_version = kFormatVersion3}}) {}
+};
+
+TEST_F(Version3PubSubTest, MembersRefuseMessagesAndSubscriptionsBeforeTheUpgradeEnds) {
+  for (BlockingClient* member : {&client, &replica_client}) {
+    for (const Command& command : {Command{"PUBLISH", "news", "a"}, Command{"SUBSCRIBE", "news"}}) {
+      EXPECT_THAT(member->run_command(command), testing::EndsWith("finish the upgrade first"));
+    }
+  }
+}
+
 class ShortBacklogPubSubTest : public PubSubTest {
  protected:
   ShortBacklogPubSubTest() : PubSubTest(make_settings()) {}
@@ -447,7 +483,7 @@ class ShortBacklogPubSubTest : public PubSubTest {
   }
 };
 
-TEST_F(ShortBacklogPubSubTest, ReplicaClosesASubscriberThatHasJoinedDuringItsSnapshot) {
+TEST_F(ShortBacklogPubSubTest, SubscriptionDuringASnapshotStartsAfterIt) {
   replica.pause_process(2s);
   world.run_for(1s);
   for (size_t index = 0; index < 200; ++index) {
@@ -459,15 +495,10 @@ TEST_F(ShortBacklogPubSubTest, ReplicaClosesASubscriberThatHasJoinedDuringItsSna
       [&] { return replica.get_services().keyspace.get_memory_usage().served_bytes > kMiB; }, 5s,
       20us));
   replica.stall_disk(200ms);
-  RecordingSubscriber subscriber(world, replica, "SUBSCRIBE news");
   ASSERT_FALSE(is_serving());
-  ASSERT_TRUE(world.run_until(is_serving, 5s));
-  world.run_for(10ms);
-  EXPECT_FALSE(subscriber.get_socket().is_open());
-
-  RecordingSubscriber later_subscriber(world, replica, "SUBSCRIBE news");
+  RecordingSubscriber subscriber(world, replica, "SUBSCRIBE news");
   ASSERT_EQ(client.run_transaction({{"PUBLISH", "news", "a"}}), "[0]");
-  EXPECT_THAT(later_subscriber.take_texts(), ElementsAre("[message, news, a]"));
+  EXPECT_THAT(subscriber.take_texts(), ElementsAre("[message, news, a]"));
 }
 
 }  // namespace

@@ -1,5 +1,3 @@
-#include <gtest/gtest-spi.h>
-
 #include "simulation/recording_subscriber.h"
 #include "unit/proxy/proxy_fixture.h"
 
@@ -81,7 +79,7 @@ TEST_F(HandoffOrderTest, ProxyAwaitsTheSourcesFeeds) {
   EXPECT_THAT(subscriber.take_texts(), match_both_messages());
 }
 
-TEST_F(HandoffOrderTest, ProxyAwaitsTheUnloggedMessagesOfTheSource) {
+TEST_F(HandoffOrderTest, ProxyAwaitsTheShardMessagesOfTheSource) {
   RecordingSubscriber subscriber(world, proxy, "SSUBSCRIBE " + key);
   proxy.set_link_reading(primary, false);
   client.run_command({"SPUBLISH", key, "held"});
@@ -93,12 +91,12 @@ TEST_F(HandoffOrderTest, ProxyAwaitsTheUnloggedMessagesOfTheSource) {
                                                    format_text("[smessage, {}, sold]", key)));
 }
 
-TEST_F(HandoffOrderTest, ProxyDeliversALateMessageThatBelongsToNoSlot) {
+TEST_F(HandoffOrderTest, ProxyAwaitsAMessageThatBelongsToNoSlot) {
   RecordingSubscriber subscriber(world, proxy, "SUBSCRIBE orders");
   proxy.set_link_reading(primary, false);
-  client.run_command({"PUBLISH", "orders", "sold"});
+  client.run_command({"PUBLISH", "orders", "held"});
   move_slot(1);
-  publish_on_owner(1, "held");
+  publish_on_owner(1, "sold");
   world.run_for(1500ms);
   proxy.set_link_reading(primary, true);
   EXPECT_THAT(subscriber.take_texts(), match_both_messages());
@@ -120,7 +118,7 @@ TEST_F(HandoffOrderTest, ProxyAwaitsTheBacklogOfASlowSource) {
   EXPECT_THAT(subscriber.take_texts(), match_both_messages());
 }
 
-TEST_F(HandoffOrderTest, ProxyAwaitsSourceMessagesThatWaitForAGap) {
+TEST_F(HandoffOrderTest, ProxyResumesTheFeedOfTheSourceOnNewLinks) {
   RecordingSubscriber subscriber(world, proxy, "SUBSCRIBE orders");
   proxy.set_link_reading(replica, false);
   proxy.hold_link(primary);
@@ -131,9 +129,7 @@ TEST_F(HandoffOrderTest, ProxyAwaitsSourceMessagesThatWaitForAGap) {
   proxy.reset_link(other_replica);
   move_slot(1);
   publish_on_owner(1, "sold");
-  EXPECT_THAT(subscriber.take_texts(3500ms), IsEmpty());
-  proxy.set_link_reading(replica, true);
-  EXPECT_THAT(subscriber.take_texts(), match_both_messages());
+  EXPECT_THAT(subscriber.take_texts(1s), match_both_messages());
 }
 
 TEST_F(HandoffOrderTest, LateCopyOfAMessageBeforeTheSubscriptionClosesNoSubscriber) {
@@ -149,17 +145,18 @@ TEST_F(HandoffOrderTest, LateCopyOfAMessageBeforeTheSubscriptionClosesNoSubscrib
   EXPECT_TRUE(subscriber.get_socket().is_open());
 }
 
-TEST_F(HandoffOrderTest, LateShardMessageOfAFormerPrimaryClosesTheSubscriber) {
+TEST_F(HandoffOrderTest, ShardMessageOfAFormerPrimaryKeepsItsOrder) {
   RecordingSubscriber subscriber(world, proxy, "SSUBSCRIBE " + key);
   proxy.set_link_reading(primary, false);
   client.run_command({"SPUBLISH", key, "held"});
   move_slot(1);
   transfer_leadership(replica);
   cluster.connect_to(foreign_primary).run_command({"SPUBLISH", key, "sold"});
-  ASSERT_THAT(subscriber.take_texts(1500ms), ElementsAre(format_text("[smessage, {}, sold]", key)));
+  ASSERT_THAT(subscriber.take_texts(1500ms), ElementsAre(format_text("[smessage, {}, held]", key),
+                                                         format_text("[smessage, {}, sold]", key)));
   proxy.set_link_reading(primary, true);
   EXPECT_THAT(subscriber.take_texts(), IsEmpty());
-  EXPECT_FALSE(subscriber.get_socket().is_open());
+  EXPECT_TRUE(subscriber.get_socket().is_open());
 }
 
 TEST_F(HandoffOrderTest, SlotsThatMoveInBothDirectionsDelayNoMessage) {
@@ -231,7 +228,7 @@ TEST_F(HandoffOrderTest, ProxyAwaitsABacklogThatLastsForOverAMinute) {
   EXPECT_THAT(subscriber.take_texts(1s), match_both_messages());
 }
 
-TEST_F(HandoffOrderTest, NewSubscriberAwaitsTheDependenciesOfAnUndeliveredBatch) {
+TEST_F(HandoffOrderTest, SubscriberOfALaggingReplicaIsClosedAtAMessageThatMayPrecedeIt) {
   RecordingSubscriber former_subscriber(world, replica, "SUBSCRIBE orders");
   publish_on_owner(kForeignSlot, "opened");
   network.cut_link(primary, replica);
@@ -244,7 +241,8 @@ TEST_F(HandoffOrderTest, NewSubscriberAwaitsTheDependenciesOfAnUndeliveredBatch)
   publish_on_owner(1, "sold");
   EXPECT_THAT(subscriber.take_texts(), IsEmpty());
   network.restore_all_links();
-  EXPECT_THAT(subscriber.take_texts(2s), match_both_messages());
+  EXPECT_THAT(subscriber.take_texts(2s), IsEmpty());
+  EXPECT_FALSE(subscriber.get_socket().is_open());
 }
 
 TEST_F(HandoffOrderTest, SnapshotOfAnIdleSourceDelaysNoMessage) {
@@ -262,7 +260,6 @@ TEST_F(HandoffOrderTest, SnapshotOfAnIdleSourceDelaysNoMessage) {
   ASSERT_TRUE(
       world.run_until([&] { return get_commit_index(replica) == get_commit_index(primary); }, 5s));
   world.run_for(10ms);
-  EXPECT_EQ(replica.get_services().notified_position.index, get_commit_index(replica));
   RecordingSubscriber subscriber(world, replica, "SUBSCRIBE orders");
   publish_on_owner(1, "sold");
   EXPECT_THAT(subscriber.take_texts(), ElementsAre("[message, orders, sold]"));
@@ -311,14 +308,14 @@ TEST_F(ShardRemovalTest, ProxyAwaitsTheBacklogOfTheLastPrimary) {
   EXPECT_TRUE(subscriber.get_socket().is_open());
 }
 
-TEST_F(ShardRemovalTest, LostLoggedMessageClosesOnlyThePresentSubscribers) {
+TEST_F(ShardRemovalTest, LostMessageClosesOnlyThePresentSubscribers) {
   set_source_links_reading(false);
   publish_on_owner(1, std::string(kMiB, 'x'));
   move_all_slots();
   retire_shard();
   stop_source_nodes();
   set_source_links_reading(true);
-  EXPECT_THAT(subscriber.take_texts(2s), IsEmpty());
+  EXPECT_THAT(subscriber.take_texts(6s), IsEmpty());
   EXPECT_FALSE(subscriber.get_socket().is_open());
 
   RecordingSubscriber new_subscriber(world, proxy, "SUBSCRIBE orders");
@@ -326,16 +323,6 @@ TEST_F(ShardRemovalTest, LostLoggedMessageClosesOnlyThePresentSubscribers) {
   EXPECT_THAT(new_subscriber.take_texts(), ElementsAre("[message, orders, sold]"));
   world.run_for(12s);
   EXPECT_TRUE(new_subscriber.get_socket().is_open());
-}
-
-TEST_F(ShardRemovalTest, LostUnloggedMessageClosesTheSubscriber) {
-  move_all_slots();
-  proxy.set_link_reading(primary, false);
-  client.run_command({"PUBLISH", "orders", std::string(kMiB, 'x')});
-  retire_shard();
-  stop_source_nodes();
-  EXPECT_THAT(subscriber.take_texts(8s), IsEmpty());
-  EXPECT_FALSE(subscriber.get_socket().is_open());
 }
 
 }  // namespace

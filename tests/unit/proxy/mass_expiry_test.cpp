@@ -1,5 +1,3 @@
-#include <gtest/gtest-spi.h>
-
 #include "simulation/recording_subscriber.h"
 #include "unit/proxy/proxy_fixture.h"
 
@@ -130,49 +128,44 @@ class MassFieldExpiryTest : public MassExpiryTest {
   }
 };
 
-// Expected to fail: see docs/known-issues.md.
 TEST_F(MassFieldExpiryTest, NodeSlowsDownBesideAnIdleSubscriberOfKeys) {
   RecordingSubscriber idle_subscriber(world, primary, "SUBSCRIBE __keyevent@0__:expired");
   subscribe_before_field_expiry(primary);
   subscriber->set_client_reading(false);
   world.run_for(1500ms);
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(subscriber->is_open()), "is_open");
+  expect_all_events();
 }
 
-// Expected to fail: see docs/known-issues.md.
 TEST_F(MassFieldExpiryTest, StalledCommitReleasesNoBurst) {
   subscribe_before_field_expiry(primary);
   subscriber->set_client_reading(false);
   replica.stall_disk(400ms);
   other_replica.stall_disk(400ms);
   world.run_for(800ms);
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(subscriber->is_open()), "is_open");
+  expect_all_events();
 }
 
-// Expected to fail: see docs/known-issues.md.
 TEST_F(MassFieldExpiryTest, PausedReplicaReceivesNoBurst) {
   subscribe_before_field_expiry(replica);
   subscriber->set_client_reading(false);
   replica.pause_process(400ms);
   world.run_for(800ms);
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(subscriber->is_open()), "is_open");
+  expect_all_events();
 }
 
-// Expected to fail: see docs/known-issues.md.
 TEST_F(MassFieldExpiryTest, IdleSubscriberOfKeysOnAnotherMemberDoesNotSetThePace) {
   RecordingSubscriber idle_subscriber(world, replica, "SUBSCRIBE __keyevent@0__:expired");
   subscribe_before_field_expiry(primary);
   subscriber->set_client_reading(false);
   world.run_for(1500ms);
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(subscriber->is_open()), "is_open");
+  expect_all_events();
 }
 
-// Expected to fail: see docs/known-issues.md.
 TEST_F(MassFieldExpiryTest, ProxySlowsDownToTheRateOfANode) {
   subscribe_before_field_expiry(proxy);
   subscriber->set_client_reading(false);
   world.run_for(1500ms);
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(subscriber->is_open()), "is_open");
+  expect_all_events();
 }
 
 TEST_F(MassFieldExpiryTest, CurrentSubscriberKeepsTheFullRate) {

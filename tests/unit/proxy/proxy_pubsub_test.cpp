@@ -1,3 +1,4 @@
+#include "pubsub/feed_producer.h"
 #include "simulation/recording_subscriber.h"
 #include "unit/proxy/proxy_fixture.h"
 
@@ -28,7 +29,7 @@ TEST_F(ProxyPubSubTest, CountsItsOwnSubscribersAndRestrictsTheirCommands) {
   EXPECT_THAT(subscriber.take_texts(1s),
               ElementsAre("[message, news, a]", StartsWith("-ERR Can't execute 'get'"), "[pong, ]",
                           "[unsubscribe, news, 0]", "nil"));
-  EXPECT_TRUE(primary.get_services().control.get_subscriptions().get_feeds().empty());
+  EXPECT_EQ(primary.get_services().feeds.count_sessions(), 0);
 }
 
 TEST_F(ProxyPubSubTest, SubscriptionThatEndsInItsOwnIterationIsConfirmed) {
@@ -110,7 +111,7 @@ TEST_F(ProxyPubSubTest, MessagesKeepTheirOrderBetweenWritesToSeveralShards) {
     application.send_command({"SET", index % 2 == 0 ? key : foreign_key, "a"});
     application.send_command({"PUBLISH", "news", std::to_string(index)});
     ASSERT_EQ(application.receive_text(), "OK");
-    ASSERT_EQ(application.receive_text(), "0");
+    ASSERT_EQ(application.receive_text(), "1");
     expected_texts.push_back(format_text("[message, news, {}]", index));
   }
   EXPECT_EQ(subscriber.take_texts(1s), expected_texts);
@@ -158,20 +159,68 @@ TEST_F(ProxyPubSubTest, MessagesThatTakeManySlicesArriveInOrder) {
   }
 }
 
-TEST_F(ProxyPubSubTest, CountingTheReceiversOfAPipelineYieldsToOtherClients) {
-  RecordingSubscriber subscriber(world, proxy, make_unindexed_subscription());
-  subscriber.take_texts(100ms);
-  const uint64_t& request_count = proxy.get_services().client_statistics.request_count;
-  const uint64_t old_count = request_count;
-  RecordingSubscriber publisher(world, proxy, "PING");
-  std::string pipeline = "PING";
-  for (int count = 0; count < 500; ++count) {
-    pipeline += format_text("\r\nPUBLISH {} a", std::string(100, 'x'));
+TEST_F(ProxyPubSubTest, CountsCoverTheSubscribersOfAllProxiesAndNodes) {
+  ProxyMachine other_proxy(cluster);
+  std::vector<RecordingSubscriber> subscribers;
+  for (SocketServer* server :
+       std::vector<SocketServer*>{&proxy, &other_proxy, &primary, &replica, &foreign_primary}) {
+    subscribers.emplace_back(world, *server, "SUBSCRIBE news");
   }
-  publisher.send_request(pipeline);
-  ASSERT_TRUE(world.run_until([&] { return request_count > old_count + 1; }, 10ms, 1us));
-  EXPECT_LT(request_count - old_count, 100);
-  EXPECT_EQ(publisher.take_texts(1s).size(), 501);
+  subscribers.emplace_back(world, other_proxy, "PSUBSCRIBE n*");
+  subscribers.emplace_back(world, other_proxy, "SSUBSCRIBE " + key);
+  subscribers.emplace_back(world, other_replica, "SSUBSCRIBE " + key);
+  const auto expect_counts = [&](int channel_count) {
+    for (int count = 0; count < 8; ++count) {  // Each connection draws its shard.
+      BlockingClient reader = proxy.connect();
+      EXPECT_EQ(reader.run_command({"PUBSUB", "NUMSUB", "news"}),
+                format_text("[news, {}]", channel_count));
+      EXPECT_EQ(reader.run_command({"PUBLISH", "news", "a"}), std::to_string(channel_count + 1));
+    }
+    EXPECT_EQ(application.run_command({"PUBSUB", "CHANNELS"}), "[news]");
+    EXPECT_EQ(application.run_command({"PUBSUB", "NUMPAT"}), "1");
+    EXPECT_EQ(application.run_command({"PUBSUB", "SHARDCHANNELS"}), format_text("[{}]", key));
+    EXPECT_EQ(application.run_command({"PUBSUB", "SHARDNUMSUB", foreign_key, key}),
+              format_text("[{}, 0, {}, 2]", foreign_key, key));
+    EXPECT_EQ(application.run_command({"SPUBLISH", key, "a"}), "2");
+  };
+  expect_counts(5);
+  subscribers[1].take_texts();
+  subscribers[1].send_request("UNSUBSCRIBE");
+  ASSERT_TRUE(world.run_until([&] { return subscribers[1].count_texts() > 0; }, 1s, 20us));
+  expect_counts(4);
+  transfer_leadership(replica);
+  expect_counts(4);
+  other_proxy.kill_process();
+  world.run_for(100ms);
+  EXPECT_EQ(application.run_command({"PUBSUB", "NUMPAT"}), "0");
+}
+
+TEST_F(ProxyPubSubTest, CountsOfManyChannelsSurviveTheirTransferInParts) {
+  const RecordingSubscriber remaining_subscriber(world, proxy, "SUBSCRIBE news");
+  Command command{"SUBSCRIBE"};
+  for (int index = 0; index < 30'000; ++index) {
+    command.push_back(format_text("channel{}", index));
+  }
+  const auto socket = Socket::connect_to(world, proxy);
+  socket->set_byte_handler([](std::string_view) {});
+  socket->send_commands({command}, [](const auto&) {});
+  world.run_for(500ms);
+  const SubscriptionTable& counts = primary.get_services().feeds.get_subscriptions();
+  EXPECT_EQ(counts.count_topics(SubscriptionKind::kChannel), 30'001);
+  socket->send_bytes("UNSUBSCRIBE\r\n", 0, {});
+  world.run_for(500ms);
+  EXPECT_EQ(application.run_command({"PUBSUB", "CHANNELS"}), "[news]");
+}
+
+TEST_F(ProxyPubSubTest, InfoCountsTheKeysOfAllShardsEvenIfOneIsDown) {
+  application.run_command({"SET", key, "held", "EX", "100"});
+  application.run_command({"SET", foreign_key, "sold"});
+  EXPECT_THAT(application.run_command({"INFO", "keyspace"}), HasSubstr("db0:keys=2,expires=1,"));
+  for (Machine* machine : shard.machines) {
+    machine->pause_process(5s);
+  }
+  application.run_command({"SET", make_key(kForeignSlot, "other"), "sold"});
+  EXPECT_THAT(application.run_command({"INFO"}), HasSubstr("db0:keys=3,expires=1,"));
 }
 
 class ProxyExpiryTest : public ProxyTest,
@@ -207,9 +256,9 @@ TEST_F(ProxyPubSubTest, MessagesKeepTheirShardWhileItsPrimaryIsSilent) {
   RecordingSubscriber subscriber(world, replica, "SUBSCRIBE orders");
   application.send_bytes(format_text("SET {} 1\r\nPUBLISH orders 0\r\n", key), 2);
   ASSERT_EQ(application.receive_text(), "OK");
-  ASSERT_EQ(application.receive_text(), "0");
+  ASSERT_EQ(application.receive_text(), "1");
   network.cut_link(primary, replica);
-  ASSERT_EQ(application.run_command({"PUBLISH", "orders", "1"}), "0");
+  ASSERT_EQ(application.run_command({"PUBLISH", "orders", "1"}), "1");
   proxy.set_link_reading(primary, false);
   other_application.send_command({"GET", key});
   world.run_for(100ms);
@@ -217,7 +266,7 @@ TEST_F(ProxyPubSubTest, MessagesKeepTheirShardWhileItsPrimaryIsSilent) {
   world.run_for(100ms);
   proxy.set_link_reading(primary, true);
   network.restore_all_links();
-  EXPECT_EQ(application.receive_text(), "0");
+  EXPECT_EQ(application.receive_text(), "1");
   EXPECT_THAT(
       subscriber.take_texts(2s),
       testing::ElementsAre("[message, orders, 0]", "[message, orders, 1]", "[message, orders, 2]"));

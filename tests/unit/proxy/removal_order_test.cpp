@@ -32,16 +32,15 @@ class RemovalOrderTest : public testing::Test {
     BlockingClient reader = proxy.connect();
     reader.send_command({"GET", get_hash_tag(make_slot(kSlotCount - 1))});
     world.run_for(100ms);
-    ASSERT_EQ(publisher.run_command({"PUBLISH", "orders", "held"}), "0");
+    ASSERT_EQ(publisher.run_command({"PUBLISH", "orders", "held"}), "1");
     ASSERT_EQ(client.run_command({"CLUSTER", "RETIRESHARD"}), "OK");
-    ASSERT_EQ(publisher.run_command({"PUBLISH", "orders", "sold"}), "0");
+    ASSERT_EQ(publisher.run_command({"PUBLISH", "orders", "sold"}), "1");
   }
   // The third shard gets no gossip, and the first message only at release_first_message.
   void delay_first_message() {
     cluster.get_network().set_message_filter([this](const Endpoint& recipient, PeerChannel channel,
                                                     std::string& message) {
       if (channel == PeerChannel::kPubSub && message.find("held") != std::string::npos) {
-        delayed_message = message;
         return false;
       }
       return channel != PeerChannel::kGossip ||
@@ -50,12 +49,7 @@ class RemovalOrderTest : public testing::Test {
              });
     });
   }
-  void release_first_message() {
-    cluster.get_network().set_message_filter({});
-    cluster.get_network().send_message(removed_primary,
-                                       third_replica.get_address().get_peer_endpoint(),
-                                       PeerChannel::kPubSub, delayed_message);
-  }
+  void release_first_message() { cluster.get_network().set_message_filter({}); }
   static auto match_both_messages() {
     return ElementsAre("[message, orders, held]", "[message, orders, sold]");
   }
@@ -68,7 +62,6 @@ class RemovalOrderTest : public testing::Test {
   ProxyMachine proxy{cluster};
   BlockingClient publisher = proxy.connect();
   BlockingClient client = cluster.connect_to(removed_primary);
-  std::string delayed_message;
 };
 
 TEST_F(RemovalOrderTest, ProxyAwaitsTheEndOfTheRemovedShard) {
@@ -96,7 +89,7 @@ TEST_F(RemovalOrderTest, NodeWithAnOutdatedMapAwaitsTheLastMessages) {
   publish_around_removal();
   world.run_for(100ms);
   release_first_message();
-  EXPECT_THAT(subscriber.take_texts(300ms), match_both_messages());
+  EXPECT_THAT(subscriber.take_texts(1500ms), match_both_messages());
   EXPECT_TRUE(subscriber.get_socket().is_open());
 }
 
@@ -104,9 +97,9 @@ TEST_F(RemovalOrderTest, OvertakenMessageClosesTheSubscribersOfANode) {
   RecordingSubscriber subscriber(world, third_replica, "SUBSCRIBE orders");
   delay_first_message();
   publish_around_removal();
-  world.run_for(1s);
+  world.run_for(11s);
   release_first_message();
-  EXPECT_THAT(subscriber.take_texts(), ElementsAre("[message, orders, sold]"));
+  EXPECT_THAT(subscriber.take_texts(2s), ElementsAre("[message, orders, sold]"));
   EXPECT_FALSE(subscriber.get_socket().is_open());
 }
 

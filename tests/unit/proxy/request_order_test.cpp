@@ -52,7 +52,7 @@ TEST_F(ProxyOrderTest, ReadAfterAnUnknownWriteGoesToThePrimaryOnce) {
   EXPECT_EQ(count_calls(primary, "get"), 1);
 }
 
-TEST_F(ProxyOrderTest, MessageDoesNotSettleAnUnknownWrite) {
+TEST_F(ProxyOrderTest, ReadAfterAMessageSeesTheOutcomeOfAnUnknownWrite) {
   application.run_command({"READONLY"});
   primary.stall_disk(200ms);
   application.send_command({"SET", key, "held"});
@@ -64,7 +64,6 @@ TEST_F(ProxyOrderTest, MessageDoesNotSettleAnUnknownWrite) {
   const std::string value = application.run_command({"GET", key});
   world.run_for(500ms);
   EXPECT_EQ(application.run_command({"GET", key}), value);
-  EXPECT_EQ(count_calls(primary, "get"), 1);
 }
 
 TEST_F(ProxyOrderTest, RequestIsNotRetriedWhereALaterOneHasRun) {

@@ -13,11 +13,13 @@ class PubSubCheckerTest : public testing::Test {
     EXPECT_THAT(check_pubsub_history(history), testing::ElementsAre(testing::HasSubstr(text)));
   }
 
-  PubSubHistory history{.subscribers = {{"first", ShardId{1}, {1, 2, 4}, {2, 1, 4}, {3}, {1, 4}, 1},
-                                        {"second", ShardId{2}, {4}, {}, {}, {}, 3}},
-                        .committed_transactions = {2, 1, 4},
-                        .renewed_holds = {2},
-                        .is_complete = true};
+  PubSubHistory history{
+      .subscribers = {{"first", ShardId{1}, {2, 1, 4}, {2, 1, 4}, {3, 5}, {1, 4}, 1, true},
+                      {"second", ShardId{2}, {4}, {}, {5}, {}, 4, true, 25ms}},
+      .committed_transactions = {2, 1, 4},
+      .renewed_holds = {2},
+      .acknowledged_messages = {{3, {10ms, 20ms, ShardId{1}}}, {5, {30ms, 40ms, ShardId{1}}}},
+      .is_complete = true};
   SubscriberHistory& first = history.subscribers[0];
 };
 
@@ -26,12 +28,12 @@ TEST_F(PubSubCheckerTest, AcceptsACorrectHistory) {
 }
 
 TEST_F(PubSubCheckerTest, DetectsADuplicate) {
-  first.immediate_messages.push_back(3);
+  first.plain_messages.push_back(3);
   expect_violation("duplicate");
 }
 
 TEST_F(PubSubCheckerTest, DetectsAnUncommittedMessage) {
-  first.transaction_messages.push_back(5);
+  first.transaction_messages.push_back(6);
   expect_violation("uncommitted");
 }
 
@@ -46,11 +48,27 @@ TEST_F(PubSubCheckerTest, DetectsAMissingMessage) {
 }
 
 TEST_F(PubSubCheckerTest, DetectsAGapButAcceptsAClosedConnection) {
-  first.first_gapless_number = std::exchange(first.first_required_number, 0);
+  first.is_current = false;
   first.transaction_messages = {2, 1};
   EXPECT_THAT(check_pubsub_history(history), testing::IsEmpty());
   first.transaction_messages = {2, 4};
   expect_violation("gap");
+}
+
+TEST_F(PubSubCheckerTest, DetectsAGapAmongPlainMessagesButAcceptsAClosedConnection) {
+  first.plain_messages = {3};
+  expect_violation("missed an acknowledged");
+  first.is_current = false;
+  EXPECT_THAT(check_pubsub_history(history), testing::IsEmpty());
+  first.plain_messages = {5};
+  expect_violation("gap");
+  first.plain_messages = {5, 3};
+  expect_violation("gap");
+}
+
+TEST_F(PubSubCheckerTest, DetectsAMessageFromBeforeTheSubscription) {
+  history.subscribers[1].plain_messages = {3, 5};
+  expect_violation("before its subscription");
 }
 
 TEST_F(PubSubCheckerTest, DetectsTheExpiryOfARenewedHold) {

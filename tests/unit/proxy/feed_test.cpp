@@ -1,5 +1,3 @@
-#include <gtest/gtest-spi.h>
-
 #include "simulation/recording_subscriber.h"
 #include "unit/proxy/proxy_fixture.h"
 
@@ -8,7 +6,7 @@ namespace {
 
 using testing::ElementsAre;
 
-class FeedMergerTest : public ProxyTest {
+class FeedTest : public ProxyTest {
  protected:
   void publish_logged_message(const std::string& payload) {
     client.run_transaction({{"SET", key, payload}, {"PUBLISH", "seats", payload}});
@@ -28,7 +26,7 @@ class FeedMergerTest : public ProxyTest {
   std::vector<std::string> logged_texts;
 };
 
-TEST_F(FeedMergerTest, ReplicasSupplyTheMessagesBeforeThePrimarysNewFeed) {
+TEST_F(FeedTest, ReplicasSupplyTheMessagesBeforeThePrimarysNewFeed) {
   for (const bool are_replicas_delayed : {false, true}) {
     publish_for(20ms);
     set_replica_links_reading(!are_replicas_delayed);
@@ -40,7 +38,7 @@ TEST_F(FeedMergerTest, ReplicasSupplyTheMessagesBeforeThePrimarysNewFeed) {
   EXPECT_TRUE(subscriber.get_socket().is_open());
 }
 
-TEST_F(FeedMergerTest, SeedWithAnotherNameRepeatsNoMessage) {
+TEST_F(FeedTest, SeedWithAnotherNameRepeatsNoMessage) {
   ProxyMachine new_proxy(cluster, {.seeds = {{shard.machines.back()->get_name(), 7000}}});
   new_proxy.resolve_name(*shard.machines.back(), primary);
   RecordingSubscriber new_subscriber(world, new_proxy, "SUBSCRIBE seats");
@@ -49,16 +47,16 @@ TEST_F(FeedMergerTest, SeedWithAnotherNameRepeatsNoMessage) {
   EXPECT_THAT(new_subscriber.take_texts(), ElementsAre("[message, seats, a]"));
 }
 
-TEST_F(FeedMergerTest, SubscriptionDoesNotWaitForALinkWithoutAFeed) {
+TEST_F(FeedTest, SubscriptionDoesNotWaitForALinkWithoutAFeed) {
   ProxyMachine new_proxy(cluster, {.seeds = {{shard.machines.back()->get_name(), 7000}}});
   new_proxy.resolve_name(*shard.machines.back(), primary);
   world.run_for(1s);
   const Duration start_time = world.get_elapsed();
   ASSERT_EQ(new_proxy.connect().run_command({"SUBSCRIBE", "seats"}), "[subscribe, seats, 1]");
-  EXPECT_LT(world.get_elapsed() - start_time, kFilterConfirmationTimeout / 2);
+  EXPECT_LT(world.get_elapsed() - start_time, 250ms);
 }
 
-TEST_F(FeedMergerTest, MemberNameThatResolvesToAnotherNodeRepeatsNoMessage) {
+TEST_F(FeedTest, MemberNameThatResolvesToAnotherNodeRepeatsNoMessage) {
   proxy.resolve_name(replica, primary);
   proxy.reset_link(replica);
   for (int index = 0; index < 20; ++index) {
@@ -67,45 +65,7 @@ TEST_F(FeedMergerTest, MemberNameThatResolvesToAnotherNodeRepeatsNoMessage) {
   }
 }
 
-// A node of link version 1 announces no endpoint, so the map alone must end the former feed.
-TEST_F(FeedMergerTest, FormerEndpointOfAMemberHasNoFeed) {
-  RoutingTable& routes = proxy.get_services().routes;
-  const Endpoint endpoint = replica.get_address().get_client_endpoint();
-  const NodeLink& link = proxy.get_services().links.get_links().at(endpoint);
-  ShardRecord record = routes.get_shards().at(link.get_shard_id())->record;
-  ++record.sequence;
-  for (NodeRecord& node : record.nodes) {
-    if (node.address.get_client_endpoint() == endpoint) {
-      node.address = shard.machines.back()->get_address();
-    }
-  }
-  ASSERT_TRUE(
-      routes.merge_update({.cluster_id = primary.get_services().cluster_map.get_cluster_id(),
-                           .delta = {.shards = {record}}}));
-  world.run_for(200ms);
-  ASSERT_EQ(replica_client.run_command({"PUBLISH", "seats", "a"}), "0");
-  EXPECT_THAT(subscriber.take_texts(), testing::IsEmpty());
-}
-
-TEST_F(FeedMergerTest, DiscardedBatchLeavesNoGapInTheNextShardOfItsFeed) {
-  const ProxyServices& services = proxy.get_services();
-  bool has_input = false;
-  NodeFeed feed(services.settings, services.now, has_input);
-  const auto open_feed = [&](const Machine& machine) {
-    feed.update_filter(services.links.get_links().at(machine.get_address().get_client_endpoint()),
-                       CountingFilter());
-    return world.run_until([&] { return feed.find_first_batch() != nullptr; }, 1s);
-  };
-  publish_for(500ms);
-  ASSERT_TRUE(open_feed(primary));
-  feed.discard_batch();
-  proxy.reset_link(primary);
-  world.run_for(200ms);
-  ASSERT_TRUE(open_feed(foreign_primary));
-  EXPECT_EQ(feed.get_start_position(), feed.get_last_origin().position);
-}
-
-TEST_F(FeedMergerTest, EntriesWithoutMessagesAreNoGap) {
+TEST_F(FeedTest, EntriesWithoutMessagesAreNoGap) {
   for (const Machine* machine : shard.machines) {
     proxy.reset_link(*machine);
     client.run_command({"SET", key, "held"});
@@ -115,19 +75,91 @@ TEST_F(FeedMergerTest, EntriesWithoutMessagesAreNoGap) {
   EXPECT_EQ(subscriber.take_texts(), logged_texts);
 }
 
-TEST_F(FeedMergerTest, SubscriberIsClosedIfNoFeedHadTheMessage) {
+TEST_F(FeedTest, ResumesAfterTheLossOfAllLinks) {
   for (const Machine* machine : shard.machines) {
     proxy.reset_link(*machine);
   }
   publish_logged_message("held");
   world.run_for(500ms);
   publish_logged_message("sold");
-  EXPECT_THAT(subscriber.take_texts(3s), ElementsAre());
-  EXPECT_FALSE(subscriber.get_socket().is_open());
-  EXPECT_EQ(application.run_command({"GET", key}), "sold");
+  EXPECT_EQ(subscriber.take_texts(), logged_texts);
 }
 
-TEST_F(FeedMergerTest, StalledLinkToThePrimaryKeepsTheOrder) {
+TEST_F(FeedTest, EvictedCursorClosesTheSubscribers) {
+  for (Machine* machine : {&primary, &replica, &other_replica}) {
+    ASSERT_EQ(
+        cluster.connect_to(*machine).run_command({"CONFIG", "SET", "max-message-history", "1kb"}),
+        "OK");
+    proxy.hold_link(*machine);
+  }
+  publish_for(3s);
+  for (const Machine* machine : shard.machines) {
+    proxy.reset_link(*machine);
+  }
+  // The first response was on its way.
+  EXPECT_LE(subscriber.take_texts(2s).size(), 1);
+  EXPECT_FALSE(subscriber.get_socket().is_open());
+
+  RecordingSubscriber new_subscriber(world, proxy, "SUBSCRIBE seats");
+  publish_logged_message("sold");
+  EXPECT_THAT(new_subscriber.take_texts(), ElementsAre("[message, seats, sold]"));
+}
+
+TEST_F(FeedTest, ForcedRecoveryClosesTheSubscribers) {
+  RecordingSubscriber node_subscriber(world, foreign_primary, "SUBSCRIBE seats");
+  replica.kill_process();
+  other_replica.kill_process();
+  world.run_for(3s);
+  ASSERT_TRUE(subscriber.get_socket().is_open());
+  ASSERT_EQ(client.run_command({"CLUSTER", "RECOVER"}), "OK");
+  world.run_for(5s);
+  EXPECT_FALSE(subscriber.get_socket().is_open());
+  EXPECT_FALSE(node_subscriber.get_socket().is_open());
+}
+
+TEST_F(FeedTest, SubscriberGetsNoEventOfAnEarlierWrite) {
+  ASSERT_EQ(application.run_command({"CONFIG", "SET", "notify-keyspace-events", "E$"}), "OK");
+  for (SocketServer* server : std::vector<SocketServer*>{&proxy, &primary, &replica}) {
+    RecordingSubscriber other_subscriber(world, *server, "SUBSCRIBE __keyevent@0__:set");
+    RecordingSubscriber new_subscriber(world, *server, "PING");
+    proxy.set_link_reading(primary, false);
+    network.cut_link(primary, replica);
+    client.run_command({"SET", key, "held"});
+    new_subscriber.send_request("SUBSCRIBE __keyevent@0__:set");
+    world.run_for(10ms);
+    network.restore_all_links();
+    proxy.set_link_reading(primary, true);
+    ASSERT_THAT(new_subscriber.take_texts(900ms),
+                ElementsAre("[subscribe, __keyevent@0__:set, 1]"));
+    client.run_command({"SET", other_key, "held"});
+    EXPECT_THAT(new_subscriber.take_texts(200ms), ElementsAre(HasSubstr(other_key)));
+    EXPECT_EQ(other_subscriber.take_texts().size(), 2);
+  }
+}
+
+TEST_F(FeedTest, StoppedShardDelaysOnlyTheFirstSubscription) {
+  for (Machine* machine : shard.machines) {
+    machine->kill_process();
+  }
+  for (SocketServer* server : std::vector<SocketServer*>{&proxy, &foreign_primary}) {
+    RecordingSubscriber first_subscriber(world, *server, "SUBSCRIBE first");
+    const Duration start_time = world.get_elapsed();
+    RecordingSubscriber second_subscriber(world, *server, "SUBSCRIBE second");
+    EXPECT_LT(world.get_elapsed() - start_time, 10ms);
+    cluster.connect_to(foreign_primary).run_command({"PUBLISH", "second", "a"});
+    EXPECT_THAT(second_subscriber.take_texts(), ElementsAre("[message, second, a]"));
+  }
+  RecordingSubscriber late_subscriber(world, proxy, "SUBSCRIBE seats");
+  for (Machine* machine : shard.machines) {
+    machine->start_process();
+  }
+  world.run_for(5s);
+  cluster.connect_to(*Cluster::find_primary(shard)).run_command({"PUBLISH", "seats", "a"});
+  EXPECT_THAT(subscriber.take_texts(), ElementsAre("[message, seats, a]"));
+  EXPECT_THAT(late_subscriber.take_texts(), ElementsAre("[message, seats, a]"));
+}
+
+TEST_F(FeedTest, StalledLinkToThePrimaryKeepsTheOrder) {
   proxy.set_link_reading(primary, false);
   client.run_command({"PUBLISH", "seats", "held"});
   publish_logged_message("sold");
@@ -137,7 +169,7 @@ TEST_F(FeedMergerTest, StalledLinkToThePrimaryKeepsTheOrder) {
               ElementsAre("[message, seats, held]", "[message, seats, sold]"));
 }
 
-class FormerPrimaryFeedTest : public FeedMergerTest {
+class FormerPrimaryFeedTest : public FeedTest {
  protected:
   // The stall of the link lasts for 500 ms and `extra_delay`.
   std::vector<std::string> publish_before_failover(Duration extra_delay) {
@@ -157,14 +189,12 @@ TEST_F(FormerPrimaryFeedTest, OrdersTheEntriesOfItsTerm) {
   EXPECT_TRUE(subscriber.get_socket().is_open());
 }
 
-TEST_F(FormerPrimaryFeedTest, DeliversNoOvertakenMessageAfterItsTimeout) {
-  const std::vector<std::string> texts = publish_before_failover(/*extra_delay=*/1s);
-  ASSERT_THAT(texts, testing::Contains("[message, seats, sold]"));
-  // Expected to fail: see docs/known-issues.md.
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(texts.back(), "[message, seats, sold]"), "held");
+TEST_F(FormerPrimaryFeedTest, KeepsTheOrderAfterALongStall) {
+  EXPECT_THAT(publish_before_failover(/*extra_delay=*/1s),
+              ElementsAre("[message, seats, held]", "[message, seats, sold]"));
 }
 
-class MissedTermTest : public FeedMergerTest {
+class MissedTermTest : public FeedTest {
  protected:
   // The proxy never sees `replica` as the primary. All links resume, except that to `stalled`.
   void publish_in_missed_term(const Machine& stalled, int pair_count = 1) {
@@ -191,7 +221,7 @@ class MissedTermTest : public FeedMergerTest {
   }
 };
 
-TEST_F(MissedTermTest, EntryAwaitsTheUnloggedMessagesOfEveryMember) {
+TEST_F(MissedTermTest, StalledLinkToItsPrimaryKeepsTheOrder) {
   publish_in_missed_term(replica);
   world.run_for(200ms);
   proxy.set_link_reading(replica, true);
@@ -200,7 +230,7 @@ TEST_F(MissedTermTest, EntryAwaitsTheUnloggedMessagesOfEveryMember) {
   EXPECT_TRUE(subscriber.get_socket().is_open());
 }
 
-TEST_F(MissedTermTest, WaitForASilentMemberTimesOut) {
+TEST_F(MissedTermTest, SilentMemberRepeatsNoMessage) {
   publish_in_missed_term(primary);
   EXPECT_THAT(subscriber.take_texts(1200ms),
               ElementsAre("[message, seats, held]", "[message, seats, sold]"));
@@ -214,31 +244,21 @@ TEST_F(MissedTermTest, SeveralEntriesKeepTheirOrderBesideASilentMember) {
   const std::vector<std::string> texts = subscriber.take_texts(1200ms);
   ASSERT_EQ(texts.size(), 10);
   const bool is_alternating = std::ranges::adjacent_find(texts) == texts.end();
-  // Expected to fail: see docs/known-issues.md.
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_alternating), "is_alternating");
+  EXPECT_TRUE(is_alternating);
 }
 
-TEST_F(FeedMergerTest, UnloggedMessageOfAnUnreachablePrimaryIsNotDeliveredLate) {
+TEST_F(FeedTest, ReplicaSuppliesTheMessagesOfAnUnreachablePrimary) {
   proxy.set_link_reading(primary, false);
   client.run_command({"PUBLISH", "seats", "held"});
   publish_logged_message("sold");
-  EXPECT_EQ(subscriber.take_texts(1500ms), logged_texts);
-  proxy.set_link_reading(primary, true);
-  client.run_command({"PUBLISH", "seats", "refunded"});
-  EXPECT_THAT(subscriber.take_texts(), ElementsAre());
-  EXPECT_FALSE(subscriber.get_socket().is_open());
-}
-
-TEST_F(FeedMergerTest, StalledLinkWithoutUnloggedMessagesClosesNoSubscriber) {
-  proxy.set_link_reading(primary, false);
-  publish_logged_message("sold");
-  EXPECT_EQ(subscriber.take_texts(1500ms), logged_texts);
+  EXPECT_THAT(subscriber.take_texts(1500ms),
+              ElementsAre("[message, seats, held]", "[message, seats, sold]"));
   proxy.set_link_reading(primary, true);
   client.run_command({"PUBLISH", "seats", "refunded"});
   EXPECT_THAT(subscriber.take_texts(), ElementsAre("[message, seats, refunded]"));
 }
 
-TEST_F(FeedMergerTest, GapWaitsForAPrimaryThatIsSilentForSeconds) {
+TEST_F(FeedTest, PrimaryThatIsSilentForSecondsLosesNoMessage) {
   proxy.set_link_reading(primary, false);
   proxy.reset_link(replica);
   proxy.reset_link(other_replica);
@@ -248,16 +268,15 @@ TEST_F(FeedMergerTest, GapWaitsForAPrimaryThatIsSilentForSeconds) {
   EXPECT_EQ(subscriber.take_texts(), logged_texts);
 }
 
-TEST_F(FeedMergerTest, GapWaitsOnlyBrieflyForAMemberThatAnswersWithoutTheEntries) {
+TEST_F(FeedTest, LeavesAMemberThatAnswersWithoutTheEntries) {
   network.isolate_machine(replica);
   proxy.reset_link(primary);
   proxy.reset_link(other_replica);
   publish_logged_message("held");
-  world.run_for(2500ms);
-  EXPECT_FALSE(subscriber.get_socket().is_open());
+  EXPECT_EQ(subscriber.take_texts(2500ms), logged_texts);
 }
 
-TEST_F(FeedMergerTest, ReplicaWithABacklogGetsEachFilterBeforeItsConfirmation) {
+TEST_F(FeedTest, ReplicaWithABacklogGetsEachFilterBeforeItsConfirmation) {
   const Command command{"PUBLISH", "seats", std::string(64 * kKiB, 'x')};
   RecordingSubscriber new_subscriber(world, proxy, "PING");
   proxy.set_link_reading(replica, false);
@@ -277,7 +296,7 @@ TEST_F(FeedMergerTest, ReplicaWithABacklogGetsEachFilterBeforeItsConfirmation) {
   EXPECT_THAT(new_subscriber.take_texts(1s), ElementsAre("[message, second, a]"));
 }
 
-TEST_F(FeedMergerTest, BacklogOfAReplicaDelaysASubscriptionOnlyBriefly) {
+TEST_F(FeedTest, BacklogOfAReplicaDelaysASubscriptionOnlyBriefly) {
   const Command command{"PUBLISH", "seats", std::string(64 * kKiB, 'x')};
   RecordingSubscriber new_subscriber(world, proxy, "PING");
   proxy.set_link_reading(replica, false);
@@ -292,7 +311,7 @@ TEST_F(FeedMergerTest, BacklogOfAReplicaDelaysASubscriptionOnlyBriefly) {
   EXPECT_THAT(new_subscriber.take_texts(), ElementsAre("[subscribe, news, 1]"));
 }
 
-TEST_F(FeedMergerTest, ReplicaReadSeesTheChangeThatAMessageHasAnnounced) {
+TEST_F(FeedTest, ReplicaReadSeesTheChangeThatAMessageHasAnnounced) {
   Machine& reader = find_reader();
   subscriber.send_request("UNSUBSCRIBE\r\nREADONLY\r\nSUBSCRIBE seats");
   subscriber.take_texts();
@@ -303,7 +322,7 @@ TEST_F(FeedMergerTest, ReplicaReadSeesTheChangeThatAMessageHasAnnounced) {
   EXPECT_THAT(subscriber.take_texts(2s), ElementsAre("[unsubscribe, seats, 0]", "sold"));
 }
 
-TEST_F(FeedMergerTest, SnapshotClosesOnlyTheSubscribersOfItsReplica) {
+TEST_F(FeedTest, SnapshotClosesOnlyTheSubscribersOfItsReplica) {
   RecordingSubscriber replica_subscriber(world, replica, "SUBSCRIBE seats");
   network.cut_link(primary, replica);
   publish_logged_message("held");
@@ -319,7 +338,7 @@ TEST_F(FeedMergerTest, SnapshotClosesOnlyTheSubscribersOfItsReplica) {
   EXPECT_EQ(subscriber.take_texts(), logged_texts);
 }
 
-TEST_F(FeedMergerTest, PublishersWaitForASlowFeed) {
+TEST_F(FeedTest, PublishersWaitForASlowFeed) {
   constexpr size_t kMessageCount = 48;
   for (size_t count = 0; count < kMessageCount; ++count) {
     client.send_command({"PUBLISH", "seats", std::string(kMiB, 'x')});
@@ -333,18 +352,17 @@ TEST_F(FeedMergerTest, PublishersWaitForASlowFeed) {
   EXPECT_EQ(subscriber.take_texts(1s).size(), kMessageCount);
 }
 
-TEST_F(FeedMergerTest, SubscriberIsClosedIfAnOverflowingFeedHasLostUnloggedMessages) {
+TEST_F(FeedTest, OutputLimitOfThePrimaryLosesNoMessage) {
   ASSERT_EQ(client.run_command({"CONFIG", "SET", "max-subscriber-output", "1mb"}), "OK");
   proxy.set_link_reading(primary, false);
   for (int count = 0; count < 4; ++count) {
     ASSERT_EQ(client.run_command({"PUBLISH", "seats", std::string(600 * kKiB, 'x')}), "0");
   }
   proxy.set_link_reading(primary, true);
-  EXPECT_LT(subscriber.take_texts(1s).size(), 4);
-  EXPECT_FALSE(subscriber.get_socket().is_open());
+  EXPECT_EQ(subscriber.take_texts(1s).size(), 4);
 }
 
-TEST_F(FeedMergerTest, OverflowingFeedThatHasLostNothingClosesNoSubscriber) {
+TEST_F(FeedTest, OverflowingFeedThatHasLostNothingClosesNoSubscriber) {
   ASSERT_EQ(replica_client.run_command({"CONFIG", "SET", "max-subscriber-output", "1mb"}), "OK");
   ASSERT_EQ(replica_client.run_command({"PUBLISH", "other", "a"}), "0");
   proxy.set_link_reading(replica, false);
@@ -354,11 +372,10 @@ TEST_F(FeedMergerTest, OverflowingFeedThatHasLostNothingClosesNoSubscriber) {
   ASSERT_EQ(subscriber.take_texts(200ms).size(), 4);
   proxy.set_link_reading(replica, true);
   world.run_for(1s);
-  // Expected to fail: see docs/known-issues.md.
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(subscriber.get_socket().is_open()), "is_open");
+  EXPECT_TRUE(subscriber.get_socket().is_open());
 }
 
-TEST_F(FeedMergerTest, SubscriptionIsConfirmedOnlyAfterTheBacklogOfAFeed) {
+TEST_F(FeedTest, SubscriptionIsConfirmedOnlyAfterTheBacklogOfAFeed) {
   const Command command{"PUBLISH", "seats", std::string(64 * kKiB, 'x')};
   RecordingSubscriber new_subscriber(world, proxy, "PING");
   proxy.set_link_reading(primary, false);
@@ -376,7 +393,7 @@ TEST_F(FeedMergerTest, SubscriptionIsConfirmedOnlyAfterTheBacklogOfAFeed) {
   EXPECT_THAT(new_subscriber.take_texts(1s), ElementsAre("[message, news, a]"));
 }
 
-TEST_F(FeedMergerTest, SubscriptionBehindASlowFeedIsNoGap) {
+TEST_F(FeedTest, SubscriptionBehindASlowFeedIsNoGap) {
   constexpr size_t kMessageCount = 14;
   RecordingSubscriber new_subscriber(world, proxy, "PING");
   proxy.set_link_reading(primary, false);
@@ -394,7 +411,7 @@ TEST_F(FeedMergerTest, SubscriptionBehindASlowFeedIsNoGap) {
   EXPECT_TRUE(subscriber.get_socket().is_open());
 }
 
-TEST_F(FeedMergerTest, FeedPrecedesTheRequestsOnANewLink) {
+TEST_F(FeedTest, FeedPrecedesTheRequestsOnANewLink) {
   for (const Machine* machine : {&primary, &foreign_primary}) {
     proxy.reset_link(*machine);
   }
@@ -404,7 +421,7 @@ TEST_F(FeedMergerTest, FeedPrecedesTheRequestsOnANewLink) {
 }
 
 // Subscriptions are confirmed while the primary has not answered their filters.
-class LateFilterTest : public FeedMergerTest {
+class LateFilterTest : public FeedTest {
  protected:
   void subscribe_to_two_channels() {
     first_subscriber.send_request("SUBSCRIBE first");
@@ -446,24 +463,7 @@ TEST_F(LateFilterTest, ResumedNodeSendsTheMessageThatPrecedesItsFilter) {
   subscribe_to_two_channels();
   ASSERT_EQ(replica_client.run_command({"PUBLISH", "second", "a"}), "0");
   proxy.release_links();
-  const bool is_delivered =
-      second_subscriber.take_texts() == std::vector<std::string>{"[message, second, a]"};
-  // Expected to fail: see docs/known-issues.md.
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_delivered), "is_delivered");
-  EXPECT_EQ(second_subscriber.get_socket().is_open(), is_delivered);
-}
-
-TEST_F(LateFilterTest, ReplyToAnOutdatedFilterCoversNoEntries) {
-  const ProxyServices& services = proxy.get_services();
-  NodeLink& link = services.links.get_links().at(primary.get_address().get_client_endpoint());
-  bool has_input = false;
-  NodeFeed feed(services.settings, services.now, has_input);
-  CountingFilter filter;
-  feed.update_filter(link, filter);
-  filter.add_name(SubscriptionKind::kChannel, "second");
-  feed.record_promise(filter.get_version());
-  ASSERT_TRUE(world.run_until([&] { return feed.get_confirmed_version() != 0; }, 1s));
-  EXPECT_EQ(feed.get_start_position(), NodeFeed::kNoStartPosition);
+  EXPECT_THAT(second_subscriber.take_texts(), ElementsAre("[message, second, a]"));
 }
 
 TEST_F(LateFilterTest, ReplicasSupplyOmittedMessagesInOrder) {
@@ -481,23 +481,12 @@ TEST_F(LateFilterTest, ReplicasSupplyOmittedMessagesInOrder) {
       ElementsAre("[message, seats, held]", "[message, seats, paid]", "[message, seats, sold]"));
 }
 
-TEST_F(LateFilterTest, OmittedUnloggedMessageClosesTheSubscriber) {
+TEST_F(LateFilterTest, MessageThatPrecedesTheFilterArrives) {
   proxy.hold_link(primary);
   subscribe_to_two_channels();
   client.run_command({"PUBLISH", "second", "a"});
   proxy.release_links();
-  EXPECT_THAT(second_subscriber.take_texts(), ElementsAre());
-  EXPECT_FALSE(second_subscriber.get_socket().is_open());
-}
-
-TEST_F(LateFilterTest, OmissionThatTheNodeHasEvictedClosesTheSubscriber) {
-  proxy.hold_link(primary);
-  subscribe_to_two_channels();
-  client.run_command({"PUBLISH", "second", "a"});
-  client.run_command({"PUBLISH", std::string(64 * kKiB, 'x'), "a"});
-  proxy.release_links();
-  EXPECT_THAT(second_subscriber.take_texts(), ElementsAre());
-  EXPECT_FALSE(second_subscriber.get_socket().is_open());
+  EXPECT_THAT(second_subscriber.take_texts(), ElementsAre("[message, second, a]"));
 }
 
 TEST_F(LateFilterTest, LateReplyClosesNoEarlierSubscriber) {
@@ -509,8 +498,7 @@ TEST_F(LateFilterTest, LateReplyClosesNoEarlierSubscriber) {
   proxy.set_link_reading(primary, true);
   EXPECT_THAT(subscriber.take_texts(), ElementsAre("[message, seats, b]"));
   EXPECT_TRUE(subscriber.get_socket().is_open());
-  // Expected to fail: see docs/known-issues.md.
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(second_subscriber.get_socket().is_open()), "is_open");
+  EXPECT_TRUE(second_subscriber.get_socket().is_open());
 }
 
 TEST_F(LateFilterTest, MessagesThatWereNotPromisedCloseNoSubscriber) {
@@ -579,17 +567,18 @@ INSTANTIATE_TEST_SUITE_P(FilterCounts, FeedRefusalTest, testing::Values(1, 2));
 
 using FirstSubscriberTest = ProxyTest;
 
-TEST_F(FirstSubscriberTest, IsClosedIfAShardWasUnreachableAtItsConfirmation) {
+TEST_F(FirstSubscriberTest, GetsTheLaterMessagesOfAShardThatWasUnreachable) {
   for (const Machine* machine : shard.machines) {
     proxy.hold_link(*machine);
   }
+  client.run_command({"PUBLISH", "seats", "opened"});
+  world.run_for(500ms);
   RecordingSubscriber subscriber(world, proxy, "SUBSCRIBE seats");
   client.run_transaction({{"SET", key, "held"}, {"PUBLISH", "seats", "held"}});
   for (const Machine* machine : shard.machines) {
     proxy.reset_link(*machine);
   }
-  EXPECT_THAT(subscriber.take_texts(3s), ElementsAre());
-  EXPECT_FALSE(subscriber.get_socket().is_open());
+  EXPECT_THAT(subscriber.take_texts(3s), ElementsAre("[message, seats, held]"));
 }
 
 TEST_F(FirstSubscriberTest, AwaitsEveryLinkOfAStartingProxy) {

@@ -1,0 +1,34 @@
+# One resumable feed per shard
+
+## The problem
+
+A message was logged, immediate or both. Nodes restored their order in `MessageSequencer` and proxies in `FeedMerger`, each by its own
+timeouts. Six known issues came from that, a broken link silently dropped committed messages for another shard's subscribers, and a new
+proxy subscriber got the event of an earlier write in 28 of 60 rounds. An unlogged message has no position, so no recipient can tell
+whether it has missed one.
+
+## The decision
+
+Every message is logged, and a consumer reads each shard's committed messages with a cursor.
+
+| Question | Chosen | Rejected, and why |
+|---|---|---|
+| Push or pull | Long polling | Peer messages can be lost and reordered, so push needs its own window and retransmission. Pull gets both from the cursor. It costs a request per response, and limits a feed to 512 KiB per round trip: 40 MiB take 8 s instead of 3 s over a link of 200 ms |
+| Where a subscription starts | At a read barrier of each shard, separately for each subscription | The consumer's cursor, which is what delivered old events. A member's commit index without a quorum round is too old on a deposed primary |
+| A shard that does not answer | Confirm after 1 s, and start by the age of each entry | Refusing would let one dead shard stop all pub/sub. Closing whenever the shard returns would close all of its late subscribers. Delivering from the cursor can deliver old events |
+| Counts for a proxy | Each consumer registers its counts with every primary | A query per `PUBLISH` adds a round trip. The chosen way costs each primary the memory of the cluster's topics, and also works in scripts |
+| `PUBLISH` on a replica | Hold the connection's output, and forward in batches | Parking the request would allow one message per commit and connection |
+| Scripts that publish through a proxy | The node refuses one that the proxy has marked as unordered | Treating each script as a message would serialize pipelined scripts across shards. The Lua scanner was a second parser of Lua |
+| Rolling upgrade | Refuse or close | Keeping the old protocol would keep all the deleted code |
+
+## What failed on the way
+
+- Slots that moved back and forth deadlocked two feeds. A feed that waits must count as delivered up to the waiting entry.
+- A reader accepted the first answer that its cursor was evicted. In the simulator, one restarted member then closed the subscribers
+  of the whole cluster, although the other two had the entries. It now asks each member twice.
+- The age of an entry first came from a replica's estimate of the shard time. While it catches up, that is the time of its last entry, so old
+  entries looked new: 4 of 100 seeds delivered a message from before the subscription. It now uses the upper bound, or reports no age.
+- A consumer first skipped the handoff dependency on a source that had never answered, which reordered messages in 1 of 100 seeds. It now
+  skips only handoffs that precede all of its confirmations.
+- A proxy of 0.3.0 ignores an error reply to its feed request, and its subscribers would stay open without messages. It closes them if the node
+  answers `OK` and closes the circuit.

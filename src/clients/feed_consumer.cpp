@@ -1,0 +1,351 @@
+#include "clients/feed_consumer.h"
+
+#include <algorithm>
+
+#include "util/log.h"
+
+namespace slotkv {
+namespace {
+
+// For how long a feed without progress delays a confirmation, or the messages of other shards.
+constexpr Duration kBarrierTimeout = 1s;
+constexpr Duration kDependencyTimeout = 10s;
+constexpr Duration kRemovalTimeout = 5s;
+constexpr Duration kDependencyCheckInterval = 50ms;
+// The feeds outlast the last subscriber by this, so that the members learn of its end.
+constexpr Duration kCloseDelay = 500ms;
+// Beyond this, a feed whose messages wait stays in the member's history.
+constexpr size_t kMaxQueuedBytes = kMiB;
+// The timers of all readers run together, at most this often.
+constexpr Duration kMinPollInterval = 10ms;
+
+constexpr FeedCursor kEndCursor{RecoveryEpoch{UINT64_MAX}, LogIndex{UINT64_MAX}};
+
+}  // namespace
+
+void FeedConsumer::handle_response(FeedResponse response) {
+  const MonotonicTime now = context_.now;
+  const FeedKey key{response.header.shard_id, response.header.scope};
+  const auto entry = feeds_.find(key);
+  if (response.header.consumer_id != context_.consumer_id || entry == feeds_.end() ||
+      entry->second.has_ended) {
+    return;
+  }
+  if (response.status == FeedStatus::kNotUpgraded) {
+    handle_outdated_shard(key.first);
+  }
+  Feed& feed = entry->second;
+  pending_keys_.insert(key);
+  next_wakeup_ = now;
+  const MonotonicTime old_barrier_time = feed.reader.get_barrier_time();
+  if (!feed.reader.accept_response(response)) {
+    return;
+  }
+  if (response.cursor != response.header.cursor) {
+    feed.progress_time = now;
+  }
+  if (response.barrier_time > old_barrier_time || !response.batches.empty() ||
+      (response.header.cursor && response.cursor != response.header.cursor)) {
+    feed.barrier_wait_time.reset();
+  }
+  if (confirmed_time_ < feed.open_time) {
+    feed.first_index = response.cursor.index;
+  }
+  if (response.dependencies) {
+    // The queued deliveries may need a handoff that a later one has superseded.
+    MessageDependencies& handoffs = response.dependencies->handoffs;
+    if (!feed.deliveries.empty()) {
+      handoffs.insert(handoffs.end(), feed.dependencies.handoffs.begin(),
+                      feed.dependencies.handoffs.end());
+    }
+    feed.dependencies = *std::move(response.dependencies);
+  }
+  const auto bound_required_time = [&](Duration apply_age) {
+    // The member's clock may run faster than this one.
+    return std::min(confirmed_time_, now - (apply_age - apply_age / 16));
+  };
+  if (response.skip_age) {
+    feed.deliveries.push_back({.cursor = response.header.cursor.value_or(FeedCursor{}),
+                               .required_time = bound_required_time(*response.skip_age),
+                               .is_skip = true});
+  }
+  for (FeedBatch& batch : response.batches) {
+    feed.queued_bytes += batch.effects.size();
+    feed.deliveries.push_back(
+        {{response.cursor.epoch, batch.index},
+         std::move(batch.effects),
+         batch.proposal_age
+             ? std::min(confirmed_time_,
+                        response.header.send_time + response.hold_duration - *batch.proposal_age)
+             : MonotonicTime{},
+         bound_required_time(batch.apply_age)});
+  }
+  feed.has_ended = response.status == FeedStatus::kEnded;
+  if (feed.deliveries.empty() || !feed.deliveries.back().effects.empty() ||
+      feed.deliveries.back().is_skip) {
+    feed.deliveries.emplace_back();
+  }
+  feed.deliveries.back().cursor = feed.has_ended ? kEndCursor : response.cursor;
+  feed.deliveries.back().barrier_time = feed.reader.get_barrier_time();
+}
+
+void FeedConsumer::handle_disconnect(const Endpoint& member) {
+  for (auto& [key, feed] : feeds_) {
+    feed.reader.handle_disconnect(member);
+    has_news_ = true;
+    next_wakeup_ = context_.now;
+  }
+}
+
+void FeedConsumer::handle_outdated_shard(ShardId shard_id) {
+  if (const Feed* feed = find_feed(shard_id)) {
+    close_subscribers(*feed, MonotonicTime::max(), "has not finished its upgrade");
+  }
+}
+
+bool FeedConsumer::update_feeds() {
+  const MonotonicTime now = context_.now;
+  SubscriptionTable& subscriptions = context_.subscriptions;
+  close_time_ = subscriptions.has_clients()
+                    ? std::nullopt
+                    : std::optional(close_time_.value_or(now + kCloseDelay));
+  next_wakeup_ = subscriptions.get_filter().shrink_filter_if_due(now);
+  if (close_time_ && (now >= *close_time_ || feeds_.empty())) {
+    feeds_.clear();
+    pending_keys_.clear();
+    open_time_ = cluster_open_time_ = close_time_ = std::nullopt;
+    context_.min_filter_version = 0;
+    next_wakeup_ = MonotonicTime::max();
+    return false;
+  }
+  update_sources();
+  const uint64_t filter_version = subscriptions.get_filter().get_version();
+  has_news_ |= std::exchange(filter_version_, filter_version) != filter_version;
+  has_news_ |= std::exchange(table_version_, subscriptions.get_version()) != table_version_;
+  deliver_pending_feeds();
+  if (std::exchange(has_news_, false) || now >= poll_time_) {
+    poll_time_ = MonotonicTime::max();
+    for (auto& [key, feed] : feeds_) {
+      poll_feed(feed);
+    }
+  }
+  const bool has_confirmed = confirm_subscriptions();
+  next_wakeup_ =
+      std::min({next_wakeup_, poll_time_, close_time_.value_or(MonotonicTime::max()),
+                pending_keys_.empty() ? MonotonicTime::max() : now + kDependencyCheckInterval});
+  return has_confirmed;
+}
+
+void FeedConsumer::update_sources() {
+  SubscriptionTable& subscriptions = context_.subscriptions;
+  const bool needs_cluster_messages = !subscriptions.get_filter().get_filter().bits.empty();
+  if (!open_time_ || needs_cluster_messages != cluster_open_time_.has_value()) {
+    const auto& clients = subscriptions.get_unconfirmed_clients();
+    const MonotonicTime time = clients.empty() ? context_.now : clients.front().subscribe_time;
+    open_time_ = open_time_.value_or(time);
+    cluster_open_time_ = needs_cluster_messages ? std::optional(time) : std::nullopt;
+    has_map_changed_ = true;
+  }
+  if (!std::exchange(has_map_changed_, false)) [[likely]] {
+    return;
+  }
+  has_news_ = true;
+  std::set<FeedKey> listed_keys;
+  for (FeedSource& source : context_.transport.list_sources(needs_cluster_messages)) {
+    const FeedKey key{source.shard_id, source.scope};
+    listed_keys.insert(key);
+    if (const auto entry = feeds_.find(key); entry != feeds_.end()) {
+      entry->second.reader.set_members(std::move(source.members));
+    } else {
+      const MonotonicTime time =
+          source.scope == FeedScope::kClusterMessages ? *cluster_open_time_ : *open_time_;
+      feeds_.emplace(key, Feed{.reader = {context_, std::move(source), time},
+                               .open_time = time,
+                               .progress_time = context_.now});
+    }
+  }
+  for (auto entry = feeds_.begin(); entry != feeds_.end();) {
+    auto& [key, feed] = *entry;
+    const bool is_draining = key.second != FeedScope::kRegistration &&
+                             feed.delivered_cursor != kEndCursor &&
+                             context_.transport.is_shard_removed(key.first);
+    if (is_draining) {
+      feed.removal_time = feed.removal_time.value_or(context_.now);
+    }
+    entry = is_draining || listed_keys.contains(key) ? std::next(entry) : feeds_.erase(entry);
+  }
+}
+
+void FeedConsumer::poll_feed(Feed& feed) {
+  if (feed.has_ended || feed.queued_bytes >= kMaxQueuedBytes) {
+    return;
+  }
+  if (feed.removal_time &&
+      context_.now >= std::max(*feed.removal_time, feed.progress_time) + kRemovalTimeout) {
+    close_subscribers(feed, std::min(confirmed_time_, *feed.removal_time),
+                      "was removed before its last messages arrived");
+    feed.has_ended = has_map_changed_ = true;
+    feed.delivered_cursor = kEndCursor;
+    feed.deliveries.clear();
+    return;
+  }
+  poll_time_ =
+      std::min(poll_time_, std::max(feed.reader.poll_member(), context_.now + kMinPollInterval));
+}
+
+void FeedConsumer::deliver_pending_feeds() {
+  for (bool has_delivered = true; has_delivered && !pending_keys_.empty();) {
+    has_delivered = false;
+    std::erase_if(pending_keys_, [&](const FeedKey& key) {
+      const auto entry = feeds_.find(key);
+      if (entry == feeds_.end()) {
+        return true;
+      }
+      Feed& feed = entry->second;
+      for (; !feed.deliveries.empty(); feed.deliveries.pop_front()) {
+        const Delivery& delivery = feed.deliveries.front();
+        if (!delivery.effects.empty() && awaits_dependencies(feed, delivery.cursor.index)) {
+          const FeedCursor preceding{delivery.cursor.epoch,
+                                     LogIndex{delivery.cursor.index.value - 1}};
+          has_delivered |= std::exchange(feed.delivered_cursor, preceding) != preceding;
+          break;
+        }
+        deliver_messages(feed, delivery);
+        has_delivered = true;
+      }
+      has_map_changed_ |= feed.delivered_cursor == kEndCursor;
+      poll_feed(feed);
+      return feed.deliveries.empty();
+    });
+  }
+}
+
+void FeedConsumer::deliver_messages(Feed& feed, const Delivery& delivery) {
+  const MonotonicTime required_time = std::max(feed.start_time, delivery.required_time);
+  if (delivery.is_skip) {
+    close_subscribers(feed, required_time, "has evicted unread messages, or was recovered");
+  } else if (!delivery.effects.empty()) {
+    feed.start_time = std::max(feed.start_time, delivery.start_time);
+    const bool is_reordered = delivery.cursor <= feed.reordered_cursor;
+    const MessageAudience audience{is_reordered ? MonotonicTime{} : feed.start_time, required_time};
+    visit_notifications(delivery.effects, [&](const Effect& effect, std::string_view /*encoded*/) {
+      if (is_message_effect(effect)) {
+        dispatcher_.deliver_message(get_effect_message(effect), audience);
+      }
+    });
+  }
+  feed.queued_bytes -= delivery.effects.size();
+  feed.delivered_cursor = delivery.cursor;
+  feed.start_time = std::max(feed.start_time, delivery.barrier_time);
+}
+
+bool FeedConsumer::awaits_dependencies(Feed& feed, LogIndex index) {
+  auto& [handoffs, removed_shard_ids] = feed.dependencies;
+  if (handoffs.empty() && removed_shard_ids.empty()) [[likely]] {
+    return false;
+  }
+  feed.dependency_wait_time = feed.dependency_wait_time.value_or(context_.now);
+  bool is_waiting = false;
+  std::erase_if(handoffs, [&](const MessageDependency& handoff) {
+    if (handoff.first_index > index.value) {
+      return false;
+    }
+    const bool is_awaited = awaits_source(feed, handoff.source_id, get_source_cursor(handoff),
+                                          handoff.first_index > feed.first_index.value);
+    is_waiting |= is_awaited;
+    return !is_awaited;
+  });
+  const ShardId shard_id = feed.reader.get_source().shard_id;
+  std::erase_if(removed_shard_ids, [&](ShardId removed_id) {
+    const Feed* source = find_feed(removed_id);
+    const auto follows_entry = [&](const MessageDependency& handoff) {
+      return handoff.source_id == shard_id && handoff.source_index >= index.value;
+    };
+    // The removed shard may itself wait for this feed.
+    if (source != nullptr &&
+        (std::ranges::any_of(source->dependencies.handoffs, follows_entry) ||
+         std::ranges::count(source->dependencies.removed_shard_ids, shard_id))) {
+      return false;
+    }
+    const bool is_awaited = awaits_source(feed, removed_id, kEndCursor, /*is_recent=*/true);
+    is_waiting |= is_awaited;
+    return !is_awaited;
+  });
+  if (!is_waiting) {
+    feed.dependency_wait_time.reset();
+  }
+  return is_waiting;
+}
+
+bool FeedConsumer::awaits_source(const Feed& feed, ShardId source_id, FeedCursor cursor,
+                                 bool is_recent) {
+  Feed* source = find_feed(source_id);
+  if (source == nullptr || source->delivered_cursor >= cursor) {
+    return false;
+  }
+  // A source that has never responded owes no subscriber the messages before an old handoff.
+  if ((is_recent || source->reader.get_cursor()) &&
+      context_.now <
+          std::max(*feed.dependency_wait_time, source->progress_time) + kDependencyTimeout) {
+    if (cursor != kEndCursor) {
+      source->reader.await_index(cursor.index);
+      poll_feed(*source);
+    }
+    return true;
+  }
+  source->reordered_cursor = std::max(source->reordered_cursor, cursor);
+  return false;
+}
+
+FeedConsumer::Feed* FeedConsumer::find_feed(ShardId shard_id) {
+  const auto entry = feeds_.upper_bound({shard_id, FeedScope::kRegistration});
+  return entry != feeds_.end() && entry->first.first == shard_id ? &entry->second : nullptr;
+}
+
+bool FeedConsumer::confirm_subscriptions() {
+  const MonotonicTime now = context_.now;
+  auto& clients = context_.subscriptions.get_unconfirmed_clients();
+  if (clients.empty()) [[likely]] {
+    return false;
+  }
+  // A proxy has no feeds until it has the map.
+  MonotonicTime confirmable_time = feeds_.empty() ? now - kBarrierTimeout : MonotonicTime::max();
+  for (auto& [key, feed] : feeds_) {
+    if (feed.has_ended || feed.reader.get_barrier_time() >= clients.back().subscribe_time) {
+      continue;
+    }
+    feed.barrier_wait_time = feed.barrier_wait_time.value_or(now);
+    if (now < *feed.barrier_wait_time + kBarrierTimeout) {
+      confirmable_time = std::min(confirmable_time, feed.reader.get_barrier_time());
+    }
+  }
+  const size_t old_count = clients.size();
+  for (; !clients.empty() && clients.front().subscribe_time <= confirmable_time;
+       clients.pop_front()) {
+    confirmed_time_ = clients.front().subscribe_time;
+    context_.min_filter_version = clients.front().filter_version;
+    dispatcher_.confirm_subscription(clients.front().id);
+  }
+  if (!clients.empty()) {
+    next_wakeup_ = std::min(next_wakeup_, now + kDependencyCheckInterval);
+  }
+  return clients.size() < old_count;
+}
+
+void FeedConsumer::close_subscribers(const Feed& feed, MonotonicTime subscribe_time,
+                                     std::string_view reason) {
+  const FeedSource& source = feed.reader.get_source();
+  if (subscribe_time < feed.open_time) {
+    return;
+  }
+  const size_t closed_count = dispatcher_.close_subscribers([&](const Subscriber& subscriber) {
+    return subscriber.has_subscription_through(
+        subscribe_time, /*includes_shard_channels=*/source.scope == FeedScope::kAllMessages);
+  });
+  if (closed_count > 0) {
+    log_warning("closing subscriber_count={} connections: shard {} {}", closed_count,
+                format_identifier(source.shard_id), reason);
+  }
+}
+
+}  // namespace slotkv

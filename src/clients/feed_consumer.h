@@ -1,0 +1,103 @@
+#pragma once
+
+#include <deque>
+#include <map>
+#include <set>
+
+#include "clients/message_dispatcher.h"
+#include "pubsub/feed_reader.h"
+
+namespace slotkv {
+
+// Gives the subscribers of a node or proxy each shard's committed messages in log order without a
+// gap, or closes them. It reads feeds only while there are subscribers.
+//
+// A subscription *starts* in a feed at a barrier, which follows every write that was acknowledged
+// before it. It is confirmed once it has a barrier in each feed that responds. In any other feed it
+// starts at the first message that is evidently later than the subscription, and it is closed if a
+// message for it could be either earlier or later.
+class FeedConsumer {
+ public:
+  FeedConsumer(FeedTransport& transport, SubscriptionTable& subscriptions,
+               MessageDispatcher& dispatcher, const MonotonicTime& now, uint64_t consumer_id)
+      : context_{transport, subscriptions, now, consumer_id}, dispatcher_(dispatcher) {}
+
+  void handle_map_change() { has_map_changed_ = true; }
+  void handle_response(FeedResponse response);
+  void handle_disconnect(const Endpoint& member);
+  // A member of `shard_id` can publish without its log, so the subscribers would miss messages.
+  void handle_outdated_shard(ShardId shard_id);
+  // Sends the due requests, delivers messages and confirms subscriptions. It must follow the calls
+  // above and each change of the subscriptions. Returns whether it has confirmed one.
+  bool update_feeds();
+
+  bool is_active() const { return !feeds_.empty() || context_.subscriptions.has_clients(); }
+  MonotonicTime get_next_wakeup() const { return next_wakeup_; }
+  // The next requests report it to the members.
+  void set_consumption(ExpiryConsumptions consumption) {
+    if (std::exchange(context_.consumption, consumption) != consumption) {
+      has_news_ = true;
+      next_wakeup_ = context_.now;
+    }
+  }
+
+ private:
+  // The batch of a response or, without effects, its start or end.
+  struct Delivery {
+    FeedCursor cursor;
+    std::string effects;
+    // The confirmed subscriptions through the first time have preceded the messages, and those
+    // through the second may have.
+    MonotonicTime start_time;
+    MonotonicTime required_time;
+    MonotonicTime barrier_time;
+    bool is_skip = false;  // The messages before `cursor` are missing.
+  };
+  struct Feed {
+    FeedReader reader;
+    MonotonicTime open_time;  // No subscription before it needs the feed.
+    LogIndex first_index;     // The entries through it have preceded every confirmation.
+    std::deque<Delivery> deliveries;
+    size_t queued_bytes = 0;
+    FeedCursor delivered_cursor;
+    MonotonicTime start_time;     // The subscriptions through it have started.
+    MonotonicTime progress_time;  // When a response has last advanced the feed.
+    // Since when a subscription has awaited a barrier, without any progress of the feed.
+    std::optional<MonotonicTime> barrier_wait_time;
+    FeedDependencies dependencies;  // Those that may be unsatisfied.
+    std::optional<MonotonicTime> dependency_wait_time;
+    FeedCursor reordered_cursor;  // Messages that depend on the feed through it were delivered.
+    std::optional<MonotonicTime> removal_time;
+    bool has_ended = false;  // `deliveries` has the last messages of a removed shard.
+  };
+  using FeedKey = std::pair<ShardId, FeedScope>;
+
+  void update_sources();
+  void poll_feed(Feed& feed);
+  void deliver_pending_feeds();
+  void deliver_messages(Feed& feed, const Delivery& delivery);
+  // Whether the feed's entry at `index` must wait for another feed.
+  bool awaits_dependencies(Feed& feed, LogIndex index);
+  bool awaits_source(const Feed& feed, ShardId source_id, FeedCursor cursor, bool is_recent);
+  Feed* find_feed(ShardId shard_id);
+  bool confirm_subscriptions();
+  void close_subscribers(const Feed& feed, MonotonicTime subscribe_time, std::string_view reason);
+
+  FeedReaderContext context_;
+  MessageDispatcher& dispatcher_;
+  std::map<FeedKey, Feed> feeds_;
+  std::set<FeedKey> pending_keys_;  // Of the feeds with deliveries or without a request.
+  MonotonicTime confirmed_time_;    // The subscriptions through it are confirmed.
+  // Of the first subscription that needs the node's own shard, and that needs all shards.
+  std::optional<MonotonicTime> open_time_;
+  std::optional<MonotonicTime> cluster_open_time_;
+  std::optional<MonotonicTime> close_time_;  // While there are feeds but no subscribers.
+  uint64_t table_version_ = 0;
+  uint64_t filter_version_ = 0;
+  bool has_map_changed_ = false;
+  bool has_news_ = false;  // Any reader may have a request to send.
+  MonotonicTime poll_time_ = MonotonicTime::max();
+  MonotonicTime next_wakeup_ = MonotonicTime::max();
+};
+
+}  // namespace slotkv

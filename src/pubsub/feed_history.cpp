@@ -1,0 +1,72 @@
+#include "pubsub/feed_history.h"
+
+#include <algorithm>
+
+namespace slotkv {
+
+void FeedHistory::append_entry(const LogEntry& entry, bool has_notifications) {
+  const LogPosition position = entry.get_position();
+  if (position.index != applied_position_.index + 1) [[unlikely]] {
+    skip_to({position.term, LogIndex{position.index.value - 1}});
+  }
+  applied_position_ = position;
+  if (!has_notifications) [[likely]] {
+    return;
+  }
+  evict_entries(max_bytes_);
+  Entry& added = entries_.emplace_back(Entry{
+      .index = position.index, .shard_time = entry.get_header().shard_time, .offset = end_offset_});
+  visit_notifications(entry.get_payload(), [&](const Effect& /*effect*/, std::string_view encoded) {
+    added.effects += encoded;
+  });
+  added.effects.shrink_to_fit();
+  end_offset_ += sizeof(Entry) + added.effects.size();
+  ++unstamped_count_;
+}
+
+void FeedHistory::skip_to(LogPosition position) {
+  if (std::exchange(applied_position_, position) == position) {
+    return;
+  }
+  entries_.clear();
+  unstamped_count_ = 0;
+  start_index_ = position.index;
+  is_start_unstamped_ = true;
+}
+
+void FeedHistory::stamp_entries(MonotonicTime now, KeyEventFlags event_flags) {
+  if (std::exchange(is_start_unstamped_, false)) {
+    start_time_ = now;
+  }
+  for (; unstamped_count_ > 0; --unstamped_count_) {
+    Entry& entry = entries_[entries_.size() - unstamped_count_];
+    entry.apply_time = now;
+    entry.event_flags = event_flags;
+  }
+}
+
+void FeedHistory::evict_entries(size_t max_bytes, LogIndex last_index) {
+  while (!entries_.empty() && end_offset_ - entries_.front().offset > max_bytes &&
+         entries_.front().index <= last_index) {
+    if (unstamped_count_ == entries_.size()) {
+      --unstamped_count_;
+      is_start_unstamped_ = true;
+    }
+    start_index_ = entries_.front().index;
+    start_time_ = entries_.front().apply_time;
+    entries_.pop_front();
+  }
+}
+
+FeedHistory::Iterator FeedHistory::find_entry_after(LogIndex index) const {
+  return entries_.empty() || entries_.back().index <= index
+             ? entries_.end()
+             : std::ranges::upper_bound(entries_, index, {}, &Entry::index);
+}
+
+size_t FeedHistory::count_bytes_after(LogIndex index) const {
+  const auto entry = find_entry_after(index);
+  return entry == entries_.end() ? 0 : end_offset_ - entry->offset;
+}
+
+}  // namespace slotkv

@@ -1,0 +1,277 @@
+#include "pubsub/feed_producer.h"
+
+#include <algorithm>
+
+#include "util/serialization.h"
+
+namespace slotkv {
+namespace {
+
+constexpr Duration kSessionTimeout = 5s;
+// A response ends with the entry that reaches this, whether its messages match or not.
+constexpr size_t kMaxScannedBytes = 512 * kKiB;
+// A consumer counts as reading for this long after a request.
+constexpr Duration kProgressTimeout = 1500ms;
+// A new subscription may need the age of an entry, so a member that has just rejoined its shard
+// waits this long for the shard's time.
+constexpr Duration kShardTimeTimeout = 500ms;
+constexpr size_t kCongestionBytes = 4 * kMiB;
+// The history exceeds its limit by up to this factor for a consumer that is reading, because one
+// entry can be larger than the limit.
+constexpr size_t kMaxHistoryOverdraftFactor = 4;
+
+}  // namespace
+
+void FeedProducer::handle_request(const ConsumerAddress& address, FeedRequest request,
+                                  MonotonicTime now) {
+  Session& session = sessions_[address];
+  const FeedRequestHeader& previous = session.request.header;
+  if (previous.consumer_id != request.header.consumer_id) {
+    clear_topics(session);
+    session = {};
+  } else if (request.header.number <= previous.number) {
+    return;
+  }
+  if (request.filter) {
+    session.filter = *std::exchange(request.filter, {});
+    session.filter_version = request.header.filter_version;
+  }
+  session.response = FeedResponse{.header = request.header};
+  if (session.filter_version != request.header.filter_version ||
+      session.topic_version < request.topics.base_version) {
+    session.response->status = FeedStatus::kUnregistered;
+  } else {
+    apply_topic_changes(session, request.topics);
+  }
+  request.topics = {};
+  session.request = std::move(request);
+  session.receive_time = next_wakeup_ = now;
+  session.has_cursor = false;
+  session.scanned_bytes = 0;
+}
+
+void FeedProducer::apply_topic_changes(Session& session, const TopicChanges& changes) {
+  if (changes.base_version == 0) {
+    clear_topics(session);
+  }
+  session.topic_version = changes.version;
+  for (const auto& [kind, name, subscriber_count] : changes.counts) {
+    const auto [entry, is_new] = session.topic_counts.try_emplace({kind, std::string(name)}, 0);
+    const size_t topic_bytes = SubscriptionTable::compute_subscription_bytes(kind, name);
+    const bool is_refused =
+        is_new && (counted_topic_bytes_ + topic_bytes > max_subscription_bytes_ ||
+                   (kind == SubscriptionKind::kPattern && name.size() > kMaxPatternBytes));
+    counted_topic_bytes_ += is_new ? topic_bytes : 0;
+    const uint32_t new_count = is_refused ? 0 : subscriber_count;
+    subscriptions_.add_remote_subscribers(
+        kind, name, int64_t{new_count} - std::exchange(entry->second, new_count));
+    if (new_count == 0) {
+      counted_topic_bytes_ -= topic_bytes;
+      session.topic_counts.erase(entry);
+    }
+  }
+}
+
+void FeedProducer::clear_topics(Session& session) {
+  for (const auto& [topic, subscriber_count] : std::exchange(session.topic_counts, {})) {
+    const auto& [kind, name] = topic;
+    subscriptions_.add_remote_subscribers(kind, name, -int64_t{subscriber_count});
+    counted_topic_bytes_ -= SubscriptionTable::compute_subscription_bytes(kind, name);
+  }
+}
+
+void FeedProducer::set_dependencies(FeedDependencies dependencies) {
+  dependencies_ = std::move(dependencies);
+  dependency_digest_ = KeyHasher(0).hash_bytes(encode_value(dependencies_));
+}
+
+void FeedProducer::serve_requests(const FeedEnvironment& environment,
+                                  const ResponseSender& send_response,
+                                  const std::function<bool(ClientId)>& is_closed) {
+  const MonotonicTime now = environment.now;
+  next_wakeup_ = MonotonicTime::max();
+  congested_filters_.clear();
+  proxy_progress_ = {};
+  LogIndex evictable_index{UINT64_MAX};
+  for (auto entry = sessions_.begin(); entry != sessions_.end();) {
+    auto& [address, session] = *entry;
+    if ((!session.response && now >= session.receive_time + kSessionTimeout) ||
+        (address.client_id && is_closed(address.client_id))) {
+      clear_topics(session);
+      entry = sessions_.erase(entry);
+      continue;
+    }
+    ++entry;
+    if (session.response && advance_response(session, environment)) {
+      session.response->hold_duration = now - session.receive_time;
+      send_response(address, *std::exchange(session.response, {}));
+    }
+    const bool is_reading = now < session.receive_time + kProgressTimeout;
+    next_wakeup_ =
+        std::min(next_wakeup_, session.receive_time + (session.response ? kMaxFeedHoldDuration
+                                                       : is_reading     ? kProgressTimeout
+                                                                        : kSessionTimeout));
+    const FeedRequestHeader& header = session.request.header;
+    if (!header.cursor || header.scope == FeedScope::kRegistration) {
+      continue;
+    }
+    const LogIndex read_index =
+        (session.response ? session.response->cursor : *header.cursor).index;
+    if (address.client_id) {
+      proxy_progress_.add_process(session.request.consumption, read_index);
+    }
+    if (is_reading) {
+      evictable_index = std::min(evictable_index, read_index);
+      if (history_.count_bytes_after(read_index) >
+          std::min(kCongestionBytes, environment.max_history_bytes / 2)) {
+        congested_filters_.push_back(session.filter);
+      }
+    }
+  }
+  history_.evict_entries(environment.max_history_bytes, evictable_index);
+  history_.set_max_bytes(kMaxHistoryOverdraftFactor * environment.max_history_bytes);
+}
+
+bool FeedProducer::advance_response(Session& session, const FeedEnvironment& environment) {
+  const FeedRequest& request = session.request;
+  FeedResponse& response = *session.response;
+  const FeedCursor end_cursor = history_.get_end_cursor();
+  if (response.status != FeedStatus::kOk) {
+    return true;
+  }
+  if (request.header.shard_id != log_.get_shard_id() ||
+      (request.header.cursor && request.header.cursor->epoch > end_cursor.epoch)) {
+    response.status = FeedStatus::kUnavailable;
+    return true;
+  }
+  if (environment.status != FeedStatus::kOk && environment.status != FeedStatus::kEnded) {
+    response.status = environment.status;
+    return true;
+  }
+  if (request.header.scope == FeedScope::kRegistration) {
+    response.barrier_time = request.subscribe_time;
+  } else {
+    position_cursor(session, environment.now);
+    advance_barrier(session, environment.now);
+    scan_entries(session, environment.now);
+    if (const Barrier& barrier = session.barrier;
+        barrier.index && response.cursor.index >= *barrier.index) {
+      response.barrier_time = barrier.subscribe_time;
+    }
+    if (environment.status == FeedStatus::kEnded && response.cursor >= end_cursor) {
+      response.status = FeedStatus::kEnded;
+    }
+  }
+  const bool is_due =
+      !request.may_hold || environment.now >= session.receive_time + kMaxFeedHoldDuration ||
+      response.status == FeedStatus::kEnded || response.barrier_time > request.barrier_time ||
+      response.skip_age || !response.batches.empty() || session.scanned_bytes >= kMaxScannedBytes ||
+      (request.awaited_index != LogIndex{} && response.cursor.index >= request.awaited_index);
+  response.dependency_digest = dependency_digest_;
+  if (is_due && request.dependency_digest != dependency_digest_) {
+    response.dependencies = dependencies_;
+  }
+  return is_due;
+}
+
+// Starts at the request's cursor or lookback, and skips what the history lacks.
+void FeedProducer::position_cursor(Session& session, MonotonicTime now) {
+  FeedResponse& response = *session.response;
+  const FeedCursor end_cursor = history_.get_end_cursor();
+  const std::optional<FeedCursor>& request_cursor = session.request.header.cursor;
+  if (!std::exchange(session.has_cursor, true)) {
+    response.cursor = request_cursor.value_or(FeedCursor{end_cursor.epoch});
+    const auto first_entry =
+        std::ranges::partition_point(history_.get_entries(), [&](const FeedHistory::Entry& entry) {
+          return !request_cursor && now - entry.apply_time > session.request.lookback;
+        });
+    if (first_entry != history_.get_entries().begin()) {
+      response.cursor.index = first_entry[-1].index;
+      response.skip_age = now - first_entry[-1].apply_time;
+    }
+  }
+  if (response.cursor.epoch != end_cursor.epoch) {
+    response.cursor = end_cursor;
+    response.skip_age = Duration{};
+  } else if (response.cursor.index < history_.get_start_index()) {
+    response.cursor.index = history_.get_start_index();
+    response.skip_age = now - history_.get_start_time();
+  }
+}
+
+void FeedProducer::scan_entries(Session& session, MonotonicTime now) {
+  FeedResponse& response = *session.response;
+  const bool includes_all = session.request.header.scope == FeedScope::kAllMessages;
+  for (auto entry = history_.find_entry_after(response.cursor.index);
+       entry != history_.get_entries().end(); ++entry) {
+    const std::optional<Duration> proposal_age = bound_proposal_age(*entry, now);
+    if (session.scanned_bytes >= kMaxScannedBytes ||
+        (!proposal_age && now < session.barrier.start_time + kShardTimeTimeout)) {
+      return;
+    }
+    ByteBuffer effects;
+    const auto add_message = [&](const PublishedMessage& message) {
+      if (session.filter.may_match(message)) {
+        encode_effect(make_message_effect(message), effects);
+      }
+    };
+    visit_notifications(entry->effects, [&](const Effect& effect, std::string_view /*encoded*/) {
+      if (includes_all || effect.kind == EffectKind::kMessage) {
+        visit_effect_messages(effect, entry->event_flags, channel_buffer_, add_message);
+      }
+    });
+    if (!effects.empty()) {
+      response.batches.push_back(
+          {entry->index, proposal_age, now - entry->apply_time, std::string(effects.get_view())});
+    }
+    response.cursor.index = entry->index;
+    session.scanned_bytes += sizeof(FeedHistory::Entry) + entry->effects.size();
+  }
+  response.cursor = std::max(response.cursor, history_.get_end_cursor());
+}
+
+std::optional<Duration> FeedProducer::bound_proposal_age(const FeedHistory::Entry& entry,
+                                                         MonotonicTime now) const {
+  const std::optional<UnixTime> max_time =
+      log_.get_serving_role() != ServingRole::kPrimary ? log_.compute_max_primary_time()
+      : log_.is_time_confirmed()                       ? std::optional(log_.get_shard_time())
+                                                       : std::nullopt;
+  return max_time ? std::optional(
+                        std::max<Duration>(*max_time - entry.shard_time, now - entry.apply_time))
+                  : std::nullopt;
+}
+
+void FeedProducer::advance_barrier(Session& session, MonotonicTime now) {
+  const FeedRequest& request = session.request;
+  Barrier& barrier = session.barrier;
+  if (request.subscribe_time <= request.barrier_time) [[likely]] {
+    return;
+  }
+  if (barrier.subscribe_time <= request.barrier_time) {
+    barrier = {request.subscribe_time, now};
+  }
+  if (!barrier.index) {
+    const bool is_primary = log_.get_serving_role() == ServingRole::kPrimary;
+    const auto* round = std::get_if<QuorumRound>(&barrier.ticket);
+    const auto* id = std::get_if<BarrierId>(&barrier.ticket);
+    if (std::exchange(barrier.term, log_.get_term()) != log_.get_term() ||
+        (is_primary ? round == nullptr : id == nullptr)) {
+      barrier.ticket = {};
+      if (is_primary) {
+        barrier.ticket = log_.request_quorum_round();
+      } else if (log_.get_serving_role() == ServingRole::kReplica) {
+        barrier.ticket = log_.request_barrier(BarrierKind::kReadIndex);
+      }
+    } else if (is_primary ? *round <= log_.get_confirmed_round()
+                          : *id <= log_.get_completed_barrier(BarrierKind::kReadIndex)) {
+      barrier.index = history_.get_end_cursor().index;
+    }
+  }
+}
+
+bool FeedProducer::is_congested(const PublishedMessage& message) const {
+  return std::ranges::any_of(
+      congested_filters_, [&](const ChannelFilter& filter) { return filter.may_match(message); });
+}
+
+}  // namespace slotkv

@@ -1,0 +1,102 @@
+#pragma once
+
+#include <functional>
+#include <map>
+
+#include "pubsub/feed_history.h"
+#include "pubsub/subscription_table.h"
+#include "replication/replicated_log.h"
+
+namespace slotkv {
+
+// A proxy's circuit, another node or, with zero values, the member's own process.
+struct ConsumerAddress {
+  ClientId client_id;
+  Endpoint peer;
+
+  friend auto operator<=>(const ConsumerAddress&, const ConsumerAddress&) = default;
+};
+
+// The member's situation during one call of FeedProducer::serve_requests.
+struct FeedEnvironment {
+  MonotonicTime now;
+  FeedStatus status = FeedStatus::kOk;  // With kEnded, the history has the shard's last message.
+  size_t max_history_bytes = 0;
+};
+
+// Serves one replica's FeedHistory to consumers, and counts their subscribers. Performs no I/O.
+class FeedProducer {
+ public:
+  using ResponseSender = std::function<void(const ConsumerAddress&, FeedResponse)>;
+
+  FeedProducer(FeedHistory& history, ReplicatedLog& log, const size_t& max_subscription_bytes,
+               uint64_t hash_seed)
+      : history_(history),
+        log_(log),
+        max_subscription_bytes_(max_subscription_bytes),
+        subscriptions_(hash_seed) {}
+
+  // The response follows in a call of serve_requests.
+  void handle_request(const ConsumerAddress& address, FeedRequest request, MonotonicTime now);
+  void set_dependencies(FeedDependencies dependencies);
+  // Sends the due responses, ends idle sessions and those that `is_closed` selects, and evicts
+  // history.
+  void serve_requests(const FeedEnvironment& environment, const ResponseSender& send_response,
+                      const std::function<bool(ClientId)>& is_closed);
+  MonotonicTime get_next_wakeup() const { return next_wakeup_; }
+
+  size_t count_sessions() const { return sessions_.size(); }
+  // The topics of all consumers. On a primary, those are the subscriptions of the whole cluster.
+  const SubscriptionTable& get_subscriptions() const { return subscriptions_; }
+  // Whether the publisher of `message` should wait for a consumer that is behind but reading.
+  bool is_congested(const PublishedMessage& message) const;
+  bool has_congested_consumer() const { return !congested_filters_.empty(); }
+  const FastestExpiryProgress& get_proxy_progress() const { return proxy_progress_; }
+
+ private:
+  // Finds a log index that follows all entries which were committed at its start.
+  struct Barrier {
+    MonotonicTime subscribe_time;
+    MonotonicTime start_time;
+    Term term;
+    std::variant<std::monostate, QuorumRound, BarrierId> ticket;
+    std::optional<LogIndex> index;
+  };
+  struct Session {
+    FeedRequest request;  // The latest, without its filter and topics.
+    MonotonicTime receive_time;
+    std::optional<FeedResponse> response;  // Until it is sent.
+    bool has_cursor = false;               // In `response`.
+    size_t scanned_bytes = 0;              // For `response`.
+    ChannelFilter filter;
+    uint64_t filter_version = 0;
+    std::map<std::pair<SubscriptionKind, std::string>, uint32_t> topic_counts;
+    uint64_t topic_version = 0;
+    Barrier barrier;
+  };
+
+  void apply_topic_changes(Session& session, const TopicChanges& changes);
+  void clear_topics(Session& session);
+  // Returns whether the response is due.
+  bool advance_response(Session& session, const FeedEnvironment& environment);
+  void position_cursor(Session& session, MonotonicTime now);
+  void scan_entries(Session& session, MonotonicTime now);
+  std::optional<Duration> bound_proposal_age(const FeedHistory::Entry& entry,
+                                             MonotonicTime now) const;
+  void advance_barrier(Session& session, MonotonicTime now);
+
+  FeedHistory& history_;
+  ReplicatedLog& log_;
+  const size_t& max_subscription_bytes_;
+  SubscriptionTable subscriptions_;
+  std::map<ConsumerAddress, Session> sessions_;
+  size_t counted_topic_bytes_ = 0;  // Of the `topic_counts` of all sessions.
+  FeedDependencies dependencies_;
+  uint64_t dependency_digest_ = 0;
+  std::vector<ChannelFilter> congested_filters_;
+  FastestExpiryProgress proxy_progress_;
+  std::string channel_buffer_;
+  MonotonicTime next_wakeup_ = MonotonicTime::max();
+};
+
+}  // namespace slotkv
