@@ -10,7 +10,7 @@ from contextlib import suppress
 import pytest
 
 from clients.differential.source_workload import run_random_commands
-from harness import SLOT_COUNT, ReplyError, get_error_code, make_key, wait_until
+from harness import SLOT_COUNT, ReplyError, compute_slot, get_error_code, make_key, wait_until
 from harness.datasets import (
     assert_equal_contents,
     make_encoding_commands,
@@ -325,6 +325,19 @@ def test_expiry_on_the_fenced_source_is_no_write(
     wait_until(lambda: source.execute("DBSIZE") < key_count, "a key expires on the source")
     assert is_fenced(source) and cluster.execute("EXISTS", "key:4999")
     run_import(cluster, source.url, "--follow", "--resume")
+
+
+def test_conflict_during_the_cutover_fails_until_a_policy_is_given(stopped_cutover):
+    cluster, source, run = stopped_cutover
+    key = max((f"key:{index}" for index in range(1000)), key=compute_slot)
+    cluster.execute("SET", key, "live")
+
+    run.resume()
+
+    assert f"such as '{key}'. --replace overwrites" in run.wait_for_exit(1)
+    assert cluster.execute("GET", key) == "live"
+    run_import(cluster, source.url, "--follow", "--resume", "--replace")
+    assert_equal_contents(read_cluster_contents(cluster), read_contents(source))
 
 
 def test_second_run_finishes_a_killed_cutover(stopped_cutover):

@@ -165,6 +165,20 @@ TEST_F(RunPlannerTest, CutoverRefusesTheKeysOfAnEarlierImport) {
             "0-9");
 }
 
+TEST_F(RunPlannerTest, ReleaseReturnsNoClaimOnSlotsThatAnotherRunHasPublished) {
+  const RunRequest stalled = make_request("a", {.replaces_keys = true});
+  ASSERT_EQ(claim_slots(stalled), "0-9");
+  const RunRequest failed = make_request("b", {.merges_imports = true, .restarts_run = true});
+  ASSERT_EQ(claim_slots(failed), "0-9");
+  const std::vector<SlotRun> displaced_runs = plan.displaced_runs;
+  run_import("c", {.merges_imports = true}, "0-9");
+
+  records.imports.runs = plan_release(failed.run_id, records, displaced_runs);
+
+  EXPECT_FALSE(check_claims(stalled.run_id, records, make_slots("0")));
+  EXPECT_EQ(claim_slots(make_request("a", {.replaces_keys = true, .resumes_run = true})), "0-9");
+}
+
 TEST_F(RunPlannerTest, ReleaseRestoresTheDisplacedRuns) {
   run_import("old", {}, "0-3");
   const std::vector<SlotRun> earlier_runs = records.imports.runs;

@@ -274,8 +274,18 @@ std::vector<SlotRun> plan_release(uint64_t run_id, const TargetRecords& records,
   std::vector<SlotRun> runs = records.imports.runs;
   std::erase_if(runs, [&](const SlotRun& run) { return run.run_id == run_id && !run.is_done; });
   const SlotSet claimed_slots = find_claimed_slots(run_id, records);
-  for (const SlotRun& run : displaced_runs) {
-    append_run(runs, run, claimed_slots);
+  SlotSet shared_slots;
+  for (const SlotRun& run : runs) {
+    shared_slots.insert_set(run.slots);
+  }
+  for (SlotRun run : displaced_runs) {
+    // A merging run may have published `shared_slots` since. A claim there still marks them as
+    // unfinished, but loses its ID so that its run cannot commit.
+    const SlotSet revoked_slots =
+        run.is_done ? SlotSet{} : intersect_slots(claimed_slots, shared_slots);
+    append_run(runs, run, subtract_slots(claimed_slots, revoked_slots));
+    run.run_id = kLegacyRunId;
+    append_run(runs, run, revoked_slots);
   }
   return runs;
 }
