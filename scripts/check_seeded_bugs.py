@@ -177,8 +177,8 @@ SEEDED_BUGS = (
     SeededBug(
         "replica-ignores-message-delay",
         "src/replication/replicated_log.cpp",
-        "bound = node_->get_shard_clock().compute_upper_bound();",
-        "bound = !node_->get_shard_clock().compute_upper_bound() ? std::nullopt"
+        "return node_->get_shard_clock().compute_upper_bound();",
+        "return !node_->get_shard_clock().compute_upper_bound() ? std::nullopt"
         " : std::optional(std::max(get_shard_time(), node_->get_clock().get_reading().wall));",
         "step-wall-clock,delay-links,kill-process,read-at-deadline",
     ),

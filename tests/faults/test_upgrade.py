@@ -335,3 +335,26 @@ def test_upgrade_ends_once_a_dead_member_is_replaced(old_cluster):
     run_program("slotkv", "cluster", "replace-node", *options)
 
     wait_for_latest_version(Shard([*nodes, new_node]))
+
+
+def test_new_types_wait_for_their_shard_and_harm_no_old_program(start_cluster, start_proxy):
+    settings = {"notify-keyspace-events": "KEA"}
+    cluster = start_cluster(2, settings, program_directory=find_previous_release(), host_count=0)
+    shard = cluster.shards[0]
+    proxy = start_proxy(cluster, program=find_previous_release() / "slotkv-proxy")
+    source = make_key(0, "list")
+    commands = [
+        ["XADD", make_key(0, "stream"), "*", "seat", "A12"],
+        ["XGROUP", "CREATE", make_key(0, "jobs"), "workers", "$", "MKSTREAM"],
+        ["SORT", source, "STORE", make_key(0, "sorted")],
+    ]
+    cluster.execute("RPUSH", source, 2, 1)
+    with upgrade_primary(shard).connect() as client:
+        assert all(REFUSAL in str(reply) for reply in client.execute_pipeline(commands))
+    finish_upgrade(shard)
+
+    for command in commands:
+        shard.wait_for_primary().execute(*command)
+    with proxy.connect() as client:
+        assert client.execute("TYPE", make_key(0, "stream")) == "stream"
+        assert client.execute("DBSIZE") == 4

@@ -6,7 +6,6 @@ import pytest
 
 from harness import Cluster, ReplyError, Shard, make_key, run_program, wait_until
 from harness.operations import (
-    assert_healthy,
     get_node_state,
     get_shard_values,
     interrupt_operation,
@@ -159,7 +158,7 @@ def test_retiring_shard_takes_no_slots_after_a_restart(
     run_operation(cluster, "remove-shard", second_shard.nodes[0].address)
 
     assert first_shard.get_slots() == first_slots
-    assert "being removed" in run_operation(cluster, "check", "--timeout", 0, check=False).stdout
+    assert "being removed" in str(run_operation(cluster, "check"))
     run_operation(cluster, "remove-shard", first_shard.nodes[0].address)
     assert get_shard_values(cluster, "slots") == ["0-16383"]
 
@@ -174,6 +173,6 @@ def test_last_shard_stays_and_a_removal_can_be_cancelled(
     result = run_operation(cluster, "remove-shard", last_shard.nodes[0].address, check=False)
     run_operation(cluster, "remove-shard", "--cancel", retiring_shard.nodes[0].address)
 
-    assert result.returncode == 1 and "each one is being removed" in result.stderr
-    assert_healthy(cluster)
+    assert result.returncode == 1 and "only shard that is not being removed" in result.stderr
+    assert "being removed" not in str(run_operation(cluster, "check"))
     migrate_slots(last_shard, retiring_shard, [0])

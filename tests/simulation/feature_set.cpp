@@ -90,11 +90,6 @@ constexpr auto kConflicts = std::to_array<std::pair<Feature, Feature>>({
     {kLowMemory, kSingleFault},
     {kLowMemory, kScan},
     {kLowMemory, kQueue},
-    // The group is stored at the start, which needs format version 2.
-    {kSlotGroup, kUpgrade},
-    // So do spares and new addresses.
-    {kRepair, kUpgrade},
-    {kChangeAddress, kUpgrade},
     // Their operators would undo each other's changes of the membership.
     {kForcedRecovery, kReplaceNode},
 });

@@ -73,10 +73,10 @@ TEST_F(PeerSessionTest, AgreesOnTheOlderFormatVersion) {
 }
 
 TEST_F(PeerSessionTest, RefusesAPeerBeforeTheMinimumVersion) {
-  for (const char version : {1, 2}) {
+  for (const FormatVersion version : {kFormatVersion1, kFormatVersion2}) {
     PeerSession old_dialer = make_dialer();
     std::string hello = take_output(old_dialer);
-    hello[hello.find("SLOTKVF") + 7] = version;
+    hello[hello.find("SLOTKVF") + 7] = static_cast<char>(version);
     PeerSession other_acceptor = make_acceptor();
     const std::string message = deliver_bytes(hello, other_acceptor).get_error().message;
     EXPECT_TRUE(message.starts_with(format_text("the peer has format_version={}", int{version})));

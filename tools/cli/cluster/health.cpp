@@ -120,10 +120,6 @@ void collect_reported_problems(const ClusterSnapshot& snapshot, const ShardRecor
       if (state->awaits_other_shards()) {
         reported_problems.push_back(state->reason);
       }
-      if (state->is_retiring && state->role == NodeRole::kPrimary) {
-        reported_problems.emplace_back(
-            "the shard is being removed; if `remove-shard` has ended, repeat it or add --cancel");
-      }
       for (const std::string& problem : reported_problems) {
         problems.push_back(format_text("shard {}: {}: {}", abbreviate_id(shard.id),
                                        format_address(node.address), sanitize_text(problem, kKiB)));
@@ -235,6 +231,11 @@ std::vector<std::string> find_warnings(const ClusterSnapshot& snapshot) {
     if (state && state->is_agent_missing) {
       warnings.push_back(format_text("{} is not attached to the agent of its agent-dir",
                                      format_address(state->address)));
+    }
+    if (state && state->is_retiring && state->role == NodeRole::kPrimary) {
+      warnings.push_back(format_text(
+          "shard {} is being removed; if `remove-shard` has ended, repeat it or add --cancel",
+          abbreviate_id(state->shard_id)));
     }
   }
   for (const auto& [id, spare] : snapshot.map.get_spares()) {

@@ -66,7 +66,9 @@ Result<RebalanceInput> prepare_input(ClusterClient& cluster, const RebalanceOpti
   std::erase_if(input.shard_ids,
                 [&](ShardId id) { return id == drained_shard_id || retiring_ids.contains(id); });
   if (input.shard_ids.empty()) {
-    return make_error("no shard can take slots: each one is being removed");
+    return drained_shard_id ? make_error("shard {} is the only shard that is not being removed",
+                                         abbreviate_id(drained_shard_id))
+                            : make_error("every shard is being removed");
   }
   input.groups = options.groups;
   input.tolerance =

@@ -206,7 +206,7 @@ Status remove_formed_shard(ClusterClient& cluster, ShardId id, RebalanceOptions 
   SLOTKV_RETURN_IF_ERROR(set_retiring(cluster, id, /*is_retiring=*/true));
   Status status = drain_and_retire_shard(cluster, id, options);
   if (!status) {
-    // If this fails too, `cluster check` reports the retiring shard.
+    // If this fails too, `cluster check` warns of the retiring shard.
     std::ignore = cluster.run_on_primary(id, {"CLUSTER", "RETIRESHARD", "CANCEL"});
   }
   return status;
