@@ -161,6 +161,22 @@ def test_arguments_that_slotkv_refuses_refetch_the_key(
     assert_equal_contents(read_cluster_contents(cluster), read_contents(source))
 
 
+def test_hash_whose_name_valkey_omits_from_the_stream_arrives(
+    cluster, start_reference, start_following, cutover_path
+):
+    source = start_reference("valkey")
+    run = start_following(cluster, source)
+    source.execute_script(
+        """HSETEX fnx EX 9999 FIELDS 1 f 1; HSETEX Xx FNX FIELDS 1 f 2;
+        HSETEX NX FNX KEEPTTL FIELDS 1 f 3; HSETEX pxat EX 9999 FIELDS 1 f 4"""
+    )
+
+    cutover_path.touch()
+    run.wait_for_exit()
+
+    assert_equal_contents(read_cluster_contents(cluster), read_contents(source))
+
+
 def test_redis_6_is_followed_and_scanned_with_exact_deadlines(
     start_cluster, start_reference, start_following, cutover_path
 ):

@@ -110,6 +110,12 @@ Status ReplicationSpooler::handle_write(const std::string& name, Arguments argum
   if (name == "pfcount" && arguments.size() == 2) {
     return mark_dirty(arguments[1]);  // The source has stored the result in the value.
   }
+  if (const auto candidates = list_omitted_key_candidates(name, arguments); !candidates.empty()) {
+    for (const std::string& key : candidates) {
+      SLOTKV_RETURN_IF_ERROR(shard_.slots.contains(compute_slot(key)) ? mark_dirty(key) : Status{});
+    }
+    return {};
+  }
   keys_.clear();
   const CommandSpec* command = resolve_command(arguments, hasher_, keys_);
   if (command == nullptr || keys_.empty() ||

@@ -69,6 +69,20 @@ Arguments translate_bitmap_command(Arguments arguments, std::vector<std::string_
   return storage;
 }
 
+std::vector<std::string> list_omitted_key_candidates(std::string_view name, Arguments arguments) {
+  if (name != "hsetex" || arguments.size() < 2 ||
+      !is_one_of(to_lower_case(arguments[1]), {"pxat", "keepttl", "fields"})) {
+    return {};
+  }
+  std::vector<std::string> keys{std::string(arguments[1])};
+  for (const char* prefix : {"", "f", "F"}) {
+    for (const char* condition : {"nx", "nX", "Nx", "NX", "xx", "xX", "Xx", "XX"}) {
+      keys.push_back(std::string(prefix) + condition);
+    }
+  }
+  return keys;
+}
+
 bool creates_function_library(std::string_view name, Arguments arguments) {
   // A slot migration of Redis logs FUNCTION RESTORE even if there is no library.
   constexpr size_t kEmptyPayloadBytes = 10;

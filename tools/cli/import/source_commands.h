@@ -25,6 +25,9 @@ bool may_pass_fence(std::string_view name);
 // Returns `arguments`, or the equivalent in `storage` of a command for the compressed bitmaps of
 // Redis 8.12, which slotkv stores as strings.
 Arguments translate_bitmap_command(Arguments arguments, std::vector<std::string_view>& storage);
+// Valkey 9 omits the key of an HSETEX that it rewrites if the key is named like a condition.
+// Returns the keys that the command may then have written, or none if it certainly has its key.
+std::vector<std::string> list_omitted_key_candidates(std::string_view name, Arguments arguments);
 bool creates_function_library(std::string_view name, Arguments arguments);
 
 bool deletes_fields(std::string_view name);
