@@ -47,7 +47,8 @@ void RaftNode::finish_loading(const HardState& hard_state, DiskTrust trust) {
   if (!hard_state.shard_id || (is_log_empty && founder_id && hard_state.is_active())) {
     return;
   }
-  is_awaiting_founder_ = founder_id && founder_id != hard_state.node_id;
+  is_awaiting_founder_ =
+      founder_id && founder_id != hard_state.node_id && log_.get_last().term == kBootstrapTerm;
   is_configured_ = true;
   log_.get_writer().restore_hard_state(hard_state);
   for (const MemberAddress& moved : hard_state.moved_members) {

@@ -34,6 +34,47 @@ TEST(BootstrapTest, FounderServesAfterAFewDiskWrites) {
   }
 }
 
+void store_first_entries(TestShard& shard, size_t node_index) {
+  TestNode& node = shard.get_node(node_index);
+  ASSERT_EQ(node.run_request([&](ReplicatedLog& log) {
+    return log.prepare_shard(shard.get_node(0).get_id(), kTestShardId, shard.list_first_nodes(3),
+                             encode_register_write(1));
+  }),
+            "OK");
+  ASSERT_TRUE(shard.run_until([&] { return node.get_log().get_commit_index() != LogIndex{}; }));
+}
+
+TEST(BootstrapTest, PreparedMembersElectNoPrimaryWithoutTheFounder) {
+  TestShard shard({.node_count = 3});
+  store_first_entries(shard, 1);
+  store_first_entries(shard, 2);
+  shard.get_node(1).lose_power();
+  shard.get_node(1).start_process();
+
+  shard.run_for(10s);
+
+  EXPECT_TRUE(shard.get_node(0).has_role(ServingRole::kUnconfigured));
+  for (const size_t index : {1, 2}) {
+    EXPECT_TRUE(shard.get_node(index).get_log().is_awaiting_founder());
+    EXPECT_EQ(shard.get_node(index).get_log().get_term(), Term{1});
+  }
+}
+
+TEST(BootstrapTest, StartedShardSurvivesPowerLossesAtAnyMoment) {
+  for (uint64_t seed = 1; seed <= 200; ++seed) {
+    TestShard shard({.node_count = 3, .random_seed = seed});
+    for (const size_t index : {2, 1, 0}) {
+      store_first_entries(shard, index);
+    }
+    for (int count = 0; count < 2; ++count) {
+      shard.run_for(shard.draw_duration(10ms));
+      std::ranges::for_each(shard.get_nodes(), &TestNode::lose_power);
+      std::ranges::for_each(shard.get_nodes(), &TestNode::start_process);
+    }
+    ASSERT_TRUE(shard.wait_until_converged()) << "seed=" << seed << shard.describe_nodes();
+  }
+}
+
 TEST(BootstrapTest, PowerLossLeavesTheFounderUnconfiguredOrComplete) {
   for (uint64_t seed = 1; seed <= 200; ++seed) {
     TestShard shard({.random_seed = seed});
