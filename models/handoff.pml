@@ -6,14 +6,13 @@
 // any number of times, or never. Timeouts can fire at any time, and neither side keeps a history of
 // ended jobs. The slot's contents are a version number. That checks safety, whichever path a message
 // takes. No chunk waits for the commit, although the code sends only a sealed chunk and its
-// predecessors early. Forced recoveries are not modelled.
+// predecessors early.
 //
-// With -DBROKEN_LINK, the model checks progress instead: see the end of the file.
+// With -DFORCED_RECOVERY, a coarser model checks recovery plans. With -DBROKEN_LINK, a third one
+// checks progress. Both follow the first in this file.
 //
 // check passes:
-// check passes: -DFORMAT_VERSION_2
-// check fails: -DBUG_HANDS_OFF_WITHOUT_APPROVAL
-// check fails: -DBUG_ROLLS_BACK_APPROVAL
+// check fails: -DBUG_DELETES_AT_HANDOFF
 // check fails: -DBUG_ADOPTS_SEAL_OF_FORMER_PRIMARY
 // check fails: -DBUG_TARGET_SENDS_BEFORE_COMMIT
 // check fails: -DBUG_PREPARED_TARGET_TIMES_OUT
@@ -22,12 +21,20 @@
 // check fails: -DBUG_ACCEPTS_EARLIER_ATTEMPT
 // check fails: -DBUG_IGNORES_EPOCH
 // check fails: -DBUG_IGNORES_HANDOFF_TIME
+// check passes: -DFORCED_RECOVERY
+// check fails: -DFORCED_RECOVERY -DBUG_DELETES_AT_HANDOFF
+// check fails: -DFORCED_RECOVERY -DBUG_SERVES_BEFORE_PLAN
+// check fails: -DFORCED_RECOVERY -DBUG_PREPARES_WITHOUT_COMPARING
+// check fails: -DFORCED_RECOVERY -DBUG_COMMITS_BEFORE_ALL_PREPARE
+// check fails: -DFORCED_RECOVERY -DBUG_COMMITS_UNPREPARED_PLAN
+// check fails: -DFORCED_RECOVERY -DBUG_PLAN_LEAVES_MIGRATION_OPEN
+// check fails: -DFORCED_RECOVERY -DBUG_PLAN_DROPS_PREPARED_COPY
 // check passes: -DBROKEN_LINK
 // check fails: -DBROKEN_LINK -DBUG_REPLICAS_DO_NOT_RELAY
 // check fails: -DBROKEN_LINK -DBUG_ASSUMES_SYMMETRIC_LINKS
 // check fails: -DBROKEN_LINK -DBUG_REPORTS_ON_SELECTED_PATH
 
-#ifndef BROKEN_LINK
+#if !defined(BROKEN_LINK) && !defined(FORCED_RECOVERY)
 
 #define ATTEMPT_COUNT 2
 #define CHUNK_COUNT 3
@@ -39,11 +46,12 @@
 #define GET_VERSION(chunk) ((chunk) / 4)
 #define PREPARED_BIT(attempt, chunk_count) (1 << CHUNK_INDEX(attempt, (chunk_count) - 1))
 
-mtype = { COPYING, FROZEN, APPROVED, HANDED_OFF, ABORTED, NO_JOB, RECEIVING, PREPARED };
+mtype = { COPYING, FROZEN, HANDED_OFF, ABORTED, NO_JOB, RECEIVING, PREPARED };
 
 typedef Source {
   mtype state = COPYING;
   bool is_owner = true;
+  bool has_keys = true;  // Served or retained.
   byte attempt;  // Offers for the attempts up to this one are sent.
   byte version;
   bit time;
@@ -73,7 +81,6 @@ Target target, committed_target;
 TargetMessages held, delivered;
 bool is_source_dirty, is_target_dirty;
 bool is_third_shard_owner;
-bool has_logged_handoff;  // In any member's log, committed or not.
 
 // The source primary's volatile state.
 bool has_session = true;
@@ -84,6 +91,7 @@ hidden byte chunk_index;
 inline copy_source(from, to) {
   to.state = from.state;
   to.is_owner = from.is_owner;
+  to.has_keys = from.has_keys;
   to.attempt = from.attempt;
   to.version = from.version;
   to.time = from.time;
@@ -118,18 +126,16 @@ inline release_target_messages() {
 
 inline send_chunk(is_sealed) {
   source.chunks[CHUNK_INDEX(source.attempt, sent_count)] = ENCODE_CHUNK(source.version, is_sealed);
-#ifndef FORMAT_VERSION_2
   committed_source.chunks[CHUNK_INDEX(source.attempt, sent_count)] =
       ENCODE_CHUNK(source.version, is_sealed);
-#endif
   sent_count++;
 }
 
 inline hand_off_slot() {
   source.state = HANDED_OFF;
   source.is_owner = false;
-#ifndef FORMAT_VERSION_2
-  has_logged_handoff = true;
+#ifdef BUG_DELETES_AT_HANDOFF
+  source.has_keys = false;
 #endif
 }
 
@@ -147,11 +153,6 @@ inline reset_target_job(new_state, new_attempt) {
 #define END_STEP }
 
 #define IS_UNDECIDED (source.state == COPYING || source.state == FROZEN)
-#ifdef BUG_ROLLS_BACK_APPROVAL
-#define CAN_ROLL_BACK (IS_UNDECIDED || source.state == APPROVED)
-#else
-#define CAN_ROLL_BACK IS_UNDECIDED
-#endif
 #define CAN_SEND_CHUNK (has_session && sent_count < CHUNK_COUNT)
 #define NEXT_CHUNK committed_source.chunks[CHUNK_INDEX(target.attempt, target.chunk_count)]
 
@@ -216,25 +217,21 @@ active proctype run_source() {
      END_STEP
   // Decide.
   :: SOURCE_STEP(source.state == FROZEN && has_session && (delivered.prepared_bits & ACCEPTED_BITS))
-#if defined(FORMAT_VERSION_2) || defined(BUG_HANDS_OFF_WITHOUT_APPROVAL)
        hand_off_slot()
-#else
-       source.state = APPROVED
-#endif
      END_STEP
 #ifdef BUG_ADOPTS_SEAL_OF_FORMER_PRIMARY  // Safe only if chunks wait for their commit.
   :: SOURCE_STEP(IS_UNDECIDED && !has_session && source.attempt == 0 && source.chunks[1] == 0 &&
                  (delivered.prepared_bits & PREPARED_BIT(0, 1)))
-       source.state = APPROVED
+       hand_off_slot()
      END_STEP
 #endif
-  :: SOURCE_STEP(source.state == APPROVED) hand_off_slot() END_STEP
-  :: SOURCE_STEP(CAN_ROLL_BACK)
+  :: SOURCE_STEP(IS_UNDECIDED)
        source.state = ABORTED;
        source.has_sent_abort = true
      END_STEP
   // Forget the decision, and answer later questions with an abort.
   :: SOURCE_STEP(source.state == ABORTED || (source.state == HANDED_OFF && IS_CONFIRMED))
+       source.has_keys = source.is_owner;
        source.state = NO_JOB
      END_STEP
   :: SOURCE_STEP(source.state == NO_JOB && delivered.has_progress)
@@ -318,8 +315,224 @@ active proctype check_invariants() {
     // Some shard holds the slot's contents.
     assert(committed_source.is_owner || committed_target.state == PREPARED ||
            committed_target.has_owned);
-    // The same would hold if a forced recovery committed any member's log.
-    assert(!has_logged_handoff || committed_target.state == PREPARED || committed_target.has_owned)
+    // No log, committed or not, deletes the keys before the target has committed their activation.
+    assert(source.has_keys || committed_target.has_owned)
+  }
+}
+
+#elif defined(FORCED_RECOVERY)
+
+// Recovery plans (src/placement/recovery_planner.h, src/transfer/slot_recovery.h) beside one
+// migration from shard 0 to shard 1. Every step commits, and messages stay in the network for good.
+// A forced recovery returns a shard to any of its earlier states, or completes a handoff that only
+// its survivor had logged. The planner reads and writes one shard at a time, and can start again
+// at any step. Its last commit can still arrive after that.
+
+#define MAX_RECOVERY_COUNT 2
+#define MAX_PLAN_COUNT 2
+#define HANDOFF_EPOCH 2
+
+// RETAINED is a copy whose migration has ended.
+mtype = { EMPTY, ACTIVE, FROZEN, HANDED_OFF, PREPARED, RETAINED };
+
+typedef Shard {
+  mtype state = EMPTY;
+  byte epoch;  // Of the copy.
+  bool has_ended_job;
+  bool awaits_plan;
+  byte prepared_plan;
+};
+
+Shard shards[2], survivors[2], reports[2];
+bool has_sent_seal, has_sent_prepared, has_sent_handoff, has_sent_confirmation, has_sent_abort;
+// A survivor lacks the activation, after which the source may delete its copy.
+bool has_lost_activation;
+byte recovery_count, plan_count;
+byte late_plan, late_winner, late_epoch;  // The commit of an abandoned plan.
+
+inline copy_shard(from, to) {
+  to.state = from.state;
+  to.epoch = from.epoch;
+  to.has_ended_job = from.has_ended_job;
+  to.awaits_plan = from.awaits_plan;
+  to.prepared_plan = from.prepared_plan
+}
+
+#define IS_ACTIVATED(shard) (shard.state == ACTIVE || shard.state == FROZEN)
+#ifdef BUG_SERVES_BEFORE_PLAN
+#define SERVES(index) IS_ACTIVATED(shards[index])
+#else
+#define SERVES(index) (IS_ACTIVATED(shards[index]) && !shards[index].awaits_plan)
+#endif
+#define MIGRATES(index, expected_state) \
+  (!shards[index].awaits_plan && !shards[index].has_ended_job && shards[index].state == expected_state)
+
+#ifdef BUG_DELETES_AT_HANDOFF
+#define STATE_AFTER_HANDOFF EMPTY
+#else
+#define STATE_AFTER_HANDOFF HANDED_OFF
+#endif
+
+inline end_job(index, new_state) {
+  shards[index].state = new_state;
+  shards[index].has_ended_job = true
+}
+
+inline hand_off_slot() {
+  shards[0].state = STATE_AFTER_HANDOFF;
+  shards[0].epoch = HANDOFF_EPOCH
+}
+
+proctype run_migration() {
+end:
+  do
+  :: d_step { MIGRATES(0, ACTIVE) -> shards[0].state = FROZEN; has_sent_seal = true }
+  :: d_step { MIGRATES(0, FROZEN) && has_sent_prepared -> hand_off_slot(); has_sent_handoff = true }
+  :: d_step { MIGRATES(0, FROZEN) -> end_job(0, ACTIVE); has_sent_abort = true }
+  :: d_step { MIGRATES(0, HANDED_OFF) && has_sent_confirmation -> end_job(0, EMPTY) }
+  :: d_step {
+       MIGRATES(1, EMPTY) && has_sent_seal ->
+       shards[1].state = PREPARED;
+       shards[1].epoch = HANDOFF_EPOCH;
+       has_sent_prepared = true
+     }
+  :: d_step {
+       MIGRATES(1, PREPARED) && has_sent_handoff ->
+       end_job(1, ACTIVE);
+       has_sent_confirmation = true
+     }
+  :: d_step { MIGRATES(1, PREPARED) && has_sent_abort -> end_job(1, EMPTY) }
+  od
+}
+
+proctype recover_shard(bit index) {
+end:
+  do
+  :: d_step { recovery_count < MAX_RECOVERY_COUNT -> copy_shard(shards[index], survivors[index]) }
+  :: atomic {
+       recovery_count < MAX_RECOVERY_COUNT -> recovery_count++;
+       has_lost_activation = has_lost_activation || (index == 1 && survivors[1].state == EMPTY &&
+                                                     has_sent_confirmation);
+       copy_shard(survivors[index], shards[index]);
+       if
+       :: index == 0 && MIGRATES(0, FROZEN) && has_sent_prepared -> hand_off_slot()
+       :: skip
+       fi;
+       shards[index].awaits_plan = true;
+       shards[index].prepared_plan = 0;
+       copy_shard(shards[index], survivors[index])
+     }
+  od
+}
+
+#define RANK(index)                    \
+  (reports[index].state == EMPTY -> 0 : \
+   100 * IS_ACTIVATED(reports[index]) + 2 * reports[index].epoch + 1 - index)
+#define IS_RECOVERED (reports[0].awaits_plan || reports[1].awaits_plan)
+#define IS_MIGRATING (!IS_RECOVERED && reports[0].state == HANDED_OFF)
+// SlotAction::kNone.
+#define KEEPS_EPOCH (IS_ACTIVATED(reports[winner]) && !reports[winner].awaits_plan)
+
+#ifdef BUG_PREPARES_WITHOUT_COMPARING
+#define MATCHES_REPORT(index) true
+#else
+#define MATCHES_REPORT(index)                                                                    \
+  (shards[index].state == reports[index].state && shards[index].epoch == reports[index].epoch && \
+   shards[index].awaits_plan == reports[index].awaits_plan)
+#endif
+
+inline prepare_plan(index) {
+  d_step {
+    MATCHES_REPORT(index) ->
+    if
+    :: IS_ACTIVATED(shards[index]) -> end_job(index, (index == winner -> ACTIVE : RETAINED))
+    :: shards[index].state == EMPTY -> end_job(index, EMPTY)
+#ifdef BUG_PLAN_LEAVES_MIGRATION_OPEN
+    :: shards[index].state == PREPARED -> skip
+#elif defined(BUG_PLAN_DROPS_PREPARED_COPY)
+    :: shards[index].state == PREPARED -> end_job(index, EMPTY)
+#endif
+    :: else -> end_job(index, RETAINED)
+    fi;
+    shards[index].prepared_plan = plan_count
+  }
+}
+
+#ifdef BUG_COMMITS_UNPREPARED_PLAN
+#define HAS_PREPARED(index, plan) true
+#else
+#define HAS_PREPARED(index, plan) (shards[index].prepared_plan == plan)
+#endif
+
+// An epoch of zero leaves the winner's unchanged.
+inline commit_plan(index, plan, winning_index, new_epoch) {
+  d_step {
+    HAS_PREPARED(index, plan) ->
+    if
+    :: index == winning_index && new_epoch > 0 ->
+       assert(shards[index].state != EMPTY);
+       shards[index].state = ACTIVE;
+       shards[index].epoch = new_epoch
+    :: else -> skip
+    fi;
+    shards[index].awaits_plan = false;
+    shards[index].prepared_plan = 0
+  }
+}
+
+proctype run_planner() {
+  bit first, winner;
+  byte plan_epoch;
+end:
+  do
+  :: recovery_count > 0 && plan_count < MAX_PLAN_COUNT ->
+     atomic { plan_count++; select(first : 0 .. 1); copy_shard(shards[first], reports[first]) }
+     d_step {
+       copy_shard(shards[1 - first], reports[1 - first]);
+       winner = RANK(1) > RANK(0);
+       plan_epoch = (KEEPS_EPOCH -> 0 : HANDOFF_EPOCH + plan_count)
+     }
+     if
+     :: RANK(winner) > 0 && !IS_MIGRATING && (IS_RECOVERED || !KEEPS_EPOCH) ->
+        if :: prepare_plan(first) :: goto end fi;
+#ifdef BUG_COMMITS_BEFORE_ALL_PREPARE
+        if :: commit_plan(first, plan_count, winner, plan_epoch) :: skip fi;
+#endif
+        if :: prepare_plan(1 - first) :: goto end fi;
+        d_step { late_plan = plan_count; late_winner = winner; late_epoch = plan_epoch }
+     :: skip
+     fi
+  od
+}
+
+// Delivers the commits of the last plan that both shards have prepared, at any later time.
+proctype deliver_commit(bit index) {
+end:
+  do
+  :: atomic { late_plan > 0 && HAS_PREPARED(index, late_plan) ->
+              commit_plan(index, late_plan, late_winner, late_epoch) }
+  od
+}
+
+proctype check_invariants() {
+  d_step {
+    assert(!SERVES(0) || !SERVES(1));
+    assert(shards[0].state != EMPTY || shards[1].state != EMPTY || has_lost_activation)
+  }
+}
+
+init {
+  atomic {
+    shards[0].state = ACTIVE;
+    shards[0].epoch = 1;
+    copy_shard(shards[0], survivors[0]);
+    run run_migration();
+    run recover_shard(0);
+    run recover_shard(1);
+    run run_planner();
+    run deliver_commit(0);
+    run deliver_commit(1);
+    run check_invariants()
   }
 }
 

@@ -56,6 +56,7 @@ std::vector<CommandSpec> collect_family_commands() {
       {"cluster", get_cluster_inspection_commands()},
       {"cluster", get_cluster_legacy_commands()},
       {"cluster", get_cluster_maintenance_commands()},
+      {"cluster", get_cluster_recovery_commands()},
       {"cluster", get_cluster_scan_commands()},
       {"cluster", get_slot_stats_commands()},
 

@@ -61,6 +61,7 @@ std::span<const CommandSpec> get_cluster_discovery_commands();
 std::span<const CommandSpec> get_cluster_inspection_commands();
 std::span<const CommandSpec> get_cluster_legacy_commands();
 std::span<const CommandSpec> get_cluster_maintenance_commands();
+std::span<const CommandSpec> get_cluster_recovery_commands();
 std::span<const CommandSpec> get_cluster_scan_commands();
 std::span<const CommandSpec> get_slot_stats_commands();
 

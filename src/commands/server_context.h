@@ -10,6 +10,7 @@
 #include "metrics/health_problem.h"
 #include "metrics/node_statistics.h"
 #include "replication/serving_state.h"
+#include "topology/recovery_state.h"
 #include "util/process_control.h"
 #include "util/process_monitor.h"
 #include "util/slot_set.h"
@@ -61,8 +62,8 @@ class ShardControl {
                                                    std::string_view encoded_map) = 0;
   // See ReplicatedLog. In a shard that has a primary, it only ends a pending membership check.
   virtual Status force_recovery(std::vector<NodeId> running_ids, bool is_fenced) = 0;
-  // See HandoffSurvey::allow_requests.
-  virtual Status skip_handoff_survey() = 0;
+  // See MembershipCheck.
+  virtual bool is_new_substitute() const = 0;
   // Says why this node serves no data. Empty if it does.
   virtual std::string describe_unavailability() const = 0;
 };
@@ -98,8 +99,8 @@ struct NodeServices {
   ServingState serving_state = ServingState::kUnconfigured;  // Of the present batch.
   ClientPause client_pause;
   bool is_membership_check_pending = false;
-  bool awaits_handoff_survey = false;
-  SlotSet disputed_slots;                            // See HandoffVerifier.
+  RecoveryState recovery_state = RecoveryState::kCurrent;
+  SlotSet in_doubt_slots;  // In kAwaitsSkippedShards: a skipped shard may serve them.
   std::array<CachedReply, 2> cluster_slots_replies;  // RESP2 and RESP3.
   SlowLog slow_log;
   std::weak_ptr<BackupCopier> backup;              // Owned by the session that reads it.

@@ -180,15 +180,15 @@ Admission route_migrating_slot(const AdmissionState& state, Slot slot,
   return redirect_to_shard(state, "ASK", slot, move ? move->peer_shard_id : ShardId{});
 }
 
-bool needs_disputed_slot(const AdmissionState& state, const AdmissionRequirements& requirements) {
-  return state.disputed_slots != nullptr && !state.disputed_slots->is_empty() &&
+bool needs_in_doubt_slot(const AdmissionState& state, const AdmissionRequirements& requirements) {
+  return state.in_doubt_slots != nullptr && !state.in_doubt_slots->is_empty() &&
          (requirements.is_keyspace_wide || requirements.writes_all_slots ||
           std::ranges::any_of(requirements.keys, [&](const SlotKey& key) {
-            return state.disputed_slots->contains(key.get_slot());
+            return state.in_doubt_slots->contains(key.get_slot());
           }));
 }
 
-Admission route_disputed_request(const AdmissionState& state,
+Admission route_in_doubt_request(const AdmissionState& state,
                                  const AdmissionRequirements& requirements,
                                  const RequestProgress& progress) {
   if (progress.waited < state.settings.unavailable_timeout) {
@@ -213,9 +213,9 @@ Admission admit_flush(const AdmissionState& state, const RequestProgress& progre
   return {};
 }
 
-// A sole voter refuses a write at once, because the survey's end would not admit it.
-bool needs_handoff_survey(const AdmissionState& state, const AdmissionRequirements& requirements) {
-  return state.awaits_handoff_survey != nullptr && *state.awaits_handoff_survey &&
+// A sole voter refuses a write at once, because the plan would not admit it.
+bool needs_recovery_plan(const AdmissionState& state, const AdmissionRequirements& requirements) {
+  return state.recovery_state != nullptr && *state.recovery_state == RecoveryState::kAwaitsPlan &&
          !requirements.changes_membership && !(requirements.is_write && state.has_single_voter);
 }
 
@@ -255,8 +255,8 @@ Admission admit_request(const AdmissionState& state, const AdmissionRequirements
     return {WaitReason::kLog};
   }
 
-  if (needs_disputed_slot(state, requirements)) [[unlikely]] {
-    return route_disputed_request(state, requirements, progress);
+  if (needs_in_doubt_slot(state, requirements)) [[unlikely]] {
+    return route_in_doubt_request(state, requirements, progress);
   }
 
   std::optional<Slot> migrating_slot;
@@ -287,12 +287,12 @@ Admission admit_request(const AdmissionState& state, const AdmissionRequirements
        (!requirements.keys.empty() && (!requirements.allows_replica_reads || state.is_drained)))) {
     return defer_to_primary(state, requirements, progress);
   }
-  if (needs_handoff_survey(state, requirements)) [[unlikely]] {
+  if (needs_recovery_plan(state, requirements)) [[unlikely]] {
     return progress.waited < state.settings.unavailable_timeout
                ? Admission{WaitReason::kRouting}
                : refuse_routing(
-                     "CLUSTERDOWN The shard waits until every other shard has answered after a "
-                     "forced recovery");
+                     "CLUSTERDOWN The shard waits for `slotkv cluster recover` after a forced "
+                     "recovery");
   }
   if (requirements.writes_all_slots && !migrating_slot) [[unlikely]] {
     if (Admission admission = admit_flush(state, progress); !admission.is_granted()) {

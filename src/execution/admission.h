@@ -12,6 +12,7 @@
 #include "replication/serving_state.h"
 #include "storage/memory_budget.h"
 #include "topology/cluster_map.h"
+#include "topology/recovery_state.h"
 #include "transfer/transfer_manager.h"
 
 namespace slotkv {
@@ -63,8 +64,8 @@ struct AdmissionState {
   ServingState serving_state = ServingState::kUnconfigured;
   ServingRole role = ServingRole::kUnconfigured;  // Says only whether the state is speculative.
   ShardId shard_id;
-  const SlotSet* disputed_slots = nullptr;      // See HandoffVerifier.
-  const bool* awaits_handoff_survey = nullptr;  // See HandoffSurvey::blocks_requests.
+  const SlotSet* in_doubt_slots = nullptr;  // See NodeServices.
+  const RecoveryState* recovery_state = nullptr;
   const NodeAddress* remote_primary = nullptr;  // Null if it is unknown or is this node.
   bool is_drained = false;                      // See ClusterMap::is_member_drained.
   bool is_lag_unproven = false;                 // See ReplicatedLog::is_lag_proven.

@@ -109,8 +109,8 @@ void Executor::begin_batch() {
   admission_state_.role = log.get_serving_role();
   admission_state_.shard_id = log.get_shard_id();
   admission_state_.serving_state = node_.serving_state;
-  admission_state_.disputed_slots = &node_.disputed_slots;
-  admission_state_.awaits_handoff_survey = &node_.awaits_handoff_survey;
+  admission_state_.in_doubt_slots = &node_.in_doubt_slots;
+  admission_state_.recovery_state = &node_.recovery_state;
   admission_state_.remote_primary = is_remote ? &primary->address : nullptr;
   admission_state_.is_drained =
       is_remote && node_.cluster_map.is_member_drained(log.get_shard_id(), log.get_node_id());

@@ -76,19 +76,6 @@ bool KeyspaceStateMachine::requires_sync(const LogEntry& entry) const {
   return false;
 }
 
-bool KeyspaceStateMachine::has_handoff(const LogEntry& entry) const {
-  if (entry.get_header().type != LogEntryType::kEffects) {
-    return false;
-  }
-  ByteReader reader(entry.get_payload());
-  for (Effect effect; !reader.is_at_end() && decode_effect(reader, effect);) {
-    if (effect.kind == EffectKind::kSetSlotStatus && effect.status.state == SlotState::kAbsent) {
-      return true;
-    }
-  }
-  return false;
-}
-
 void KeyspaceStateMachine::roll_back_proposals() {
   keyspace_.roll_back_batches();
   notifying_proposals_.clear();

@@ -29,7 +29,6 @@ class KeyspaceStateMachine : public StateMachine {
   void confirm_proposal(const LogEntry& entry) override;
   Status apply_entry(const LogEntry& entry) override;
   bool requires_sync(const LogEntry& entry) const override;
-  bool has_handoff(const LogEntry& entry) const override;
   void discard_replies() override { pipeline_.handle_skipped_entries(); }
   void roll_back_proposals() override;
   uint64_t get_state_bytes() const override;

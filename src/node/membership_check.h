@@ -58,6 +58,8 @@ class MembershipCheck {
   // Whether `shard recover` cannot have discarded this node, although `recreate` still may have.
   bool is_confirmed_by_members() const { return stage_ != Stage::kAskingMembers; }
   bool is_pending() const { return stage_ != Stage::kConfirmed && is_in_live_shard(); }
+  // Whether `recreate` has founded this shard, and the other shards have not confirmed it yet.
+  bool is_new_substitute() const;
   // Says whose answer a pending check lacks.
   std::string describe_missing_answers() const;
 
@@ -80,7 +82,6 @@ class MembershipCheck {
   std::vector<const ShardRecord*> list_witness_shards() const;
   size_t count_required_witnesses() const;
   bool has_witness_majority() const;
-  bool is_new_substitute() const;
   void advance_stage();
   void select_next_witnesses();
   void send_queries();

@@ -2,7 +2,8 @@
 
 #include <algorithm>
 
-#include "topology/handoff_survey_reason.h"
+#include "transfer/slot_recovery.h"
+#include "util/slot_filter.h"
 
 namespace slotkv {
 namespace {
@@ -18,9 +19,7 @@ ShardManager::ShardManager(NodeServices& node, Keyspace& keyspace, CommitPipelin
 
 void ShardManager::handle_gossip(const Endpoint& sender, const GossipMessage::Body& body) {
   membership_check_.handle_message(sender, body);
-  handoff_verifier_.handle_message(sender, body);
-  handoff_survey_.handle_message(sender, body);
-  registrar_.handle_message(body);
+  registrar_.handle_message(sender, body);
   repairer_.handle_message(sender, body);
   spare_.handle_message(sender, body, node_.now.wall);
   locator_.handle_message(sender, body);
@@ -47,6 +46,7 @@ void ShardManager::update_serving_state() {
       map_.merge_assignment({update.slot, update.slot}, update.assignment);
     }
   }
+  update_recovery_state();
 }
 
 void ShardManager::run_before_requests() {
@@ -54,21 +54,18 @@ void ShardManager::run_before_requests() {
   if (advisor_.is_update_due()) {
     advisor_.update_advice(node_.transfers.count_transfers() > 0 || !node_.backup.expired());
   }
-  topology_.publish_changes(now, handoff_survey_.is_complete());
+  topology_.publish_changes(now, node_.recovery_state == RecoveryState::kCurrent);
   repairer_.run_timers(is_confirmed_primary());
   locator_.run_timers();
-  verify_handoffs();
   health_.sample_write_capacity(now);
 }
 
 void ShardManager::run_after_requests(bool can_propose) {
+  registrar_.answer_queries(is_confirmed_primary());
   registrar_.run_timers(node_.now.monotonic, can_propose && is_confirmed_primary());
 }
 
-MonotonicTime ShardManager::get_next_wakeup() const {
-  return std::min({membership_check_.get_next_wakeup(), handoff_verifier_.get_next_wakeup(),
-                   handoff_survey_.get_next_wakeup()});
-}
+MonotonicTime ShardManager::get_next_wakeup() const { return membership_check_.get_next_wakeup(); }
 
 std::vector<SlotAssignmentUpdate> ShardManager::take_assignment_updates() {
   std::vector<SlotAssignmentUpdate> updates;
@@ -76,7 +73,6 @@ std::vector<SlotAssignmentUpdate> ShardManager::take_assignment_updates() {
     return updates;
   }
   for (const Slot slot : keyspace_.take_changed_slots()) {
-    handoff_verifier_.handle_slot_change(slot);
     has_routing_change_ = true;
     if (const SlotStatus& status = keyspace_.get_slot_status(slot); status.owner) {
       updates.push_back({slot, {status.epoch, status.owner}});
@@ -92,6 +88,11 @@ bool ShardManager::is_confirmed_primary() const {
 std::vector<HealthProblem> ShardManager::list_health_problems() const {
   std::vector<HealthProblem> problems = health_.list_problems();
   repairer_.collect_problems(problems);
+  if (is_confirmed_primary() && node_.recovery_state == RecoveryState::kAwaitsSkippedShards) {
+    problems.emplace_back(HealthProblemKind::kRepair,
+                          "a recovery has skipped shards, so no slot can migrate; run `slotkv "
+                          "cluster recover` once every shard has a primary");
+  }
   if (node_.process != nullptr && node_.process->is_data_directory_deleted()) {
     problems.emplace_back(HealthProblemKind::kLogWrites, std::string(kDeletedDirectoryProblem));
   }
@@ -114,14 +115,6 @@ Status ShardManager::force_recovery(std::vector<NodeId> running_ids, bool is_fen
     }
   }
   return log_.force_recovery(std::move(request));
-}
-
-Status ShardManager::skip_handoff_survey() {
-  if (!is_confirmed_primary()) {
-    return make_error("ERR this node is not serving as the primary of its shard");
-  }
-  handoff_survey_.allow_requests();
-  return {};
 }
 
 std::string ShardManager::describe_unavailability() const {
@@ -147,10 +140,7 @@ std::string ShardManager::describe_unavailability() const {
   if (std::string reason = health_.describe_write_stall(node_.now.monotonic); !reason.empty()) {
     return reason;
   }
-  if (node_.awaits_handoff_survey) {
-    return std::string(kHandoffSurveyReason);
-  }
-  return handoff_survey_.get_unsettled_slots().is_empty() ? "" : std::string(kUnsettledSlotsReason);
+  return node_.recovery_state == RecoveryState::kAwaitsPlan ? std::string(kAwaitsPlanReason) : "";
 }
 
 ServingState ShardManager::read_serving_state() const {
@@ -160,19 +150,21 @@ ServingState ShardManager::read_serving_state() const {
                                 .is_membership_check_pending = membership_check_.is_pending()});
 }
 
-void ShardManager::verify_handoffs() {
-  const MonotonicTime now = node_.now.monotonic;
-  handoff_verifier_.run_timers(now, is_confirmed_primary(), handoff_survey_.has_all_answers());
-  SlotSet disputed_slots = handoff_verifier_.get_disputed_slots();
-  handoff_survey_.run_timers(now, is_confirmed_primary(), !disputed_slots.is_empty());
-  disputed_slots.insert_set(handoff_survey_.get_unsettled_slots());
-  if (disputed_slots != node_.disputed_slots) [[unlikely]] {
-    node_.disputed_slots = std::move(disputed_slots);
-    has_routing_change_ = true;
+// A skipped shard may have taken a slot, which the map then assigns at a later epoch than the log.
+void ShardManager::update_recovery_state() {
+  const RecoveryState state = read_recovery_state(keyspace_, log_.get_recovery_epoch());
+  const std::pair inputs{map_.get_version(), keyspace_.count_slots(SlotState::kAbsent)};
+  const bool may_doubt = state == RecoveryState::kAwaitsSkippedShards;
+  if (std::exchange(node_.recovery_state, state) == state &&
+      (!may_doubt || inputs == in_doubt_inputs_)) [[likely]] {
+    return;
   }
-  const bool blocks_requests = handoff_survey_.blocks_requests();
-  has_routing_change_ |=
-      std::exchange(node_.awaits_handoff_survey, blocks_requests) != blocks_requests;
+  in_doubt_inputs_ = inputs;
+  has_routing_change_ = true;
+  node_.in_doubt_slots = filter_all_slots([&](Slot slot) {
+    return may_doubt && keyspace_.get_slot_state(slot) != SlotState::kAbsent &&
+           keyspace_.get_slot_status(slot).epoch < map_.get_assignment(slot).epoch;
+  });
 }
 
 }  // namespace slotkv

@@ -2,8 +2,6 @@
 
 #include "commands/server_context.h"
 #include "node/commit_pipeline.h"
-#include "node/handoff_survey.h"
-#include "node/handoff_verifier.h"
 #include "node/health_monitor.h"
 #include "node/member_locator.h"
 #include "node/membership_check.h"
@@ -42,7 +40,6 @@ class ShardManager final : public ShardControl {
   bool take_routing_change() { return std::exchange(has_routing_change_, false); }
   // Unlike ServingState::kPrimary, this holds for a retired shard, which still answers its peers.
   bool is_confirmed_primary() const;
-  bool may_have_lost_handoffs() const { return !handoff_survey_.is_complete(); }
   const std::string& get_outdated_member_address() const {
     return registrar_.get_outdated_member_address();
   }
@@ -63,13 +60,13 @@ class ShardManager final : public ShardControl {
                                            std::string_view encoded_map) override {
     return membership_check_.register_substitutes(shard_id, encoded_map);
   }
+  bool is_new_substitute() const override { return membership_check_.is_new_substitute(); }
   Status force_recovery(std::vector<NodeId> running_ids, bool is_fenced) override;
-  Status skip_handoff_survey() override;
   std::string describe_unavailability() const override;
 
  private:
   ServingState read_serving_state() const;
-  void verify_handoffs();
+  void update_recovery_state();
 
   NodeServices& node_;
   Keyspace& keyspace_;
@@ -78,6 +75,8 @@ class ShardManager final : public ShardControl {
   ReplicatedLog& log_ = node_.log;
   ClusterMap& map_ = node_.cluster_map;
   bool has_routing_change_ = false;
+  // The map version and the number of absent slots from which the in-doubt slots derive.
+  std::pair<uint64_t, size_t> in_doubt_inputs_;
 
   // Each state machine follows those that it uses.
   MembershipCheck membership_check_{keyspace_, log_, map_, peers_, node_.statistics.run_id};
@@ -85,9 +84,7 @@ class ShardManager final : public ShardControl {
   PlacementAdvisor advisor_{node_.settings.health, log_, map_};
   TopologyPublisher topology_{advisor_, node_.statistics, node_.settings.profile, keyspace_, log_,
                               map_,     membership_check_};
-  HandoffVerifier handoff_verifier_{keyspace_, log_, map_, node_.transfers, pipeline_};
-  HandoffSurvey handoff_survey_{keyspace_, log_, map_, node_.transfers, peers_, pipeline_};
-  ShardRegistrar registrar_{keyspace_, log_, map_, peers_};
+  ShardRegistrar registrar_{keyspace_, log_, map_, node_.transfers, peers_, pipeline_};
   SpareNode spare_{node_.settings, log_, map_, peers_, node_.statistics.run_id};
   ShardRepairer repairer_{node_.settings.repair, node_.statistics, keyspace_, log_, map_, peers_};
   MemberLocator locator_{node_.settings, log_, map_, peers_};

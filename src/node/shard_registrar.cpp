@@ -12,7 +12,10 @@ constexpr Duration kQueryInterval = 100ms;
 
 }  // namespace
 
-void ShardRegistrar::handle_message(const GossipMessage::Body& body) {
+void ShardRegistrar::handle_message(const Endpoint& sender, const GossipMessage::Body& body) {
+  if (const auto* query = std::get_if<GossipMessage::AssignmentQuery>(&body)) {
+    queries_.emplace_back(sender, *query);
+  }
   const auto* reply = std::get_if<GossipMessage::AssignmentReply>(&body);
   if (reply == nullptr || std::ranges::count(discoverable_ids_, reply->sender_id) == 0) {
     return;
@@ -20,6 +23,39 @@ void ShardRegistrar::handle_message(const GossipMessage::Body& body) {
   for (const ShardId id : reply->discoverable_shard_ids) {
     if (pending_indexes_.contains(id)) {
       reported_ids_.insert(id);
+    }
+  }
+}
+
+// A recovered primary of version 0.3.0 reads all fields, and a registrar only the last one.
+GossipMessage::AssignmentReply ShardRegistrar::make_reply(
+    const GossipMessage::AssignmentQuery& query) const {
+  GossipMessage::AssignmentReply reply{
+      .sender_id = log_.get_shard_id(), .recipient_id = query.shard_id, .query_term = query.term};
+  for (const Slot slot : SlotSet{{kAllSlots}}.list_slots()) {
+    if (const SlotStatus& status = keyspace_.get_slot_status(slot); status.owner) {
+      append_assignment(reply.assignments, slot, {status.epoch, status.owner});
+    }
+  }
+  for (const auto& [slot, move] : transfers_.list_moving_slots()) {
+    if (move.phase == MovePhase::kPrepared && move.peer_shard_id == query.shard_id) {
+      reply.prepared_slots.insert_slot(slot);
+    }
+  }
+  for (const auto& [id, shard] : map_.get_shards()) {
+    reply.known_shard_ids.push_back(id);
+  }
+  reply.discoverable_shard_ids =
+      read_discoverable_shards(keyspace_).value_or(std::vector<ShardId>());
+  return reply;
+}
+
+void ShardRegistrar::answer_queries(bool is_confirmed_primary) {
+  for (const auto& [sender, query] : std::exchange(queries_, {})) {
+    if (is_confirmed_primary) {
+      confirmed_peers_.send_message(
+          sender, PeerChannel::kGossip,
+          encode_value(GossipMessage{map_.get_cluster_id(), make_reply(query)}));
     }
   }
 }
@@ -69,14 +105,15 @@ void ShardRegistrar::register_pending_shards() {
   }
 }
 
-// Asks the shards in turn, each time through another member.
+// Asks the shards in turn. Any member may be the primary, which answers.
 void ShardRegistrar::send_next_query() {
   const size_t shard_count = discoverable_ids_.size();
   const ShardRecord* shard = map_.find_shard(discoverable_ids_[++query_count_ % shard_count]);
-  const NodeRecord& node = shard->nodes[query_count_ / shard_count % shard->nodes.size()];
   const GossipMessage::AssignmentQuery query{log_.get_shard_id(), log_.get_term().value};
-  peers_.send_message(node.address.get_peer_endpoint(), PeerChannel::kGossip,
-                      encode_value(GossipMessage{map_.get_cluster_id(), query}));
+  for (const NodeRecord& node : shard->nodes) {
+    peers_.send_message(node.address.get_peer_endpoint(), PeerChannel::kGossip,
+                        encode_value(GossipMessage{map_.get_cluster_id(), query}));
+  }
 }
 
 void ShardRegistrar::run_timers(MonotonicTime now, bool is_confirmed_primary) {

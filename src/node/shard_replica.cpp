@@ -201,22 +201,23 @@ void ShardReplica::begin_batch() {
   const bool can_run_transfers =
       is_primary && log_.has_proposal_capacity() && !log_.has_single_voter() &&
       keyspace_.get_undo_bytes() < settings_.replication.max_uncommitted_bytes;
-  transfers_.begin_batch({.now = log_.get_running_time(),
-                          .shard_time = log_.get_shard_time(),
-                          .shard_id = log_.get_shard_id(),
-                          .node_id = log_.get_node_id(),
-                          .primary_term = is_primary ? log_.get_term().value : 0,
-                          .has_proposal_capacity = can_run_transfers,
-                          .has_lagging_member = log_.has_lagging_member(),
-                          .may_have_lost_handoffs = manager_.may_have_lost_handoffs(),
-                          .memory_limits = log_.get_shard_memory_limits(),
-                          .source_buffer_bytes = clients_.get_import_flow().get_buffer_bytes(),
-                          .client_request_count = request_runner_.count_client_requests(),
-                          .format_version = log_.get_format_version(),
-                          .host = shared_.host_sharing,
-                          .next_log_index = log_.get_last_position().index.value + 1,
-                          .commit_index = log_.get_commit_index().value,
-                          .outdated_member_address = manager_.get_outdated_member_address()});
+  transfers_.begin_batch(
+      {.now = log_.get_running_time(),
+       .shard_time = log_.get_shard_time(),
+       .shard_id = log_.get_shard_id(),
+       .node_id = log_.get_node_id(),
+       .primary_term = is_primary ? log_.get_term().value : 0,
+       .has_proposal_capacity = can_run_transfers,
+       .has_lagging_member = log_.has_lagging_member(),
+       .needs_recovery_plan = services_.recovery_state != RecoveryState::kCurrent,
+       .memory_limits = log_.get_shard_memory_limits(),
+       .source_buffer_bytes = clients_.get_import_flow().get_buffer_bytes(),
+       .client_request_count = request_runner_.count_client_requests(),
+       .format_version = log_.get_format_version(),
+       .host = shared_.host_sharing,
+       .next_log_index = log_.get_last_position().index.value + 1,
+       .commit_index = log_.get_commit_index().value,
+       .outdated_member_address = manager_.get_outdated_member_address()});
   clients_.get_import_flow().set_max_buffer_bytes(transfers_.get_max_source_buffer_bytes());
   executor_.begin_batch();
 }

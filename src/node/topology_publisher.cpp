@@ -115,7 +115,7 @@ void TopologyPublisher::discard_if_removed() {
   log_.discard_node(removal_record.encode_map());
 }
 
-void TopologyPublisher::publish_changes(MonotonicTime now, bool is_survey_complete) {
+void TopologyPublisher::publish_changes(MonotonicTime now, bool is_log_current) {
   const ServingRole role = log_.get_serving_role();
   const bool is_new_primary =
       role == ServingRole::kPrimary && log_.get_term().value != published_record_.term;
@@ -127,7 +127,7 @@ void TopologyPublisher::publish_changes(MonotonicTime now, bool is_survey_comple
   log_.set_profile(profile_);
   const bool is_confirmed = membership_check_.is_confirmed();
   // If `recreate` has discarded the shard, it has the same tombstone already.
-  if (is_survey_complete && membership_check_.is_confirmed_by_members() &&
+  if (is_log_current && membership_check_.is_confirmed_by_members() &&
       (role == ServingRole::kPrimary || role == ServingRole::kReplica)) {
     publish_retirement();
   }

@@ -40,8 +40,8 @@ class TopologyPublisher {
   // it, and restores that part of the map after a restart. Runs before the log's timers.
   void discard_if_removed();
   // Runs while the open batch is empty. On a primary it may add to that batch.
-  // An incomplete HandoffSurvey may still revoke the retirement of the shard.
-  void publish_changes(MonotonicTime now, bool is_survey_complete);
+  // Unless `is_log_current`, a recovery plan may still revoke the retirement of the shard.
+  void publish_changes(MonotonicTime now, bool is_log_current);
 
  private:
   // The map that this node last wrote to the log.

@@ -152,20 +152,6 @@ void LocalLog::truncate_after(LogIndex index) {
   }
 }
 
-bool LocalLog::discard_uncommitted_handoffs() {
-  for (LogIndex index = commit_.index + 1; index <= get_last().index; ++index) {
-    if (state_machine_.has_handoff(entries_.get_entry(index))) {
-      log_warning(
-          "discarding the log from a handoff that may have been rolled back: index={} "
-          "last_index={}",
-          index.value, get_last().index.value);
-      truncate_after(index - 1);
-      return true;
-    }
-  }
-  return false;
-}
-
 void LocalLog::trim_entries(LogIndex trim_index, size_t max_bytes) {
   const LogIndex base = entries_.get_base().index;
   if (const LogIndex last = get_last().index;

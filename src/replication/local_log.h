@@ -69,8 +69,6 @@ class LocalLog {
   bool merge_entries(LogPosition previous, std::span<LogEntry> entries);
   // Requires that no later entry is committed or proposed.
   void truncate_after(LogIndex index);
-  // Truncates the log before its first uncommitted handoff. Returns whether there was one.
-  bool discard_uncommitted_handoffs();
   // Frees a bounded number of entries that are committed and durable: those through `trim_index`,
   // and later ones while the log occupies more than `max_bytes` besides its middle entry.
   void trim_entries(LogIndex trim_index, size_t max_bytes);

@@ -179,6 +179,7 @@ void RaftNode::force_recovery(ForcedRecovery request) {
   if (!recovery_) {
     start_recovery({});
     messenger_.set_held_epoch(log_.get_address_epoch());
+    is_recovery_optional_ = true;
   }
   election_.cancel_campaign();
   recovery_->request_forced_completion(std::move(request));
@@ -318,6 +319,7 @@ void RaftNode::handle_disk_completion(const DiskCompletion& completion) {
 }
 
 void RaftNode::start_recovery(RecoveringMember state) {
+  is_recovery_optional_ = false;
   messenger_.set_held_epoch(std::nullopt);
   recovery_.emplace(config_, clock_, log_, messenger_, shard_clock_, evidence_, state,
                     [this] { claim_epoch(); });
@@ -336,6 +338,8 @@ void RaftNode::run_recovery() {
   if (recovery_->is_complete()) {
     recovery_.reset();
     address_exchange_.clear_refusals();
+  } else if (is_recovery_optional_ && is_probing() && !recovery_->has_force_request()) {
+    recovery_.reset();  // The shard has a primary, and this node's log and votes are intact.
   }
 }
 

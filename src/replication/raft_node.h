@@ -171,7 +171,8 @@ class RaftNode {
   std::optional<BootstrapRequest> bootstrap_request_;
   std::optional<ForcedRecovery> force_request_;
   bool was_forced_ = false;
-  Term requested_term_;  // In which an operator has asked this node to lead.
+  bool is_recovery_optional_ = false;  // Only a force request has started `recovery_`.
+  Term requested_term_;                // In which an operator has asked this node to lead.
   bool is_clean_stop_requested_ = false;
   QuorumRound last_round_;  // Of the terms in which this node has led before.
   // The last term that this node has left with proposals that may have run at an outdated time.

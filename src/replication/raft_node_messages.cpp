@@ -225,14 +225,6 @@ void RaftNode::handle_body(const Delivery& delivery, const ProbeRequest& request
     recovery_->handle_forced_probe(header.sender_id, header.term);
     is_configured_ = true;
   }
-  // See LogRecovery::update_floor. No commit depends on a learner's log.
-  if (request.is_forced && header.recipient_incarnation == messenger_.get_incarnation() &&
-      !leader_ && follower_.find_leader() == nullptr &&
-      !log_.get_committed_membership().has_possible_leader(get_node_id()) &&
-      !log_.get_latest_membership().has_possible_leader(get_node_id()) &&
-      log_.discard_uncommitted_handoffs()) {
-    follower_.reset_match();
-  }
   ProbeReply reply =
       make_probe_reply(log_, evidence_, recovery_ ? &*recovery_ : nullptr, leader_.has_value());
   reply.confirms_stop = request.stop && can_confirm_stop(delivery.get_sender(), *request.stop);

@@ -3,7 +3,6 @@
 #include <algorithm>
 
 #include "replication/quorum.h"
-#include "util/features.h"
 #include "util/log.h"
 #include "util/recovery_epoch.h"
 
@@ -17,20 +16,6 @@ constexpr Duration kMaxFetchTimeout = 5s;
 
 bool has_report(std::span<const RecoveryReport> reports, NodeId id) {
   return std::ranges::find(reports, id, &RecoveryReport::node_id) != reports.end();
-}
-
-// Whether a handoff in the newest log, which ends in `last_term`, may have been rolled back. From
-// format version 3 only a forced recovery can do that (SourceState::kApproved). A quorum of logs
-// that lacks `published_term` includes an old disk.
-bool may_hold_abandoned_handoff(std::span<const RecoveryReport> reports, Term last_term,
-                                Term published_term) {
-  if (!has_quorum_of_logs(reports)) {
-    return true;
-  }
-  return !kHandoffApprovalsFeature.is_enabled(
-             reports.front().reply.committed_membership.format_version)
-             ? published_term > last_term
-             : get_recovery_epoch(published_term.value) > get_recovery_epoch(last_term.value);
 }
 
 // The discarded members must have an earlier epoch, even after recoveries that the survivor missed.
@@ -294,13 +279,6 @@ void LogRecovery::update_floor() {
     }
     set_status(floor.get_error().message);
     return;
-  }
-  // No member copies the tail before this node has a floor.
-  const auto is_other_node = [this](NodeId id) { return id != log_.get_node_id(); };
-  if (is_forced_locally_ && !floor_ && has_quorum(log_, is_other_node) &&
-      may_hold_abandoned_handoff(reports, floor->position.term, force_request_->published_term) &&
-      log_.discard_uncommitted_handoffs()) {
-    return update_floor();
   }
   if (!acquire_epoch(reports)) {
     return set_status("fencing earlier processes of this member");

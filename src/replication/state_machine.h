@@ -36,8 +36,6 @@ class StateMachine {
 
   // Whether writing `entry` needs WriteLog::requires_sync.
   virtual bool requires_sync(const LogEntry& /*entry*/) const { return false; }
-  // Whether `entry` deletes a slot, relying on another shard's copy.
-  virtual bool has_handoff(const LogEntry& /*entry*/) const { return false; }
 
   // The unconfirmed proposals may have run at an outdated time, so no client may get their replies.
   virtual void discard_replies() {}

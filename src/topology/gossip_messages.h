@@ -74,7 +74,7 @@ struct GossipMessage {
     NodeId node_id;
     Endpoint endpoint;
   };
-  // From a shard whose forced recovery has lost a handoff, to its target (node/handoff_verifier.h).
+  // Only version 0.3.0 sends and reads these two.
   struct OwnershipQuery {
     std::vector<AssignedRange> assignments;
   };
@@ -82,7 +82,7 @@ struct GossipMessage {
     std::vector<AssignedRange> activated_assignments;
     std::vector<AssignedRange> unknown_assignments;  // The sender is not prepared for them either.
   };
-  // From a recovered shard's primary to every other shard (node/handoff_survey.h).
+  // From a ShardRegistrar, or from a recovered primary of version 0.3.0, to another shard.
   struct AssignmentQuery {
     ShardId shard_id;
     uint64_t term = 0;

@@ -1,6 +1,6 @@
 #pragma once
 
-// The shards of which the HandoffSurvey of any member would hear, even if that member alone
+// The shards that `slotkv cluster recover` would find from any member, even if that member alone
 // survived. Slots migrate only to these. ShardRegistrar maintains their control record.
 
 #include <optional>

@@ -94,8 +94,7 @@ enum class SourceState : uint8_t {
   kCopying = 1,
   kFrozen = 2,   // Writes have stopped and the last chunk is sent.
   kDecided = 4,  // Waits for the target's confirmation.
-  // From format version 3, precedes a handoff's kDecided. Frozen, and cannot roll back. So no log
-  // holds the deletion of keys whose copy a later primary may tell the target to drop.
+  // Only format version 3 stores it, before a handoff's kDecided. Frozen, and cannot roll back.
   kApproved = 5,
 };
 

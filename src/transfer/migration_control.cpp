@@ -4,7 +4,6 @@
 
 #include "transfer/group_records.h"
 #include "util/log.h"
-#include "util/recovery_epoch.h"
 
 namespace slotkv {
 namespace {
@@ -193,26 +192,6 @@ Result<StepProgress> MigrationControl::set_slot_owner(Slot slot, ShardId owner, 
       job != nullptr && owner == local_shard_id) {
     return await_source(*job, slot, waited);
   }
-  // A source hands off only to a prepared target, which keeps its job until it owns the slot. So
-  // only a forced recovery leaves a slot assigned to this shard without either.
-  if (const SlotAssignment assignment = context_.cluster_map.get_assignment(slot);
-      !waited && !current_owner && owner == local_shard_id && assignment.owner == local_shard_id) {
-    if (may_source_have_keys(slot)) {
-      return make_error(
-          "Slot {} is not migrating: its source has had a forced recovery, and may still have the "
-          "keys",
-          slot.value);
-    }
-    if (context_.environment.may_have_lost_handoffs) {
-      return make_error(
-          "Slot {} is not migrating, and its source may still have the keys: retry once every "
-          "other shard has a primary that this shard reaches",
-          slot.value);
-    }
-    log_warning("slot {} is served empty: a forced recovery has lost its handoff", slot.value);
-    context_.keyspace.set_slot_status(slot, {SlotState::kStable, assignment.epoch, local_shard_id});
-    return StepProgress::kDone;
-  }
   if (current_owner == local_shard_id || owner == local_shard_id) {
     return waited ? describe_ended_migration(slot) : describe_missing_copy(slot);
   }
@@ -253,15 +232,6 @@ Result<StepProgress> MigrationControl::set_slot_stable(Slot slot, WaitTime waite
     return handed_off;
   }
   return StepProgress::kDone;
-}
-
-bool MigrationControl::may_source_have_keys(Slot slot) const {
-  if (const std::optional<MigrationSummary> latest = find_latest_migration(slot);
-      latest && context_.cluster_map.is_shard_removed(latest->source)) {
-    return false;
-  }
-  return get_recovery_epoch(context_.environment.primary_term) == RecoveryEpoch{} ||
-         target_.is_aborted_by_recovered_source(slot);
 }
 
 bool MigrationControl::serves_all_slots(const SlotSet& slots) const {

@@ -56,9 +56,6 @@ class MigrationControl {
   Result<StepProgress> set_slot_stable(Slot slot, WaitTime waited);
 
  private:
-  // For an absent `slot` that the cluster map assigns to this shard: whether the source, rather
-  // than this shard, may have lost the handoff. It deletes its keys once this shard serves `slot`.
-  bool may_source_have_keys(Slot slot) const;
   bool serves_all_slots(const SlotSet& slots) const;
   // These two wait for the other shard's part of a handoff, for at most the migration timeout.
   Result<StepProgress> await_activation(Slot slot, WaitTime waited) const;

@@ -4,49 +4,15 @@
 #include "transfer/group_records.h"
 #include "transfer/import_fingerprints.h"
 #include "transfer/slot_imports.h"
+#include "transfer/slot_records.h"
 #include "util/features.h"
 #include "util/log.h"
 #include "util/recovery_epoch.h"
-#include "util/serialization.h"
-#include "util/slot_filter.h"
 
 namespace slotkv {
 namespace {
 
 constexpr uint64_t kMaxAttemptCount = 16;
-constexpr Duration kCommitPollInterval = 1ms;
-
-// The value is the recovery epoch in which the target was last seen prepared, unless that is zero.
-std::string make_epoch_record_name(const OutgoingMigration& job) {
-  return format_text("transfer/prepared-epoch/{}", job.number.value);
-}
-
-// A forced recovery can lose the rollback of a job, at which the target has dropped its copy.
-Status check_preparation_current(const TransferContext& context, const OutgoingMigration& job) {
-  if (read_counter_record(context.keyspace, make_epoch_record_name(job)) !=
-      get_recovery_epoch(context.environment.primary_term).value) {
-    return Error{"the source shard has had a forced recovery"};
-  }
-  return {};
-}
-
-// A handoff would give the outdated keys a later epoch than those of the slot's present owner.
-Status check_slots_undisputed(const TransferContext& context, const OutgoingMigration& job) {
-  for (const Slot slot : job.slots.list_slots()) {
-    // The job may repeat its own lost handoff.
-    if (const SlotAssignment assignment = context.cluster_map.get_assignment(slot);
-        assignment.epoch > context.keyspace.get_slot_status(slot).epoch &&
-        assignment != SlotAssignment{job.epoch, job.peer_shard_id}) {
-      return make_error("the owner of slot {} is unknown after a forced recovery", slot.value);
-    }
-  }
-  if (context.environment.may_have_lost_handoffs) {
-    return Error{
-        "a forced recovery may have lost a handoff: retry once every other shard has a primary "
-        "that this shard reaches"};
-  }
-  return {};
-}
 
 std::string describe_timeout(const TransferContext& context, const OutgoingMigration& job) {
   if (!is_shard_discoverable(context.keyspace, job.peer_shard_id)) {
@@ -63,6 +29,7 @@ std::string describe_timeout(const TransferContext& context, const OutgoingMigra
 
 Status MigrationSource::check_can_migrate(const SlotSet& slots, size_t new_job_count) const {
   SLOTKV_RETURN_IF_ERROR(context_.check_transfers_enabled());
+  SLOTKV_RETURN_IF_ERROR(context_.check_can_move_slots());
   SLOTKV_RETURN_IF_ERROR(check_whole_groups(slots));
   if (const OutgoingMigration* job = context_.jobs.find_outgoing(slots)) {
     const std::vector<Slot> candidates = slots.list_slots();
@@ -100,10 +67,6 @@ void MigrationSource::start_job(SlotSet slots, ShardId target, MigrationId reque
     SLOTKV_CHECK(status.state != SlotState::kAbsent);
     highest_epoch = std::max(highest_epoch, status.epoch);
   }
-  // A handoff that a forced recovery has lost may still be in a map, and must lose against this
-  // one.
-  const uint64_t epoch_step =
-      1 + get_first_term(get_epoch_sequence(get_recovery_epoch(context_.environment.primary_term)));
   start_attempt(context_.jobs.outgoing.store_record({.number = context_.jobs.allocate_number(),
                                                      .id = {context_.random() | 1},
                                                      .slots = std::move(slots),
@@ -111,7 +74,7 @@ void MigrationSource::start_job(SlotSet slots, ShardId target, MigrationId reque
                                                      .create_time = context_.environment.shard_time,
                                                      .update_time = context_.environment.shard_time,
                                                      .request_id = request_id,
-                                                     .epoch = highest_epoch + epoch_step}));
+                                                     .epoch = highest_epoch + 1}));
 }
 
 void MigrationSource::restart_copy(const OutgoingMigration& job, const std::string& reason) {
@@ -137,15 +100,11 @@ void MigrationSource::start_attempt(const OutgoingMigration& job) {
   replace_session(job);
 }
 
-void MigrationSource::approve_handoff(const OutgoingMigration& job) {
-  if (const Status status = check_slots_undisputed(context_, job); !status) {
-    return decide_job(job, MigrationOutcome::kFailed, status.get_error().message);
-  }
+void MigrationSource::hand_off_slots(const OutgoingMigration& job) {
   if (const Status status = check_fingerprints_fit_handoff(context_.keyspace); !status) {
     return decide_job(job, MigrationOutcome::kFailed, status.get_error().message);
   }
-  set_state(job, SourceState::kApproved);
-  replace_session(job);
+  decide_job(job, MigrationOutcome::kSuccess, {});
 }
 
 void MigrationSource::decide_job(const OutgoingMigration& job, MigrationOutcome outcome,
@@ -164,14 +123,11 @@ void MigrationSource::decide_job(const OutgoingMigration& job, MigrationOutcome 
       context_.keyspace.set_slot_status(slot, {SlotState::kAbsent, job.epoch, job.peer_shard_id});
     }
     const TransferEnvironment& environment = context_.environment;
-    slot_records = {
-        extract_slot_groups(context_.keyspace, job.slots),
-        extract_import_fingerprints(context_.keyspace, job.slots),
-        /*legacy_origins=*/{},
-        select_dependencies(read_dependencies(context_.keyspace.get_records()), UINT64_MAX)};
+    slot_records = extract_slot_records(context_, job.slots);
+    slot_records.message_dependencies =
+        select_dependencies(read_dependencies(context_.keyspace.get_records()), UINT64_MAX);
     slot_records.message_dependencies.push_back(
         {environment.shard_id, environment.primary_term, environment.next_log_index});
-    extract_slot_imports(context_.keyspace, job.slots, environment.format_version, slot_records);
   } else {
     change_slot_states(job.slots, SlotState::kMigrating, SlotState::kStable);
   }
@@ -185,49 +141,11 @@ void MigrationSource::decide_job(const OutgoingMigration& job, MigrationOutcome 
   replace_session(job);
 }
 
-void MigrationSource::restore_lost_handoffs(const SlotSet& restored_slots) {
-  for (const Slot slot : restored_slots.list_slots()) {
-    restore_lost_handoff(slot, context_.cluster_map.get_assignment(slot));
+void MigrationSource::abandon_job(const OutgoingMigration& job, const std::string& reason) {
+  if (!job.is_decided()) {
+    decide_job(job, MigrationOutcome::kFailed, reason);
   }
-  if (!restored_slots.is_empty()) {
-    // The new owner has received the groups and import records with the lost handoff.
-    const SlotSet absent_slots = filter_slots(restored_slots, [this](Slot slot) {
-      return context_.keyspace.get_slot_state(slot) == SlotState::kAbsent;
-    });
-    extract_slot_groups(context_.keyspace, absent_slots);
-    clear_slot_imports(context_.keyspace, absent_slots);
-    log_warning("restored the handoff of slots {}, which a forced recovery had lost",
-                format_slot_set(restored_slots));
-  }
-}
-
-void MigrationSource::revoke_lost_handoffs(const SlotSet& slots) {
-  for (const Slot slot : slots.list_slots()) {
-    if (const OutgoingMigration* job = context_.jobs.find_outgoing({{{slot, slot}}})) {
-      decide_job(*job, MigrationOutcome::kFailed, "a forced recovery has lost its outcome");
-    }
-    SlotStatus status = context_.keyspace.get_slot_status(slot);
-    status.epoch = context_.cluster_map.get_assignment(slot).epoch + 1;
-    context_.keyspace.set_slot_status(slot, status);
-  }
-  if (!slots.is_empty()) {
-    log_warning("keeping slots {}: the target of their lost handoff has not taken them",
-                format_slot_set(slots));
-  }
-}
-
-void MigrationSource::restore_lost_handoff(Slot slot, SlotAssignment assignment) {
-  if (const OutgoingMigration* job = context_.jobs.find_outgoing({{{slot, slot}}})) {
-    if (assignment == SlotAssignment{job->epoch, job->peer_shard_id}) {
-      set_state(*job, SourceState::kFrozen);
-      decide_job(*job, MigrationOutcome::kSuccess, {});
-    } else {
-      decide_job(*job, MigrationOutcome::kFailed, "a forced recovery has lost its outcome");
-    }
-  }
-  const bool has_returned = assignment.owner == context_.environment.shard_id;
-  const SlotState state = has_returned ? SlotState::kStable : SlotState::kAbsent;
-  context_.keyspace.set_slot_status(slot, {state, assignment.epoch, assignment.owner});
+  end_job(job);
 }
 
 MigrationSource::Session& MigrationSource::get_session(const OutgoingMigration& job) {
@@ -263,15 +181,6 @@ void MigrationSource::change_slot_states(const SlotSet& slots, SlotState from, S
   }
 }
 
-void MigrationSource::begin_batch() {
-  for (auto& [number, session] : sessions_) {
-    const OutgoingMigration* job = context_.jobs.outgoing.find_by_number(number);
-    if (job != nullptr && job->state == SourceState::kApproved && !session.approval_index) {
-      session.approval_index = context_.environment.next_log_index - 1;
-    }
-  }
-}
-
 void MigrationSource::run_timers() {
   context_.jobs.outgoing.visit_records([this](const OutgoingMigration& job) {
     if (const Session& session = get_session(job); session.copier && session.copier->is_broken()) {
@@ -281,7 +190,9 @@ void MigrationSource::run_timers() {
       run_undecided_timers(job);
     }
     if (job.state == SourceState::kApproved) {
-      run_approved_timers(job);
+      context_.cluster_map.is_shard_removed(job.peer_shard_id)
+          ? decide_job(job, MigrationOutcome::kFailed, "the target shard was removed")
+          : decide_job(job, MigrationOutcome::kSuccess, {});
     }
     if (job.is_decided()) {
       run_decided_timers(job);
@@ -302,7 +213,7 @@ void MigrationSource::run_undecided_timers(const OutgoingMigration& job) {
     return decide_job(job, MigrationOutcome::kFailed, describe_timeout(context_, job));
   }
   if (session.is_target_prepared && !is_handoff_paused(job)) {
-    return approve_handoff(job);
+    return hand_off_slots(job);
   }
   if (job.state == SourceState::kFrozen && !session.is_target_prepared &&
       context_.poll_deadline(session.freeze_deadline)) {
@@ -326,20 +237,6 @@ bool MigrationSource::is_handoff_paused(const OutgoingMigration& job) const {
   const auto position = sessions_.find(job.number);
   return position != sessions_.end() && position->second.is_target_prepared &&
          job.slots.overlaps(context_.config.paused_handoff_slots);
-}
-
-void MigrationSource::run_approved_timers(const OutgoingMigration& job) {
-  const TransferEnvironment& environment = context_.environment;
-  if (context_.cluster_map.is_shard_removed(job.peer_shard_id)) {
-    return decide_job(job, MigrationOutcome::kFailed, "the target shard was removed");
-  }
-  if (const Status status = check_preparation_current(context_, job); !status) {
-    return restart_copy(job, status.get_error().message);
-  }
-  if (environment.commit_index >= get_session(job).approval_index.value_or(UINT64_MAX)) {
-    return decide_job(job, MigrationOutcome::kSuccess, {});
-  }
-  context_.request_wakeup(environment.now + kCommitPollInterval);
 }
 
 void MigrationSource::run_decided_timers(const OutgoingMigration& job) {
@@ -380,7 +277,6 @@ void MigrationSource::end_job(const OutgoingMigration& job, bool is_activation_c
                                               .request_id = job.request_id,
                                               .decision = job.decision});
   sessions_.erase(job.number);
-  context_.keyspace.delete_record(make_epoch_record_name(job));
   context_.jobs.outgoing.erase_record(job.number);
 }
 
@@ -389,16 +285,9 @@ void MigrationSource::handle_message(const TransferSender& sender,
   const OutgoingMigration* job = context_.jobs.outgoing.find_by_id(progress.id);
   if (!job) {
     // A handoff is remembered until the target has activated it, so this cannot contradict one.
-    MigrationDecision decision{.reason = "the source shard has ended the migration"};
-    // The exception is a target whose forced recovery has lost the activation. It has the only
-    // copy.
-    if (const EndedMigration* ended = context_.jobs.ended_migrations.find_by_id(progress.id);
-        ended != nullptr && ended->decision.is_handoff() &&
-        progress.state == TargetState::kPrepared) {
-      decision = ended->decision;
-    }
-    return context_.messenger.send_to_primary(sender.shard_id,
-                                              DecisionNotice{progress.id, decision});
+    return context_.messenger.send_to_primary(
+        sender.shard_id,
+        DecisionNotice{progress.id, {.reason = "the source shard has ended the migration"}});
   }
   get_session(*job);  // A new primary must not take progress for that of its own attempt.
   if (!job->can_roll_back()) {
@@ -407,13 +296,6 @@ void MigrationSource::handle_message(const TransferSender& sender,
   if (const Status status = check_target(sender); !status) {
     return decide_job(*job, MigrationOutcome::kFailed, status.get_error().message);
   }
-  Session& session = get_session(*job);
-  const RecoveryEpoch target_epoch = get_recovery_epoch(sender.term);
-  if (target_epoch < session.target_epoch) {
-    return;
-  }
-  session.is_target_prepared &= target_epoch == session.target_epoch;
-  session.target_epoch = target_epoch;
   handle_acknowledgement(*job, progress);
 }
 
@@ -449,10 +331,6 @@ void MigrationSource::handle_acknowledgement(const OutgoingMigration& job,
   // An empty window shows that the target has prepared the latest seal, not a revoked one.
   if (job.state == SourceState::kFrozen && progress.state == TargetState::kPrepared &&
       window.is_empty()) {
-    if (const RecoveryEpoch epoch = get_recovery_epoch(context_.environment.primary_term);
-        epoch != RecoveryEpoch{}) {
-      context_.keyspace.set_record(make_epoch_record_name(job), encode_value(epoch.value));
-    }
     session.is_target_prepared = true;
   }
 }

@@ -6,7 +6,6 @@
 #include "storage/effects/slot_copier.h"
 #include "transfer/chunk_window.h"
 #include "transfer/retry_timer.h"
-#include "util/recovery_epoch.h"
 
 namespace slotkv {
 
@@ -28,9 +27,8 @@ class MigrationSource {
   void start_job(SlotSet slots, ShardId target, MigrationId request_id = {});
   // Hands the slots off or resumes serving them. `job` must be undecided.
   void decide_job(const OutgoingMigration& job, MigrationOutcome outcome, std::string reason);
-  // See TransferManager.
-  void restore_lost_handoffs(const SlotSet& restored_slots);
-  void revoke_lost_handoffs(const SlotSet& slots);
+  // Ends `job` without waiting for its target. The keys of a handoff become a RetainedCopy.
+  void abandon_job(const OutgoingMigration& job, const std::string& reason);
 
   // The data that is read or forwarded, but not acknowledged.
   uint64_t get_pending_bytes(const OutgoingMigration& job) const;
@@ -39,8 +37,6 @@ class MigrationSource {
 
   // Forgets all volatile state, when the node's role or term changes.
   void reset_sessions() { sessions_.clear(); }
-  // Follows each update of the environment.
-  void begin_batch();
   // Sends a bounded amount of data and freezes the slots whose copy is complete. The open batch
   // must be empty.
   void send_chunks();
@@ -60,14 +56,12 @@ class MigrationSource {
     bool is_target_prepared = false;  // It has acknowledged the latest seal.
     bool is_target_busy = false;
     uint64_t target_bytes_per_second = kUnlimitedRate;
-    RecoveryEpoch target_epoch;  // The latest in the target's progress messages.
     std::unique_ptr<SlotCopier> copier;
     ChunkWindow window;
     // Once this many chunks are acknowledged, the target is at most one round trip behind.
     std::optional<uint64_t> catch_up_chunk_count;
     MonotonicTime freeze_deadline;  // Ends kFrozen.
     unsigned freeze_timeout_count = 0;
-    std::optional<uint64_t> approval_index;  // The log has the entry of kApproved by this index.
   };
 
   // Starts the copy from the beginning.
@@ -77,8 +71,7 @@ class MigrationSource {
   Session& get_session(const OutgoingMigration& job);
   Session& replace_session(const OutgoingMigration& job);
   // Fails `job` instead if the records of its slots do not fit in the decision.
-  void approve_handoff(const OutgoingMigration& job);
-  void restore_lost_handoff(Slot slot, SlotAssignment assignment);
+  void hand_off_slots(const OutgoingMigration& job);
   // The reasons for refusing `request` that no other job's end can remove.
   Status check_pull_request(const PullRequest& request) const;
   // Fails if the shard of `target` cannot take over the slots of `job`.
@@ -96,7 +89,6 @@ class MigrationSource {
   void resume_writes(const OutgoingMigration& job, Session& session);
   void handle_acknowledgement(const OutgoingMigration& job, const MigrationProgress& progress);
   void run_undecided_timers(const OutgoingMigration& job);
-  void run_approved_timers(const OutgoingMigration& job);
   void run_decided_timers(const OutgoingMigration& job);
   // The only function that deletes the keys of a handoff, and only if `is_activation_confirmed`.
   void end_job(const OutgoingMigration& job, bool is_activation_confirmed = false);

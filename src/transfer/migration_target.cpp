@@ -1,11 +1,8 @@
 #include "transfer/migration_target.h"
 
-#include "transfer/group_records.h"
-#include "transfer/import_fingerprints.h"
 #include "transfer/import_records.h"
-#include "transfer/slot_imports.h"
+#include "transfer/slot_records.h"
 #include "util/log.h"
-#include "util/recovery_epoch.h"
 #include "util/serialization.h"
 
 namespace slotkv {
@@ -34,13 +31,6 @@ PullRequest make_pull_request(const IncomingMigration& job, const ImportJob& imp
           .slots = job.slots,
           .import_id = import_job.id,
           .import_run_id = import_job.get_run_id()};
-}
-
-void store_slot_records(Keyspace& keyspace, const SlotRecords& records) {
-  for (const SlotGroup& group : records.groups) {
-    write_slot_group(keyspace, group);
-  }
-  merge_import_fingerprints(keyspace, records.fingerprint_pages);
 }
 
 void store_dependencies(TransferContext& context, MessageDependencies added) {
@@ -129,7 +119,6 @@ void MigrationTarget::handle_message(const TransferSender& sender, const Migrati
   if (!job) {
     job = accept_offer(sender.shard_id, offer);
   }
-  // A source whose forced recovery has lost the handoff must not drop the copy to be activated.
   if (!job || offer.attempt < job->attempt || get_session(*job).handoff_time) {
     return;
   }
@@ -385,10 +374,6 @@ void MigrationTarget::handle_message(const TransferSender& sender, const Decisio
       }
       return;
     }
-    if (job->state == TargetState::kPrepared &&
-        get_recovery_epoch(sender.term) != RecoveryEpoch{}) {
-      aborted_slots_.insert_set(job->slots);
-    }
     end_job(*job, notice.decision);
   }
   const EndedMigration* ended = context_.jobs.ended_migrations.find_by_id(notice.id);
@@ -471,7 +456,6 @@ void MigrationTarget::run_job_timers(const IncomingMigration& job) {
 
 // A source that was lost may have committed the handoff. The map then assigns the slots to this
 // shard, and otherwise to the source's substitute. Both can arrive after the tombstone.
-// If a forced recovery has lost the activation, some slots may have moved on. They are disputed.
 void MigrationTarget::resolve_job_without_source(const IncomingMigration& job) {
   if (job.state == TargetState::kPrepared) {
     const SlotAssignment handoff{job.epoch, context_.environment.shard_id};
@@ -505,13 +489,22 @@ void MigrationTarget::activate_slots(const IncomingMigration& job) {
     context_.keyspace.publish_staged_slot(get_staging_id(job.number), slot,
                                           MergePolicy::kReplaceLiveKeys, environment.shard_time);
   }
-  store_slot_records(context_.keyspace, get_session(job).slot_records);
-  context_.needs_fingerprint_compaction = true;
+  store_slot_records(context_, job.slots, get_session(job).slot_records);
   store_dependencies(context_, get_session(job).slot_records.message_dependencies);
-  merge_slot_imports(context_.keyspace, job.slots, get_session(job).slot_records);
   context_.messenger.send_to_primary(job.peer_shard_id,
                                      DecisionConfirmation{job.id, /*is_activated=*/true});
   end_job(job, {.outcome = MigrationOutcome::kSuccess, .time = environment.shard_time});
+}
+
+void MigrationTarget::abandon_job(const IncomingMigration& job, const std::string& reason) {
+  if (job.state == TargetState::kPrepared) {
+    for (const Slot slot : job.slots.list_slots()) {
+      context_.keyspace.retain_slot(slot, get_staging_id(job.number), get_retained_id(job.number));
+    }
+    context_.jobs.retained_copies.store_record(
+        {job.number, job.id, job.slots, job.epoch, CopyOrigin::kPrepared});
+  }
+  end_job(job, {MigrationOutcome::kFailed, reason, context_.environment.shard_time});
 }
 
 void MigrationTarget::withdraw_request(const IncomingMigration& job) {

@@ -28,13 +28,13 @@ class MigrationTarget {
                 ImportReasonCode reason_code);
   // Aborts `job`. If it is prepared, only asks the source once, which may still hand off.
   void cancel_job(const IncomingMigration& job, const std::string& reason);
-  // Whether, in this term, a source with a forced recovery has aborted a prepared copy of `slot`.
-  bool is_aborted_by_recovered_source(Slot slot) const { return aborted_slots_.contains(slot); }
+
+  // Ends `job` in any state, without its source. A prepared copy becomes a RetainedCopy.
+  void abandon_job(const IncomingMigration& job, const std::string& reason);
 
   // Forgets all volatile state, when the node's role or term changes.
   void reset_sessions() {
     sessions_.clear();
-    aborted_slots_ = {};
     stager_.reset_batches();
   }
   void run_timers();
@@ -94,7 +94,6 @@ class MigrationTarget {
   PublicationPreparer& preparer_;
   ChunkStager stager_{context_};
   std::map<JobNumber, Session> sessions_;
-  SlotSet aborted_slots_;  // See is_aborted_by_recovered_source.
 };
 
 }  // namespace slotkv

@@ -59,7 +59,17 @@ Status TransferContext::check_transfers_enabled(FormatVersion peer_shard_version
                                                : kTransfersFeature.describe_requirement(version);
 }
 
+Status TransferContext::check_can_move_slots() const {
+  if (environment.needs_recovery_plan) {
+    return Error{
+        "no slot migrates after a forced recovery until `slotkv cluster recover` has reached every "
+        "shard"};
+  }
+  return {};
+}
+
 Status TransferContext::check_accepts_slots(bool is_requested) const {
+  SLOTKV_RETURN_IF_ERROR(check_can_move_slots());
   SLOTKV_RETURN_IF_ERROR(check_transfers_enabled());
   if (keyspace.get_records().contains(kRetiredRecordName) ||
       (!is_requested && keyspace.get_records().contains(kRetiringRecordName)) ||

@@ -41,6 +41,8 @@ struct TransferContext {
   // Fails unless this shard and a shard of `peer_shard_version` have finished their upgrade. Until
   // then no job starts, and a migration only rolls back or completes an approved handoff.
   Status check_transfers_enabled(FormatVersion peer_shard_version = kLatestFormatVersion) const;
+  // Fails between a forced recovery and a complete plan.
+  Status check_can_move_slots() const;
   // Fails if the shard is leaving the cluster. `is_requested` says that an open job has asked for
   // the slots.
   Status check_accepts_slots(bool is_requested = false) const;

@@ -24,11 +24,11 @@ struct TransferEnvironment {
   NodeId node_id;
   uint64_t primary_term = 0;  // Zero unless this node serves as the primary.
   bool has_proposal_capacity = false;
-  bool has_lagging_member = false;      // See ReplicatedLog.
-  bool may_have_lost_handoffs = false;  // See HandoffSurvey.
-  MemoryLimits memory_limits;           // The smallest member's.
-  uint64_t source_buffer_bytes = 0;     // Input buffered for the connections of import sources.
-  uint64_t client_request_count = 0;    // See TransferPacer::measure_load.
+  bool has_lagging_member = false;    // See ReplicatedLog.
+  bool needs_recovery_plan = false;   // The RecoveryState is not kCurrent.
+  MemoryLimits memory_limits;         // The smallest member's.
+  uint64_t source_buffer_bytes = 0;   // Input buffered for the connections of import sources.
+  uint64_t client_request_count = 0;  // See TransferPacer::measure_load.
   FormatVersion format_version = kLatestFormatVersion;  // Of this shard.
   HostSharing host;
   uint64_t next_log_index = 0;  // At the start of the batch.

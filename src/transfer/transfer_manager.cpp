@@ -4,6 +4,7 @@
 #include "transfer/import_jobs.h"
 #include "transfer/import_supervisor.h"
 #include "transfer/migration_control.h"
+#include "transfer/slot_recovery.h"
 #include "transfer/stalled_migrations.h"
 
 namespace slotkv {
@@ -44,6 +45,7 @@ struct TransferManager::Components {
   ImportSessions import_sessions{context};
   ImportSupervisor supervisor{context, import_sessions, target, preparer};
   ImportJobs imports{context, import_sessions, supervisor};
+  SlotRecovery recovery{context, source, target};
 };
 
 TransferManager::TransferManager(const TransferConfig& config, Keyspace& keyspace,
@@ -79,8 +81,8 @@ void TransferManager::handle_record_change(std::string_view name) {
 }
 
 void TransferManager::begin_batch(const TransferEnvironment& environment) {
-  auto& [context, source, preparer, target, control, import_sessions, supervisor, imports] =
-      *components_;
+  auto& [context, source, preparer, target, control, import_sessions, supervisor, imports,
+         recovery] = *components_;
   if (environment.primary_term != context.environment.primary_term) {
     source.reset_sessions();
     target.reset_sessions();
@@ -89,21 +91,12 @@ void TransferManager::begin_batch(const TransferEnvironment& environment) {
     context.request_wakeup(environment.now);
   }
   context.environment = environment;
-  source.begin_batch();
   context.pacer.measure_load(environment.now, environment.client_request_count);
   context.budget.recompute_reservations();
   // A replica can apply a rollback and the next job's data faster than it frees in the background.
   while (context.keyspace.get_memory_usage().dropped_staged_bytes > 0 &&
          context.budget.is_exceeded() && context.keyspace.run_maintenance(kFreeingStepCount)) {
   }
-}
-
-void TransferManager::restore_lost_handoffs(const SlotSet& slots) {
-  components_->source.restore_lost_handoffs(slots);
-}
-
-void TransferManager::revoke_lost_handoffs(const SlotSet& slots) {
-  components_->source.revoke_lost_handoffs(slots);
 }
 
 void TransferManager::finish_client_batch() { components_->import_sessions.record_progress(); }
@@ -122,8 +115,8 @@ void TransferManager::run_jobs() {
 }
 
 void TransferManager::advance_jobs() {
-  auto& [context, source, preparer, target, control, import_sessions, supervisor, imports] =
-      *components_;
+  auto& [context, source, preparer, target, control, import_sessions, supervisor, imports,
+         recovery] = *components_;
   if (!context.environment.has_proposal_capacity) {
     return context.request_wakeup(context.environment.now + kCapacityPollInterval);
   }
@@ -136,15 +129,7 @@ void TransferManager::advance_jobs() {
   context.needs_fingerprint_compaction =
       context.needs_fingerprint_compaction &&
       compact_import_fingerprints(context.keyspace, context.config.max_bytes_per_iteration);
-  if (context.keyspace.get_open_effects().empty()) {
-    source.send_chunks();
-  } else {
-    context.request_wakeup(context.environment.now);
-  }
-  process_messages();
-  source.run_timers();
-  target.run_timers();
-  const StepProgress admission = target.admit_queued_jobs();
+  const StepProgress admission = advance_migrations();
   supervisor.run_timers();
   context.budget.recompute_reservations();
   if (admission == StepProgress::kDone) {
@@ -157,6 +142,25 @@ void TransferManager::advance_jobs() {
   if (!has_work(context)) {
     context.messenger.release_buffers();
   }
+}
+
+// After a forced recovery, the log may lack any step of a migration, so only a plan may end one.
+StepProgress TransferManager::advance_migrations() {
+  auto& [context, source, preparer, target, control, import_sessions, supervisor, imports,
+         recovery] = *components_;
+  if (context.environment.needs_recovery_plan) [[unlikely]] {
+    context.messenger.release_buffers();
+    return StepProgress::kDone;
+  }
+  if (context.keyspace.get_open_effects().empty()) {
+    source.send_chunks();
+  } else {
+    context.request_wakeup(context.environment.now);
+  }
+  process_messages();
+  source.run_timers();
+  target.run_timers();
+  return target.admit_queued_jobs();
 }
 
 void TransferManager::process_messages() {
@@ -305,5 +309,7 @@ std::vector<std::string> TransferManager::describe_stalled_jobs() const {
 ImportJobs& TransferManager::get_imports() { return components_->imports; }
 
 MigrationControl& TransferManager::get_migrations() { return components_->control; }
+
+SlotRecovery& TransferManager::get_recovery() { return components_->recovery; }
 
 }  // namespace slotkv

@@ -16,6 +16,8 @@ namespace slotkv {
 
 class ImportJobs;
 class MigrationControl;
+class SlotRecovery;
+enum class StepProgress : uint8_t;
 
 enum class MovePhase : uint8_t {
   kMigrating,  // Source: writes have stopped.
@@ -68,11 +70,6 @@ class TransferManager {
   // Starts each batch, on every node, after the record changes were reported. Changes no replicated
   // state.
   void begin_batch(const TransferEnvironment& environment);
-  // Both precede the client requests on a primary, and take slots that its log owns although the
-  // cluster map has a later assignment. The first adopts that assignment. The second keeps the
-  // slots, under a still later epoch.
-  void restore_lost_handoffs(const SlotSet& slots);
-  void revoke_lost_handoffs(const SlotSet& slots);
   // Follows the last client request of each batch, before the batch is sealed. Records the progress
   // of the imports that the batch has advanced.
   void finish_client_batch();
@@ -110,11 +107,14 @@ class TransferManager {
   // The operations behind the client commands.
   ImportJobs& get_imports();
   MigrationControl& get_migrations();
+  SlotRecovery& get_recovery();
 
  private:
   struct Components;
 
   void advance_jobs();
+  // Returns the result of MigrationTarget::admit_queued_jobs.
+  StepProgress advance_migrations();
   void process_messages();
 
   std::unique_ptr<Components> components_;

@@ -40,7 +40,6 @@ inline constexpr Feature kSortStoreFeature{"stored results of SORT", kFormatVers
 inline constexpr Feature kStreamsFeature{"streams", kFormatVersion4};
 
 // Every serving shard has these. Only a log that an earlier release has stored can lack them.
-inline constexpr Feature kHandoffApprovalsFeature{"approvals of handoffs", kFormatVersion3};
 inline constexpr Feature kPromptMapRecordsFeature{"prompt map records", kFormatVersion3};
 
 }  // namespace slotkv

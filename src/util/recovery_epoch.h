@@ -11,7 +11,7 @@
 namespace slotkv {
 
 // Each forced recovery of a shard begins a new epoch. So does an overflow of the election number,
-// which acts as a recovery that lost nothing and discarded nobody.
+// which acts as a recovery that lost nothing and discarded nobody, and needs a slot plan too.
 using RecoveryEpoch = Ordinal<struct RecoveryEpochTag>;
 
 // Part of the disk and peer formats.

@@ -4,6 +4,7 @@ from concurrent.futures import ThreadPoolExecutor, wait
 
 import pytest
 
+from checker.resp import ReplyError
 from harness import Cluster, Node, Shard, make_key, run_program, wait_until
 from harness.operations import (
     assert_healthy,
@@ -148,6 +149,8 @@ def test_recover_waits_for_a_running_member_that_the_log_does_not_list(start_clu
 
     assert f"{new_node.address}, which is running" in result.stderr
     cluster.network.heal_links()
+    wait_for_reason(lagging_node, "slotkv cluster recover")
+    run_recover(lagging_node)
     assert cluster.execute("GET", KEY) == "sold"
 
 
@@ -166,6 +169,8 @@ def test_recover_counts_no_other_node_at_the_address_of_a_member(cluster):
     assert survivor.execute("CLUSTER", "RECOVER", "UNFENCED") == "OK"
     wait_for_reason(survivor, "--fenced")
     replicas[1].start()
+    wait_for_reason(survivor, "slotkv cluster recover")
+    run_recover(survivor)
     assert_healthy(cluster)
 
 
@@ -189,8 +194,6 @@ def test_recovered_shard_keeps_a_slot_that_its_target_never_took(start_cluster, 
     wait_until(
         lambda: get_node_state(target.wait_for_primary())["importing_slot_count"] == 0, "abort"
     )
-    if informed_nodes:  # The third shard cannot answer.
-        survivor.execute("CLUSTER", "RECOVER", "SKIPSHARDS")
     assert survivor.execute("SET", KEY, "sold") == "OK"
 
     if informed_nodes:
@@ -204,12 +207,10 @@ def test_recovered_shard_keeps_a_slot_that_its_target_never_took(start_cluster, 
     wait_until_maps_agree([*target.nodes, *third.nodes, survivor, new_node])
 
     assert cluster.execute("GET", KEY) == "sold"
-    if not informed_nodes:
-        assert "keeping slots" not in survivor.read_log() + new_node.read_log()
 
 
 def recover_without_handoff(cluster):
-    """Returns the last shard, which has lost its handoff of SLOT to the cut-off first shard."""
+    """Returns the last shard, which has lost its handoff of SLOT to the stopped first shard."""
     target, third, source = cluster.shards
     [new_node] = cluster.start_spare_nodes(1)
     primary, (replica, survivor) = source.wait_for_primary(), source.get_replicas()
@@ -217,13 +218,19 @@ def recover_without_handoff(cluster):
     cluster.network.isolate_nodes(*third.nodes)
     migrate_slots(Shard([primary, replica]), target, [SLOT])
     assert target.wait_for_primary().execute("SET", KEY, "sold") == "OK"
-    kill_nodes([primary, replica])
-    cluster.network.isolate_nodes(*target.nodes)
-    cluster.network.heal_links_among([*third.nodes, survivor, new_node])
+    kill_nodes([primary, replica, *target.nodes])
+    cluster.network.heal_links()
     survivor.start()
     run_recover(survivor, "--fenced")
     run_replace_node(survivor, "--shard", survivor.address, "--new", new_node.address)
     return Shard([survivor, new_node])
+
+
+def restart_target(cluster, recovered):
+    """Starts the shard that recover_without_handoff has stopped, and repeats the recovery."""
+    start_nodes(cluster.shards[0].nodes)
+    cluster.shards[0].wait_until_readable()
+    run_recover(recovered.wait_for_primary())
 
 
 def test_recovered_shard_migrates_nothing_until_every_shard_has_answered(start_cluster):
@@ -231,18 +238,13 @@ def test_recovered_shard_migrates_nothing_until_every_shard_has_answered(start_c
     target, third, _ = cluster.shards
     recovered = recover_without_handoff(cluster)
 
-    recovered.wait_for_primary().execute("CLUSTER", "RECOVER", "SKIPSHARDS")
-    start_migration(recovered, third, [SLOT])
-    wait_for_migrations(recovered, third)
-    cluster.network.heal_links()
+    run_recover(recovered.wait_for_primary(), "--skip-other-shards")
+    with pytest.raises(ReplyError, match="after a forced recovery"):
+        start_migration(recovered, third, [SLOT])
+    restart_target(cluster, recovered)
     wait_until_maps_agree([*target.nodes, *third.nodes, *recovered.nodes])
 
     assert cluster.execute("GET", KEY) == "sold"
-    assert get_migration_states(recovered) == ["failed"]
-    wait_until(
-        lambda: any("migrations may finish" in node.read_log() for node in recovered.nodes),
-        "every shard has answered",
-    )
     migrate_slots(recovered, third, [SLOT - 1])
 
 
@@ -255,7 +257,7 @@ def test_recovered_shard_takes_no_write_for_a_slot_that_it_has_handed_off(start_
         script = "return redis.call('SET', KEYS[1], 'sold again')"
         assert "after a forced recovery" in str(client.try_execute("EVAL", script, 1, KEY))
 
-    cluster.network.heal_links()
+    restart_target(cluster, recovered)
     assert cluster.execute("SET", make_key(SLOT - 1), "value") == "OK"
     assert cluster.execute("GET", KEY) == "sold"
 
@@ -271,7 +273,7 @@ def test_recovered_shard_answers_no_read_of_a_slot_that_it_has_handed_off(start_
                 assert "after a forced recovery" in str(client.try_execute(*command))
         assert "--skip-other-shards" in node.get_info("replication")["unavailable_reason"]
 
-    cluster.network.heal_links()
+    restart_target(cluster, recovered)
     assert cluster.execute("GET", make_key(SLOT - 1)) is None
     assert cluster.execute("GET", KEY) == "sold"
 
@@ -297,7 +299,7 @@ def test_recover_can_skip_a_shard_that_does_not_answer(start_cluster):
         assert client.execute("GET", KEY) == "sold"
 
 
-def test_member_that_restarts_before_its_copy_waives_no_survey(start_cluster):
+def test_member_that_restarts_before_its_copy_awaits_the_plan(start_cluster):
     cluster = start_cluster(2, fault_injection=True, host_count=0)
     other_shard, shard = cluster.shards
     survivor, (member, other_member) = shard.wait_for_primary(), shard.get_replicas()
@@ -330,9 +332,8 @@ def test_recover_can_skip_a_lost_target_that_has_prepared_a_slot(start_cluster):
     kill_nodes(source.get_replicas())
     wait_until_without_primary(survivor)
     survivor.execute("CLUSTER", "RECOVER")
-    wait_until(lambda: "until their migration ends" in survivor.read_log(), "the target answers")
     kill_nodes(target.nodes)
-    wait_for_reason(survivor, "only migrating slots")
+    wait_for_reason(survivor, "--skip-other-shards")
 
     run_recover(survivor, "--skip-other-shards")
 
@@ -379,6 +380,7 @@ def test_recovered_shard_reclaims_no_slot_that_its_recovered_target_has_passed_o
         list(executor.map(lambda node: run_recover(node, "--fenced"), survivors))
 
     start_nodes(owner.nodes)
+    run_recover(survivors[0])
 
     wait_until(lambda: not get_node_state(survivors[0])["reason"], "the source serves")
     assert not get_node_state(survivors[0])["owned_slots"].endswith(str(SLOT))

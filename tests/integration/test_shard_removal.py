@@ -77,7 +77,7 @@ def test_planned_shard_is_not_removed_while_a_recovered_one_awaits_it(start_clus
     with pytest.raises(ReplyError, match="may have formed"):
         survivor.execute("CLUSTER", "CANCELSHARD", shard_id)
 
-    survivor.execute("CLUSTER", "RECOVER", "SKIPSHARDS")
+    run_program("slotkv", "shard", "recover", "--node", survivor.address, "--skip-other-shards")
     wait_until(lambda: not get_node_state(survivor)["reason"], "the survivor serves")
     run_program(*removal, "--fenced")
 

@@ -78,8 +78,8 @@ Status check_member(const Machine& machine, const Machine& primary) {
   if (node.is_membership_check_pending) {
     return make_error("{} has no proof of its membership", machine.get_name());
   }
-  if (node.awaits_handoff_survey) {
-    return make_error("{} awaits other shards after a forced recovery", machine.get_name());
+  if (node.recovery_state != RecoveryState::kCurrent) {
+    return make_error("{} awaits a plan after a forced recovery", machine.get_name());
   }
   if (node.log.get_commit_index() != primary.get_services().log.get_last_position().index) {
     return make_error("{} has not applied the whole log", machine.get_name());

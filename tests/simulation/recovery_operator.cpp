@@ -86,6 +86,11 @@ void RecoveryOperator::run_step() {
     join_if_split(shard);
   }
   for (Machine& machine : cluster_.get_machines()) {
+    if (!coordinator_ && machine.is_running() &&
+        machine.get_services().recovery_state != RecoveryState::kCurrent) {
+      coordinator_.emplace(
+          cluster_, CoordinatorOptions{.drops_copies = true, .interruption_probability = 0.05});
+    }
     if (machine.is_running() && !machine.is_serving()) {
       assist_node(machine);
     }

@@ -3,7 +3,7 @@
 #include <map>
 #include <set>
 
-#include "simulation/actor.h"
+#include "simulation/recovery_coordinator.h"
 
 namespace slotkv::simulation {
 
@@ -26,6 +26,7 @@ class RecoveryOperator final : public Actor {
 
   std::set<ShardId> damaged_shard_ids_;
   std::map<ShardId, Command> seed_commands_;
+  std::optional<RecoveryCoordinator> coordinator_;  // From the first forced recovery on.
 };
 
 }  // namespace slotkv::simulation

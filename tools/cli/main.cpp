@@ -71,6 +71,7 @@ class CommandLine {
     define_add_shard(cluster);
     define_remove_shard(cluster);
     define_replace_node(cluster);
+    define_cluster_recover(cluster);
     define_spare_commands(cluster);
     define_rebalance(cluster);
     define_failover(cluster);
@@ -79,7 +80,7 @@ class CommandLine {
     define_group_commands(add_command_group(
         cluster, "group", "Keep the slots of multi-slot transactions on one shard"));
     CLI::App& shard = add_command_group(app_, "shard", "Repair a shard that has lost its quorum");
-    define_recover(shard);
+    define_shard_recover(shard);
     define_recreate(shard);
     define_import();
     define_unfence();
@@ -418,17 +419,37 @@ class CommandLine {
                      "Also restart the nodes that an interrupted run has restarted");
   }
 
-  void define_recover(CLI::App& parent) {
+  void add_recovery_flags(CLI::App& command) {
+    add_fenced_flag(command);
+    command.add_flag("--skip-other-shards", recovery_.plan.skips_other_shards,
+                     "Serve although other shards do not answer. Confirms that no slot has "
+                     "migrated to them unknown to the recovered members");
+  }
+
+  void define_cluster_recover(CLI::App& parent) {
+    CLI::App& command = add_seeded_command(
+        parent, "recover", "Restart all shards that have lost their quorum. This can lose writes",
+        120s, [this](auto& cluster) {
+          recovery_.is_fenced = is_fenced_;
+          return run_cluster_recover(cluster, recovery_);
+        });
+    add_recovery_flags(command);
+    command.add_flag("--accept-data-loss", recovery_.plan.accepts_data_loss,
+                     "Serve the slots empty of which no shard has a copy");
+    command.add_flag("--drop-retained", recovery_.drops_retained,
+                     "Delete the copies of slots that other shards serve");
+    command.add_flag("--dry-run", recovery_.plan.is_dry_run, "Print the plan and change nothing");
+  }
+
+  void define_shard_recover(CLI::App& parent) {
     CLI::App& command = add_node_command(
         parent, "recover", "Restart a shard from its reachable members. This can lose writes", 120s,
         [this](auto& cluster) {
-          return run_recover(cluster, endpoint_, is_fenced_, skips_other_shards_);
+          recovery_.is_fenced = is_fenced_;
+          return run_shard_recover(cluster, endpoint_, recovery_);
         });
     add_endpoint_option(command, "--node", endpoint_, "A member that still has its data");
-    add_fenced_flag(command);
-    command.add_flag("--skip-other-shards", skips_other_shards_,
-                     "Serve although other shards do not answer. Confirms that no slot has "
-                     "migrated to them unknown to this member");
+    add_recovery_flags(command);
   }
 
   void define_recreate(CLI::App& parent) {
@@ -595,7 +616,7 @@ class CommandLine {
   bool is_verbose_ = false;
   bool is_fenced_ = false;
   bool cancels_removal_ = false;
-  bool skips_other_shards_ = false;
+  RecoverOptions recovery_;
   RebalanceOptions rebalance_;
   std::string metric_name_ = "slots";
   int64_t sample_seconds_ = rebalance_.sample_duration / 1s;

@@ -7,7 +7,7 @@
 #include "commands/command_families.h"
 #include "commands/server_context.h"
 #include "replication/replicated_log.h"
-#include "topology/handoff_survey_reason.h"
+#include "topology/recovery_state.h"
 #include "transfer/transfer_manager.h"
 #include "util/features.h"
 
@@ -106,20 +106,6 @@ Status remove_member(ServerContext& context) {
   return context.node.log.remove_surplus_member(id, min_voter_count);
 }
 
-Status force_recovery(ServerContext& context) {
-  if (context.arguments.size() == 3 && equals_ignoring_case(context.arguments[2], "skipshards")) {
-    return context.node.shard.skip_handoff_survey();
-  }
-  const bool is_fenced =
-      context.arguments.size() == 2 || !equals_ignoring_case(context.arguments[2], "unfenced");
-  std::vector<NodeId> running_ids;
-  for (const std::string_view argument : context.arguments.subspan(is_fenced ? 2 : 3)) {
-    SLOTKV_ASSIGN_OR_RETURN(const NodeId id, parse_node_id(argument));
-    running_ids.push_back(id);
-  }
-  return context.node.shard.force_recovery(std::move(running_ids), is_fenced);
-}
-
 Status add_spare(ServerContext& context) {
   return context.node.shard.become_spare(context.arguments[2]);
 }
@@ -153,15 +139,19 @@ Status retire_shard(ServerContext& context) {
   if (context.node.transfers.has_unfinished_jobs()) {
     return make_error("ERR the shard has a running transfer or an unconfirmed handoff");
   }
+  if (context.node.keyspace.get_memory_usage().retained_bytes > 0) {
+    return make_error(
+        "ERR the shard retains keys; run 'slotkv cluster recover --drop-retained' first");
+  }
   context.node.shard.retire_shard();
   return {};
 }
 
-Result<ShardId> parse_other_shard_id(const ServerContext& context) {
-  const ShardId id{parse_identifier(context.arguments[2]).value_or(0)};
+Result<ShardId> parse_other_shard_id(const ServerContext& context, size_t index = 2) {
+  const ShardId id{parse_identifier(context.arguments[index]).value_or(0)};
   if (!id || id == context.node.log.get_shard_id()) {
     return make_error("ERR '{}' is not the ID of another shard",
-                      sanitize_text(context.arguments[2]));
+                      sanitize_text(context.arguments[index]));
   }
   return id;
 }
@@ -175,9 +165,9 @@ Status cancel_planned_shard(ServerContext& context) {
     return make_error("ERR {} is not the ID of a planned shard without slots",
                       format_identifier(id));
   }
-  if (!map.is_shard_removed(id) && context.node.awaits_handoff_survey) {
+  if (!map.is_shard_removed(id) && context.node.recovery_state == RecoveryState::kAwaitsPlan) {
     return make_error("ERR shard {} may have formed and taken slots, because this shard is {}",
-                      format_identifier(id), kHandoffSurveyReason);
+                      format_identifier(id), kAwaitsPlanReason);
   }
   map.merge_shard_removal(id);
   return {};
@@ -185,8 +175,10 @@ Status cancel_planned_shard(ServerContext& context) {
 
 template <bool kIsFenced>
 Status set_shard_fence(ServerContext& context) {
-  SLOTKV_ASSIGN_OR_RETURN(const ShardId id, parse_other_shard_id(context));
-  context.node.shard.set_shard_fence(id, kIsFenced);
+  for (size_t index = 2; index < context.arguments.size(); ++index) {
+    SLOTKV_ASSIGN_OR_RETURN(const ShardId id, parse_other_shard_id(context, index));
+    context.node.shard.set_shard_fence(id, kIsFenced);
+  }
   return {};
 }
 
@@ -231,8 +223,6 @@ constexpr auto kCommands = std::to_array<CommandSpec>({
      "Stops confirming the restarted nodes of another shard. Arguments: shard-id."},
     {"cluster|promotelearner", 3, execute_operation<promote_learner>, {}, kChangesMembership,
      "Makes a learner of this shard a voter. Arguments: node-id."},
-    {"cluster|recover", -2, execute_operation<force_recovery>, {}, kOnAnyNode,
-     "Continues a shard from the newest log that answers. Arguments: [UNFENCED] [node-id ...]."},
     {"cluster|removemember", -3, execute_operation<remove_member>, {}, kChangesMembership,
      "Removes a member from this shard. Arguments: node-id [min-voters]."},
     {"cluster|removespare", 3, execute_operation<remove_spare>, {}, kOnAnyNode,
@@ -241,8 +231,8 @@ constexpr auto kCommands = std::to_array<CommandSpec>({
      "Replaces a voter of this shard. Arguments: old-id new-id host:port peer-port."},
     {"cluster|retireshard", -2, execute_operation<retire_shard>, {}, kOnPrimary,
      "Removes this empty shard. With BEGIN it only refuses new slots, until CANCEL."},
-    {"cluster|unfenceshard", 3, execute_operation<set_shard_fence<false>>, {}, kChangesMembership,
-     "Undoes CLUSTER FENCESHARD. Arguments: shard-id."},
+    {"cluster|unfenceshard", -3, execute_operation<set_shard_fence<false>>, {}, kChangesMembership,
+     "Undoes CLUSTER FENCESHARD. Arguments: shard-id [shard-id ...]."},
 });
 // clang-format on
 

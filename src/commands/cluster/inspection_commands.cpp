@@ -70,7 +70,7 @@ void execute_nodestate(ServerContext& context, ReplyWriter& reply) {
   const KeyCounters counters = node.keyspace.get_served_counters();
   const ImportGauges gauges = node.transfers.get_import_gauges();
   const ProcessUsage usage = node.control.read_process_usage();
-  reply.write_map_header(36);
+  reply.write_map_header(38);
   write_field(reply, "id", format_identifier(node.log.get_node_id()));
   write_field(reply, "shard_id", format_identifier(node.log.get_shard_id()));
   write_field(reply, "cluster_id", format_identifier(node.cluster_map.get_cluster_id()));
@@ -87,6 +87,8 @@ void execute_nodestate(ServerContext& context, ReplyWriter& reply) {
   write_field(reply, "reason", node.shard.describe_unavailability());
   write_field(reply, "is_awaiting_founder", node.log.is_awaiting_founder());
   write_field(reply, "is_retiring", node.keyspace.get_records().contains(kRetiringRecordName));
+  write_field(reply, "is_new_substitute", node.shard.is_new_substitute());
+  write_field(reply, "awaits_plan", node.recovery_state == RecoveryState::kAwaitsPlan);
   write_field(reply, "has_primary", node.log.find_primary() != nullptr);
   write_field(reply, "term", node.log.get_term().value);
   write_field(reply, "commit_index", node.log.get_commit_index().value);

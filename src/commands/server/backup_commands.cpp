@@ -22,7 +22,7 @@ void execute_backup_begin(ServerContext& context, ReplyWriter& reply) {
   }
   NodeServices& node = context.node;
   context.session.backup.reset();
-  if (node.awaits_handoff_survey || !node.disputed_slots.is_empty()) {
+  if (node.recovery_state == RecoveryState::kAwaitsPlan || !node.in_doubt_slots.is_empty()) {
     return reply.write_error("CLUSTERDOWN The owner of a slot is unknown after a forced recovery");
   }
   if (const std::shared_ptr<BackupCopier> other_backup = node.backup.lock()) {

@@ -1,5 +1,6 @@
 #include <gtest/gtest-spi.h>
 
+#include "simulation/recovery_coordinator.h"
 #include "topology/cluster_map.h"
 #include "topology/gossip_messages.h"
 #include "transfer/transfer_messages.h"
@@ -109,6 +110,7 @@ class RecoveredShardTest : public testing::Test {
   Machine& neighbor = *cluster.get_shards()[1].machines[0];
   Machine& other_neighbor = *cluster.get_shards()[2].machines[0];
   const std::string key = get_hash_tag(Slot{1});
+  RecoveryCoordinator coordinator{cluster};
 };
 
 TEST_F(RecoveredShardTest, SurvivorDiscardsTheMembersOfARecoveryThatItHasNotHeardOf) {
@@ -147,7 +149,7 @@ TEST_F(RecoveredShardTest, EpochExceedsThoseOfSeventeenMissedRecoveries) {
   EXPECT_TRUE(first.get_services().log.find_removal_record());
 }
 
-// Expected to fail: see docs/known-issues.md.
+// Expected to fail: docs/guarantees.md excludes the recovery of a discarded node.
 TEST_F(RecoveredShardTest, EpochExceedsThatOfARecoveryThatHasDiscardedTheSurvivor) {
   second.kill_process();
   third.kill_process();
@@ -248,6 +250,76 @@ TEST_F(RecoveredShardTest, TargetOfARemovedSourceKeepsThePreparedSlotsThatHaveNo
   EXPECT_EQ(run_command(other_neighbor, {"GET", get_hash_tag(slots.last)}), "paid");
 }
 
+TEST_F(RecoveredShardTest, SourceServesAgainWhatItsTargetHasLostBeforeActivating) {
+  const Slot slot = cluster.get_initial_slots(1).first;
+  const std::string slot_text = std::to_string(slot.value);
+  ASSERT_EQ(run_command(neighbor, {"SET", get_hash_tag(slot), "sold"}), "OK");
+  ASSERT_EQ(
+      run_command(neighbor, {"CLUSTER", "ADDGROUP", "tour", "SLOTSRANGE", slot_text, slot_text}),
+      "OK");
+  const std::string groups = run_command(neighbor, {"CLUSTER", "GETGROUPS"});
+  third.kill_process();
+  drop_transfer_messages<DecisionNotice>();
+  migrate_slot(slot_text, neighbor, first);
+  ASSERT_EQ(neighbor.get_services().keyspace.get_slot_state(slot), SlotState::kAbsent);
+
+  recover_from_third();
+
+  EXPECT_EQ(run_command(neighbor, {"GET", get_hash_tag(slot)}), "sold");
+  EXPECT_EQ(run_command(neighbor, {"CLUSTER", "GETGROUPS"}), groups);
+}
+
+TEST_F(RecoveredShardTest, SlotWithoutACopyIsServedOnlyOnceItsLossIsAccepted) {
+  const Slot slot = cluster.get_initial_slots(1).first;
+  const std::string slot_text = std::to_string(slot.value);
+  third.kill_process();
+  migrate_slot(slot_text, neighbor, first);
+  recover_from_third();
+  Machine& primary = *Cluster::find_primary(shard);
+
+  EXPECT_THAT(
+      run_command(primary, {"CLUSTER", "SETSLOT", slot_text, "NODE", format_node_id(primary)}),
+      StartsWith("-"));
+  EXPECT_THAT(run_command(primary, {"GET", get_hash_tag(slot)}), StartsWith("-CLUSTERDOWN"));
+  coordinator.options.accepts_data_loss = true;
+  world.run_for(1s);
+  EXPECT_EQ(run_command(primary, {"GET", get_hash_tag(slot)}), "nil");
+}
+
+TEST_F(RecoveredShardTest, SlotOfASkippedShardIsInDoubtOnceGossipReportsItsHandoff) {
+  ASSERT_EQ(run_command(first, {"SET", key, "on-hold"}), "OK");
+  world.run_for(100ms);
+  third.kill_process();
+  migrate_slot("1", first, neighbor);
+  ASSERT_EQ(run_command(neighbor, {"SET", key, "sold"}), "OK");
+  const std::span target_machines = std::span(cluster.get_shards()[1].machines).first(3);
+  std::ranges::for_each(target_machines, &Machine::kill_process);
+  recover_from_third();
+  Machine& primary = *Cluster::find_primary(shard);
+  EXPECT_THAT(run_command(primary, {"GET", get_hash_tag(Slot{2})}), StartsWith("-CLUSTERDOWN"));
+
+  coordinator.options.skips_other_shards = true;
+  world.run_for(1s);
+  EXPECT_EQ(run_command(primary, {"GET", get_hash_tag(Slot{2})}), "nil");
+  EXPECT_THAT(run_command(primary, {"GET", key}), StartsWith("-MOVED"));
+
+  std::ranges::for_each(target_machines, &Machine::start_process);
+  world.run_for(5s);
+  EXPECT_EQ(run_command(*cluster.find_owner(Slot{1}), {"GET", key}), "sold");
+  EXPECT_GT(primary.get_services().keyspace.get_memory_usage().retained_bytes, 0);
+}
+
+TEST_F(RecoveredShardTest, RefusesARecoveryForAnotherTerm) {
+  second.kill_process();
+  third.kill_process();
+  world.run_for(2s);
+
+  EXPECT_THAT(run_command(first, {"CLUSTER", "RECOVER", "TERM", "999"}), StartsWith("-TRYAGAIN"));
+
+  world.run_for(3s);
+  EXPECT_EQ(get_epoch(first), RecoveryEpoch{});
+}
+
 class MissedRollbackTest : public RecoveredShardTest {
  protected:
   // The log of `first` ends with a handoff that a recovery without it has rolled back.
@@ -273,8 +345,6 @@ class MissedRollbackTest : public RecoveredShardTest {
     second.start_process();
     third.start_process();
     recover_shard(second);
-    ASSERT_EQ(run_command(*Cluster::find_primary(shard), {"CLUSTER", "CANCELSLOTMIGRATIONS"}),
-              "OK");
     network.set_message_filter({});
     world.run_for(3s);
     second.lose_power();
@@ -294,7 +364,6 @@ TEST_F(MissedRollbackTest, OldDiskRevivesNoHandoffThatAMissedRecoveryRolledBack)
   EXPECT_EQ(run_command(*Cluster::find_primary(shard), {"GET", key}), "sold");
 }
 
-// Expected to fail: see docs/known-issues.md.
 TEST_F(MissedRollbackTest, RecoveryOnAnEmptiedMemberRevivesNoHandoff) {
   first.start_process();
   restart_with_empty_disk(second);
@@ -302,8 +371,7 @@ TEST_F(MissedRollbackTest, RecoveryOnAnEmptiedMemberRevivesNoHandoff) {
 
   recover_shard(second);
 
-  const std::string reply = run_command(*Cluster::find_primary(shard), {"GET", key});
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(reply, "sold"), "MOVED");
+  EXPECT_EQ(run_command(*Cluster::find_primary(shard), {"GET", key}), "sold");
   EXPECT_NE(run_command(neighbor, {"GET", key}), "sold");
 }
 
@@ -355,11 +423,6 @@ TEST_F(RecoveredShardTest, DroppedRecoveryRequestLeavesTheQuorumIntact) {
   network.set_message_filter({});
   world.run_for(5s);
 
-  // Expected to fail: see docs/known-issues.md.
-  EXPECT_NONFATAL_FAILURE(EXPECT_NE(Cluster::find_primary(shard), nullptr), "find_primary");
-
-  ASSERT_EQ(run_command(second, {"CLUSTER", "RECOVER", "UNFENCED"}), "OK");
-  world.run_for(5s);
   EXPECT_NE(Cluster::find_primary(shard), nullptr);
 }
 

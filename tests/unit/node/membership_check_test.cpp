@@ -1,5 +1,6 @@
 #include <algorithm>
 
+#include "simulation/recovery_coordinator.h"
 #include "unit/node/shard_fixture.h"
 
 namespace slotkv::simulation {
@@ -31,6 +32,7 @@ std::string describe_unavailability(const Machine& machine) {
 TEST(DiscardedNodeTest, RestartedQuorumAcknowledgesNothingWhileTheSurvivorIsUnreachable) {
   for (const size_t shard_count : {1, 2}) {
     Cluster cluster({.shard_count = shard_count});
+    RecoveryCoordinator coordinator(cluster);
     const std::vector<Machine*>& machines = cluster.get_shards()[0].machines;
     const std::vector discarded = {machines[1], machines[2]};
     std::ranges::for_each(discarded, &Machine::kill_process);
@@ -52,6 +54,7 @@ TEST(DiscardedNodeTest, RestartedQuorumAcknowledgesNothingWhileTheSurvivorIsUnre
 
 TEST(DiscardedNodeTest, EmptiedSurvivorConfirmsNoDiscardedNode) {
   Cluster cluster({.shard_count = 1});
+  RecoveryCoordinator coordinator(cluster);
   const std::vector<Machine*>& machines = cluster.get_shards()[0].machines;
   const std::vector discarded = {machines[1], machines[2]};
   std::ranges::for_each(discarded, &Machine::kill_process);
@@ -192,6 +195,7 @@ TEST(DiscardedNodeTest, RetiredShardsAreNoWitnesses) {
 
 TEST(DiscardedNodeTest, SurvivorWithADiskFromBeforeTheRecoveryGetsNoWitness) {
   Cluster cluster({.shard_count = 2});
+  RecoveryCoordinator coordinator(cluster);
   World& world = cluster.get_world();
   const std::vector<Machine*> machines = cluster.list_members(*cluster.get_shards()[0].machines[0]);
   Machine& survivor = *machines[0];

@@ -1,6 +1,7 @@
 #include "pubsub/event_demand.h"
 #include "pubsub/feed_producer.h"
 #include "simulation/recording_subscriber.h"
+#include "simulation/recovery_coordinator.h"
 #include "unit/node/shard_fixture.h"
 
 namespace slotkv::simulation {
@@ -328,6 +329,7 @@ TEST_F(PubSubTest, HoldThatExpiresDuringAFailoverIsAnnouncedOnce) {
 }
 
 TEST_F(PubSubTest, NodesThatAForcedRecoveryHasDiscardedAnnounceNoExpiry) {
+  RecoveryCoordinator coordinator(cluster);
   client.run_command({"SET", key, "cart", "EX", "10"});
   world.run_for(100ms);
   replica.kill_process();

@@ -1,6 +1,7 @@
 #include <algorithm>
 
 #include "node/spare_node.h"
+#include "simulation/recovery_coordinator.h"
 #include "simulation/recovery_operator.h"
 #include "unit/node/shard_fixture.h"
 #include "util/serialization.h"
@@ -74,6 +75,7 @@ class RepairTest : public ShardTest {
 };
 
 TEST_F(RepairTest, SpareJoinsAShardThatHasHadAForcedRecovery) {
+  RecoveryCoordinator coordinator(cluster);
   replica.kill_process();
   other_replica.kill_process();
   primary.lose_power();
@@ -255,6 +257,7 @@ TEST_F(RepairTest, OperatorsReplacementSupersedesARepair) {
 }
 
 TEST_F(RepairTest, ForcedRecoveryDuringARepairKeepsEveryWrite) {
+  RecoveryCoordinator coordinator(cluster);
   start_slow_repair();
   primary.lose_power();
   world.run_for(2s);

@@ -241,41 +241,35 @@ TEST_F(MigrationTest, StopsWritesForOneRoundTripUnderContinuousWrites) {
 
   EXPECT_EQ(target.find_string(make_key(0, "counter")), std::to_string(write_count));
   EXPECT_GT(write_count, 20);
-  // The state failover-granted lasts for the commit of the approval.
-  const std::map<std::string, size_t> expected_counts{{"failover-paused", 2},
-                                                      {"failover-granted", 2}};
+  const std::map<std::string, size_t> expected_counts{{"failover-paused", 2}};
   EXPECT_EQ(frozen_step_counts, expected_counts);
 }
 
-TEST_F(MigrationTest, KeepsKeysUntilTheApprovalCommits) {
+TEST_F(MigrationTest, KeepsKeysUntilTheActivationIsConfirmed) {
   fill_slot(0, 10);
+  cluster.packet_filter = make_drop_filter<DecisionNotice>();
   ASSERT_EQ(start_migration(0, 0), "OK");
-  ASSERT_TRUE(cluster.run_until([&] { return source.get_slot_state(0) == SlotState::kMigrating; }));
-  ASSERT_TRUE(run_until_prepared());
-  cluster.faults.commit_probability = 0;
 
   cluster.run_for(2 * cluster.config.migration_timeout);
 
   EXPECT_EQ(get_latest_migration(source).state, "failover-granted");
-  EXPECT_EQ(source.get_keyspace().get_served_counters().key_count, 10);
+  EXPECT_GT(source.get_keyspace().get_memory_usage().retained_bytes, 0);
 }
 
-TEST_F(MigrationTest, NewPrimaryCannotRollBackAHandoffThatItsPredecessorHasLogged) {
+TEST_F(MigrationTest, NewPrimaryCanRollBackAHandoffThatItsPredecessorHasNotCommitted) {
   fill_slot(0, 10);
-  ASSERT_EQ(start_migration(0, 0), "OK");
-  ASSERT_TRUE(
-      cluster.run_until([&] { return get_latest_migration(source).state == "failover-granted"; }));
+  prepare_slot();
   cluster.faults.commit_probability = 0;
+  cluster.config.paused_handoff_slots = {};
   ASSERT_TRUE(cluster.run_until([&] { return source.get_slot_state(0) == SlotState::kAbsent; }));
   source.fail_over(0);
-  ASSERT_EQ(source.get_slot_state(0), SlotState::kMigrating);
 
-  EXPECT_FALSE(source.get_migrations().cancel_migrations());
-  EXPECT_FALSE(source.get_migrations().set_slot_stable(kSlot, std::nullopt));
+  EXPECT_TRUE(source.get_migrations().cancel_migrations());
 
   cluster.faults = {};
   ASSERT_TRUE(cluster.run_until_idle());
-  EXPECT_EQ(count_keys(target), 10);
+  EXPECT_EQ(count_keys(source), 10);
+  EXPECT_EQ(count_keys(target), 0);
 }
 
 TEST(MigrationFailoverTest, FinishesAfterFailoverOfEitherSideAtEveryStep) {
@@ -455,36 +449,6 @@ TEST_F(MigrationTest, TargetWaitsForTheSourcesTimeAndKeepsItsOwn) {
   EXPECT_TRUE(cluster.run_until(is_active, 50ms));
 }
 
-TEST_F(MigrationTest, SetSlotNodeAdoptsSlotWhosePreparedStateWasLost) {
-  fill_slot(0, 10);
-  cluster.packet_filter = make_drop_filter<DecisionNotice>();
-  ASSERT_EQ(start_migration(0, 0), "OK");
-  ASSERT_TRUE(cluster.run_until([&] { return source.get_slot_state(0) == SlotState::kAbsent; }));
-  // The state after a forced recovery from a member that had received nothing of the job.
-  Keyspace& keyspace = target.get_keyspace();
-  keyspace.drop_staging(StagingId{1});
-  while (!keyspace.get_records().empty()) {
-    keyspace.delete_record(std::string(keyspace.get_records().begin()->first));
-  }
-  cluster.run_for(5ms);
-  target.begin_recovery_epoch();
-  target.fail_over();
-  cluster.packet_filter = {};
-  ASSERT_TRUE(cluster.run_until_idle());
-  ASSERT_EQ(target.get_slot_state(0), SlotState::kAbsent);
-
-  const auto claim_slot = [&](TestShard& shard) {
-    return cluster.run_waiting_command([&](auto waited) {
-      return shard.get_migrations().set_slot_owner(kSlot, shard.get_id(), waited);
-    });
-  };
-  EXPECT_THAT(claim_slot(source), HasSubstr("is not migrating"));
-  EXPECT_THAT(claim_slot(cluster.get_shard(2)), HasSubstr("is not migrating"));
-  EXPECT_EQ(claim_slot(target), "OK");
-  EXPECT_EQ(target.get_keyspace().get_slot_status(kSlot),
-            (SlotStatus{SlotState::kStable, {2}, target.get_id()}));
-}
-
 TEST_F(MigrationTest, FailsIfClocksDifferByMoreThanOneSecond) {
   for (TestShard* faster : {&source, &target}) {
     faster->clock_offset = source.clock_offset + 1500ms;
@@ -565,15 +529,6 @@ TEST_F(MigrationTest, RemovalOfTargetEndsHandoff) {
   cluster.get_cluster_map().merge_shard_removal(target.get_id());
   ASSERT_TRUE(cluster.run_until_idle());
   EXPECT_EQ(get_latest_migration(source).state, "success");
-}
-
-TEST_F(MigrationTest, SlotWithALaterOwnerInTheMapIsNotHandedOff) {
-  ASSERT_EQ(start_migration(0, 0), "OK");
-  cluster.get_cluster_map().merge_assignment({Slot{0}, Slot{0}}, {{2}, ShardId{999}});
-  ASSERT_TRUE(cluster.run_until_idle());
-  EXPECT_EQ(get_latest_migration(source).message,
-            "the owner of slot 0 is unknown after a forced recovery");
-  EXPECT_EQ(target.get_slot_state(0), SlotState::kAbsent);
 }
 
 // The source is removed after a handoff that the prepared target has not heard of.

@@ -2,6 +2,7 @@
 #include <gtest/gtest.h>
 
 #include "transfer/group_records.h"
+#include "transfer/slot_recovery.h"
 #include "unit/transfer/test_cluster.h"
 
 namespace slotkv::transfer_test {
@@ -93,8 +94,11 @@ TEST_F(SlotGroupTest, RemovalReleasesItsSlots) {
 }
 
 TEST_F(SlotGroupTest, LeavesShardWhoseForcedRecoveryLostTheHandoff) {
-  cluster.get_cluster_map().merge_assignment(group.slots.ranges.front(), {{2}, target.get_id()});
-  source.get_transfers().restore_lost_handoffs(group.slots);
+  SlotRecovery& recovery = source.get_transfers().get_recovery();
+  const RecoveryPlan plan{.recovered_ids = {source.get_id()},
+                          .decisions = {{group.slots, {{2}, target.get_id()}}}};
+
+  ASSERT_TRUE(recovery.prepare_plan(plan, compute_report_digest(recovery.make_report(), plan)));
 
   EXPECT_THAT(read_slot_groups(source.get_keyspace()), IsEmpty());
 }

@@ -153,7 +153,6 @@ void TestShard::begin_batch() {
                                    .node_id = {member->endpoint.port},
                                    .primary_term = member == primary_.get() ? term_ : 0,
                                    .has_proposal_capacity = pending_batches_.size() < 32,
-                                   .may_have_lost_handoffs = may_have_lost_handoffs,
                                    .memory_limits = memory_limits,
                                    .client_request_count = request_count_,
                                    .format_version = format_version,

@@ -77,7 +77,6 @@ class TestShard : private PeerSender {
   MemoryLimits memory_limits;
   Milliseconds clock_offset{};
   FormatVersion format_version = kLatestFormatVersion;
-  bool may_have_lost_handoffs = false;
   HostSharing host;
   uint64_t requests_per_iteration = 0;
   size_t max_batch_bytes = 0;  // Of the effects of any batch so far.

@@ -1,17 +1,9 @@
 #include "cli/cluster/connection_pool.h"
 
-#include <algorithm>
-#include <atomic>
-#include <thread>
-
+#include "cli/concurrency.h"
 #include "runtime/socket/tcp_socket.h"
 
 namespace slotkv::cli {
-namespace {
-
-constexpr size_t kMaxThreadCount = 64;
-
-}  // namespace
 
 ConnectionPool::ConnectionPool(client::Credentials credentials)
     : options_{.credentials = std::move(credentials), .reply_timeout = 3s},
@@ -29,16 +21,8 @@ Result<client::Reply> ConnectionPool::run_command(const Endpoint& endpoint,
 std::vector<Result<client::Reply>> ConnectionPool::broadcast_command(
     std::span<const Endpoint> endpoints, const client::Command& command) {
   std::vector<Result<client::Reply>> replies(endpoints.size());
-  std::atomic<size_t> next_index = 0;
-  std::vector<std::thread> workers(std::min(endpoints.size(), kMaxThreadCount));
-  for (std::thread& worker : workers) {
-    worker = std::thread([&] {
-      for (size_t index = next_index++; index < endpoints.size(); index = next_index++) {
-        replies[index] = run_command(endpoints[index], command);
-      }
-    });
-  }
-  std::ranges::for_each(workers, &std::thread::join);
+  run_concurrently(endpoints.size(),
+                   [&](size_t index) { replies[index] = run_command(endpoints[index], command); });
   return replies;
 }
 

@@ -117,7 +117,7 @@ void collect_reported_problems(const ClusterSnapshot& snapshot, const ShardRecor
   for (const NodeRecord& node : shard.nodes) {
     if (const NodeState* state = snapshot.find_state(node.id)) {
       std::vector<std::string> reported_problems = state->problems;
-      if (state->awaits_other_shards()) {
+      if (state->awaits_plan) {
         reported_problems.push_back(state->reason);
       }
       for (const std::string& problem : reported_problems) {

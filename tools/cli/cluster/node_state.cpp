@@ -69,6 +69,11 @@ NodeState parse_node_state(const Reply& reply) {
       .reason = reply.get_field("reason").text,
       .is_awaiting_founder = read_count(reply, "is_awaiting_founder") != 0,
       .is_retiring = read_count(reply, "is_retiring") != 0,
+      .is_new_substitute = read_count(reply, "is_new_substitute") != 0,
+      // Version 0.3.0 reports its wait for the other shards only in the reason.
+      .awaits_plan =
+          read_count(reply, "awaits_plan") != 0 ||
+          reply.get_field("reason").text.find("--skip-other-shards") != std::string::npos,
       .has_primary = read_count(reply, "has_primary") != 0,
       .term = read_count(reply, "term"),
       .commit_index = read_count(reply, "commit_index"),

@@ -5,7 +5,6 @@
 
 #include "client/reply.h"
 #include "placement/shard_planner.h"
-#include "topology/handoff_survey_reason.h"
 #include "util/endpoint.h"
 #include "util/format_version.h"
 #include "util/identifiers.h"
@@ -40,6 +39,8 @@ struct NodeState {
   std::string reason;                // Why the node is not serving.
   bool is_awaiting_founder = false;  // Its new shard has not started, as far as it knows.
   bool is_retiring = false;          // `remove-shard` has begun to drain its shard.
+  bool is_new_substitute = false;    // `recreate` has founded its shard, which is unconfirmed.
+  bool awaits_plan = false;          // After a forced recovery.
   bool has_primary = false;
   uint64_t term = 0;
   uint64_t commit_index = 0;
@@ -61,13 +62,10 @@ struct NodeState {
   std::vector<std::string> problems;
   std::vector<MemberState> members;  // Empty unless the node leads its shard.
 
-  bool awaits_other_shards() const {
-    return reason == kHandoffSurveyReason || reason == kUnsettledSlotsReason;
-  }
-  // Includes a node that awaits other shards, which admits only the commands of repairs.
+  // Includes a node that awaits a plan, which admits only the commands of repairs.
   bool is_serving() const {
     return (role == NodeRole::kPrimary || role == NodeRole::kReplica) &&
-           (reason.empty() || awaits_other_shards());
+           (reason.empty() || awaits_plan);
   }
   const MemberState* find_member(const Endpoint& endpoint) const;
 };

@@ -1,24 +1,22 @@
 #include "cli/cluster/shard_fence.h"
 
+#include "util/features.h"
+
 namespace slotkv::cli {
 
-std::set<ShardId> lift_shard_fence(ClusterClient& cluster, const ClusterSnapshot& snapshot,
-                                   ShardId shard_id) {
-  std::set<ShardId> uninformed_ids;
-  for (const auto& [id, shard] : snapshot.map.get_shards()) {
-    uninformed_ids.insert(id);
-  }
-  uninformed_ids.erase(shard_id);
-  for (const auto& [id, state] : snapshot.states) {
-    if (state && state->role == NodeRole::kPrimary && state->is_serving() &&
-        state->shard_id != shard_id &&
-        cluster.get_connections().run_command(
-            state->address.get_client_endpoint(),
-            {"CLUSTER", "UNFENCESHARD", format_identifier(shard_id)})) {
-      uninformed_ids.erase(state->shard_id);
+Status lift_shard_fences(ClusterClient& cluster, const NodeState& primary, std::set<ShardId> ids) {
+  ids.erase(primary.shard_id);
+  // Version 0.3.0 takes one ID in each command.
+  const size_t batch_size = kRecoveryPlansFeature.is_enabled(primary.format_version) ? SIZE_MAX : 1;
+  while (!ids.empty()) {
+    client::Command command{"CLUSTER", "UNFENCESHARD"};
+    for (size_t count = 0; count < batch_size && !ids.empty(); ++count) {
+      command.push_back(format_identifier(ids.extract(ids.begin()).value()));
     }
+    SLOTKV_RETURN_IF_ERROR(
+        cluster.get_connections().run_command(primary.address.get_client_endpoint(), command));
   }
-  return uninformed_ids;
+  return {};
 }
 
 }  // namespace slotkv::cli

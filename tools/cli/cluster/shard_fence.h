@@ -2,13 +2,12 @@
 
 #include <set>
 
-#include "cli/cluster/health.h"
+#include "cli/cluster/cluster_client.h"
 
 namespace slotkv::cli {
 
-// Makes each serving primary of `snapshot` lift its fence of the shard, and abandon the substitutes
-// that `recreate` has planned for it. Returns the other shards, which it could not tell.
-std::set<ShardId> lift_shard_fence(ClusterClient& cluster, const ClusterSnapshot& snapshot,
-                                   ShardId shard_id);
+// Makes `primary` lift its fences of the other shards among `ids`, and abandon the substitutes that
+// `recreate` has planned for them. Thread-safe.
+Status lift_shard_fences(ClusterClient& cluster, const NodeState& primary, std::set<ShardId> ids);
 
 }  // namespace slotkv::cli

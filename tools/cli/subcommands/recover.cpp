@@ -1,197 +1,282 @@
+// Restores the shards that have lost their quorum: queries all shards, forces those quorums, has
+// the shards commit one plan of slot owners, and adds spares. Each step derives from the nodes'
+// states, so an interrupted command can be repeated.
+
 #include <algorithm>
 
-#include "cli/cluster/health.h"
-#include "cli/cluster/member_survey.h"
+#include "cli/cluster/forced_quorum.h"
 #include "cli/cluster/shard_fence.h"
+#include "cli/cluster/slot_plan.h"
 #include "cli/console.h"
 #include "cli/retry.h"
 #include "cli/subcommands/subcommands.h"
+#include "placement/repair_planner.h"
+#include "util/features.h"
 
 namespace slotkv::cli {
 namespace {
 
-Status check_present_member(const ClusterMap& map, const NodeState& node) {
-  if (is_node_discarded(map, node)) {
-    return make_error(
-        "{} was removed from the cluster, so recovering from it would give its slots a second "
-        "owner. Name a present member of the shard",
-        format_address(node.address));
+// The member on which each shard's quorum is forced.
+using Survivors = std::map<ShardId, NodeId>;
+
+Status add_survivor(const ShardState& shard, const NodeState& survivor, bool is_fenced,
+                    Survivors& survivors) {
+  SLOTKV_RETURN_IF_ERROR(shard.members.status);
+  const bool is_discarding = discards_members(shard);
+  if (is_discarding) {
+    SLOTKV_RETURN_IF_ERROR(check_fenced(shard.members.missing_members, is_fenced));
   }
-  const ShardRecord* shard = map.find_shard(node.shard_id);
-  if (shard != nullptr && shard->find_node(node.id) == nullptr) {
-    return make_error(
-        "{} was replaced, and lacks the writes since then. Name a present member of the shard, "
-        "such as {}{}",
-        format_address(node.address), format_address(shard->get_primary().address),
-        node.shard_format_version < kFormatVersion3
-            ? ". If it has instead just joined, the map is outdated: keep its data directory, and "
-              "see docs/known-issues.md"
-            : "");
+  print_line("Shard {} continues from the newest log of its {} running members{}.",
+             abbreviate_id(shard.record.id), shard.members.running_members.size(),
+             is_discarding ? ", and discards the others" : "");
+  survivors[shard.record.id] = survivor.id;
+  return {};
+}
+
+// A substitute that `recreate` has not confirmed would remove the shard that it was to replace.
+Result<Survivors> choose_survivors(const ClusterMap& map, const ShardStates& shards,
+                                   bool is_fenced) {
+  Survivors survivors;
+  for (const auto& [id, shard] : shards) {
+    const NodeState* survivor = shard.report ? nullptr : choose_survivor(map, shard);
+    if (survivor != nullptr && !survivor->is_new_substitute && !survivor->is_awaiting_founder) {
+      SLOTKV_RETURN_IF_ERROR(add_survivor(shard, *survivor, is_fenced, survivors));
+    }
+  }
+  return survivors;
+}
+
+// The new shard of an interrupted `recreate` would otherwise remove one of `ids` once it is
+// confirmed. A shard without a primary must not block the recovery, because it may need one too.
+void cancel_recreations(ClusterClient& cluster, ShardStates& shards, const std::set<ShardId>& ids,
+                        bool prints_warnings) {
+  std::ignore = visit_shards(shards, [&](const ShardState& shard) {
+    const bool is_informed = shard.report && lift_shard_fences(cluster, shard.primary, ids);
+    if (!is_informed && prints_warnings && !ids.empty() && !ids.contains(shard.record.id)) {
+      print_warning(
+          "shard {} has no serving primary. If a 'slotkv shard recreate' of shard {} was "
+          "interrupted, stop its new nodes, empty their data directories, and repeat this command "
+          "once that shard serves",
+          abbreviate_id(shard.record.id), abbreviate_id(*ids.begin()));
+    }
+    return Status();
+  });
+}
+
+Status force_quorums(ClusterClient& cluster, ShardStates& shards, const Survivors& survivors,
+                     bool is_fenced) {
+  std::set<ShardId> ids;
+  for (const auto& [id, survivor_id] : survivors) {
+    ids.insert(id);
+  }
+  cancel_recreations(cluster, shards, ids, /*prints_warnings=*/true);
+  SLOTKV_RETURN_IF_ERROR(visit_shards(shards, [&](ShardState& shard) {
+    const auto survivor = survivors.find(shard.record.id);
+    return survivor == survivors.end() ? Status()
+                                       : force_quorum(cluster, shard, survivor->second, is_fenced);
+  }));
+  if (ids.size() > 1) {
+    cancel_recreations(cluster, shards, ids, /*prints_warnings=*/false);
   }
   return {};
 }
 
-// A voter discards an uncommitted handoff from its log only if it forces the recovery itself.
-Status check_no_newer_handoff(const ClusterMap& map, const NodeState& node,
-                              const NodeState& member) {
-  if (member.migrating_slot_count > 0 && member.commit_index > node.commit_index &&
-      check_present_member(map, member)) {
-    return make_error(
-        "{} has a newer log than {}, which may end with a handoff that was rolled back. Repeat the "
-        "command with --node {}",
-        format_address(member.address), format_address(node.address),
-        format_address(member.address));
+// Returns the nodes that bring each shard to three voters, starting with the learner of an
+// interrupted run.
+std::map<ShardId, std::vector<Endpoint>> assign_spares(ClusterClient& cluster,
+                                                       const ShardStates& shards) {
+  ClusterMap map = cluster.get_map();
+  const std::vector<NodeRecord> running_spares = fetch_running_spares(cluster);
+  for (const auto& [id, spare] : cluster.get_map().get_spares()) {
+    if (std::ranges::count(running_spares, spare.node.address, &NodeRecord::address) == 0) {
+      map.merge_spare_removal(id);
+    }
   }
-  return {};
-}
-
-// A server of an earlier release commits the last handoff in its log, even one that was rolled
-// back.
-Status check_can_discard_handoff(const NodeState& node) {
-  if (node.format_version < kFormatVersion3 && node.migrating_slot_count > 0) {
-    return make_error(
-        "{} is migrating slots and runs an earlier release, whose recovery could delete their "
-        "keys. If another member runs on an older copy of its disk, first restart that one with an "
-        "empty data directory. Then restart this node with this release's slotkv-server and the "
-        "same data directory, and repeat the command",
-        format_address(node.address));
-  }
-  return {};
-}
-
-// Returns the command, which names the members that are running. A discarded member that kept
-// running could confirm a restarted one, and the two would be a quorum.
-Result<client::Command> plan_recovery(ClusterClient& cluster, const NodeState& node,
-                                      bool is_fenced) {
-  client::Command command{"CLUSTER", "RECOVER"};
-  // The node repeats the check below with the memberships in the logs, which may be newer.
-  if (!is_fenced && node.format_version >= kFormatVersion3) {
-    command.emplace_back("UNFENCED");
-  }
-  const ShardRecord* shard = cluster.get_map().find_shard(node.shard_id);
-  if (shard == nullptr) {
-    return command;
-  }
-  SLOTKV_ASSIGN_OR_RETURN(const MemberSurvey survey, survey_members(cluster, *shard));
-  ptrdiff_t answering_voter_count = 0;
-  for (const NodeState& member : survey.running_members) {
-    const bool is_voter = shard->find_node(member.id)->is_voter;
-    answering_voter_count += is_voter ? 1 : 0;
-    if (member.id == node.id) {
+  std::map<ShardId, std::vector<Endpoint>> new_members;
+  for (const auto& [id, shard] : shards) {
+    ShardRecord record = *cluster.get_map().find_shard(id);
+    if (!shard.report ||
+        std::cmp_greater_equal(std::ranges::count_if(record.nodes, &NodeRecord::is_voter),
+                               kNodesPerShard)) {
       continue;
     }
-    if (member.is_serving() && member.role == NodeRole::kPrimary) {
-      return make_error(
-          "{} is serving as the primary of this shard; restore the link to it from {}",
-          format_address(member.address), format_address(node.address));
+    std::erase_if(record.nodes,
+                  [](const NodeRecord& node) { return !node.is_voter && node.is_down; });
+    for (const NodeRecord& node : record.nodes) {
+      if (!node.is_voter) {
+        new_members[id].push_back(node.address.get_client_endpoint());
+      }
     }
-    if (is_voter) {
-      SLOTKV_RETURN_IF_ERROR(check_no_newer_handoff(cluster.get_map(), node, member));
-    }
-    if (node.format_version >= kFormatVersion2) {
-      command.push_back(format_identifier(member.id));
+    while (record.nodes.size() < kNodesPerShard) {
+      const auto spares = rank_spares(
+          map, {record, {}, shard.primary.served_bytes, shard.primary.max_served_bytes});
+      if (!spares) {
+        print_warning(
+            "shard {} has {} of {} nodes, and writes need 2: {}. Add spares and repeat this "
+            "command, or run 'slotkv cluster replace-node --shard'",
+            abbreviate_id(id), record.nodes.size(), kNodesPerShard, spares.get_error().message);
+        break;
+      }
+      record.nodes.push_back(spares->front()->node);
+      new_members[id].push_back(record.nodes.back().address.get_client_endpoint());
+      map.merge_spare_removal(spares->front()->id);
     }
   }
-  if (2 * answering_voter_count <= std::ranges::count_if(shard->nodes, &NodeRecord::is_voter)) {
-    SLOTKV_RETURN_IF_ERROR(check_fenced(survey.missing_members, is_fenced));
-  }
-  return command;
+  return new_members;
 }
 
-// A primary that has lost its quorum keeps its role for a moment. A read needs a quorum round, and
-// fails with CLUSTERDOWN without one.
-Result<NodeState> fetch_settled_state(ClusterClient& cluster, const Endpoint& endpoint) {
-  constexpr Duration kMaxStepDownDelay = 15s;
-  Result<NodeState> state = cluster.fetch_node_state(endpoint);
-  if (!state || !state->is_serving()) {
-    return state;
-  }
-  std::ignore = retry_until_success(kMaxStepDownDelay, [&]() -> Status {
-    if (!state || !state->has_primary) {
+Status add_spares(ClusterClient& cluster, ShardStates& shards) {
+  const std::map<ShardId, std::vector<Endpoint>> new_members = assign_spares(cluster, shards);
+  return visit_shards(shards, [&](const ShardState& shard) -> Status {
+    const auto endpoints = new_members.find(shard.record.id);
+    if (endpoints == new_members.end()) {
       return {};
     }
-    const auto reply = cluster.get_connections().run_command(endpoint, {"DBSIZE"});
-    state = cluster.fetch_node_state(endpoint);
-    return reply || reply.get_error().message.ends_with("after a forced recovery")
-               ? Status()
-               : reply.get_error();
-  });
-  return state;
-}
-
-// The new shard of an interrupted `recreate` would otherwise remove this one once it is confirmed.
-// A shard without a primary must not block the recovery, because it may need one too.
-void cancel_recreation(ClusterClient& cluster, ShardId shard_id) {
-  for (const ShardId id : lift_shard_fence(cluster, fetch_snapshot(cluster), shard_id)) {
-    print_warning(
-        "shard {} has no serving primary. If a 'slotkv shard recreate' of shard {} was "
-        "interrupted, stop its new nodes, empty their data directories, and repeat this command "
-        "once that shard serves",
-        abbreviate_id(id), abbreviate_id(shard_id));
-  }
-}
-
-// A silent shard is no error, because it may be the next one to recover.
-Status wait_for_other_shards(ClusterClient& cluster, const Endpoint& endpoint, ShardId shard_id,
-                             bool skips_other_shards) {
-  constexpr Duration kSurveyTimeout = 5s;
-  const auto check_survey_ended = [&]() -> Status {
-    SLOTKV_ASSIGN_OR_RETURN(const NodeState state, cluster.fetch_node_state(endpoint));
-    if (state.awaits_other_shards()) {
-      return make_error("shard {} refuses reads and writes: {}", abbreviate_id(shard_id),
-                        state.reason);
+    ClusterClient shard_client(cluster.get_connections().get_options().credentials,
+                               cluster.get_timeout());
+    SLOTKV_RETURN_IF_ERROR(shard_client.fetch_map(shard.primary.address.get_client_endpoint()));
+    for (const Endpoint& endpoint : endpoints->second) {
+      SLOTKV_RETURN_IF_ERROR(run_replace_node(
+          shard_client,
+          {.shard_selector = format_identifier(shard.record.id), .new_endpoint = endpoint}));
     }
     return {};
-  };
-  const Status status =
-      retry_until_success(std::min(kSurveyTimeout, cluster.get_timeout()), check_survey_ended);
-  if (status) {
-    return {};
-  }
-  if (!skips_other_shards) {
-    print_warning("{}", status.get_error().message);
-    return {};
-  }
-  return retry_until_success(cluster.get_timeout(), [&]() -> Status {
-    SLOTKV_RETURN_IF_ERROR(cluster.fetch_map(endpoint));
-    SLOTKV_RETURN_IF_ERROR(cluster.run_on_primary(shard_id, {"CLUSTER", "RECOVER", "SKIPSHARDS"}));
-    return check_survey_ended();
   });
+}
+
+Error describe_skipped_shard(const ShardStates& shards, ShardId id) {
+  const auto shard = shards.find(id);
+  return make_error(
+      "shard {} has no primary ({}). Start or recover it and repeat this command, or run 'slotkv "
+      "shard recreate' for it",
+      abbreviate_id(id),
+      shard == shards.end() ? "no map lists its nodes" : shard->second.report.get_error().message);
+}
+
+Status check_no_lost_slots(const RecoveryPlan& plan) {
+  return plan.lost_slots.is_empty()
+             ? Status()
+             : make_error(
+                   "no shard has a copy of slots {}, so they are not served. 'slotkv cluster "
+                   "recover --accept-data-loss' serves them empty",
+                   format_slot_set(plan.lost_slots));
+}
+
+// Copies are dropped only after a further query has shown that every slot has an owner.
+Status finish_retained_copies(ClusterClient& cluster, ShardStates& shards, bool drops_copies) {
+  SLOTKV_ASSIGN_OR_RETURN(const RecoveryPlan plan,
+                          run_slot_plan(cluster, shards, {.is_dry_run = true}));
+  if (drops_copies && (!plan.is_empty() || !plan.skipped_ids.empty())) {
+    return make_error("retained copies stay until every shard has a primary and needs no plan");
+  }
+  return handle_retained_copies(cluster, shards, drops_copies);
+}
+
+// A primary of version 0.3.0 queries the other shards itself, and has its own command to skip them.
+Status skip_shards_of_earlier_release(ClusterClient& cluster, ShardState& shard) {
+  return retry_until_success(cluster.get_timeout(), [&]() -> Status {
+    refresh_shard(cluster, shard);
+    if (shard.primary.awaits_plan) {
+      SLOTKV_RETURN_IF_ERROR(cluster.get_connections().run_command(
+          shard.primary.address.get_client_endpoint(), {"CLUSTER", "RECOVER", "SKIPSHARDS"}));
+      return Error{shard.primary.reason};
+    }
+    return {};
+  });
+}
+
+Status restore_quorum_on_member(ClusterClient& cluster, ShardStates& shards, const NodeState& node,
+                                bool is_fenced) {
+  ShardState& shard = shards.at(node.shard_id);
+  if (shard.report) {
+    SLOTKV_ASSIGN_OR_RETURN(const NodeState state,
+                            cluster.fetch_node_state(node.address.get_client_endpoint()));
+    if (!state.has_primary) {
+      return make_error(
+          "{} is serving as the primary of this shard; restore the link to it from {}",
+          format_address(shard.primary.address), format_address(node.address));
+    }
+    cancel_recreations(cluster, shards, {node.shard_id}, /*prints_warnings=*/true);
+    print_line("Shard {} has a primary and needs no recovery.", abbreviate_id(node.shard_id));
+    return {};
+  }
+  // The map has the former address of a member that has moved.
+  if (std::ranges::count(shard.members.running_members, node.id, &NodeState::id) == 0) {
+    shard.members.running_members.push_back(node);
+  }
+  Survivors survivors;
+  SLOTKV_RETURN_IF_ERROR(add_survivor(shard, node, is_fenced, survivors));
+  SLOTKV_RETURN_IF_ERROR(force_quorums(cluster, shards, survivors, is_fenced));
+  print_line("If it now has fewer than {} nodes, run 'slotkv cluster replace-node --shard'.",
+             kNodesPerShard);
+  print_line("With only one node it refuses writes, because a write needs two copies.");
+  return {};
 }
 
 }  // namespace
 
-Status run_recover(ClusterClient& cluster, const Endpoint& endpoint, bool is_fenced,
-                   bool skips_other_shards) {
-  SLOTKV_RETURN_IF_ERROR(cluster.wait_for_nodes({&endpoint, 1}));
-  SLOTKV_ASSIGN_OR_RETURN(const NodeState initial_state, fetch_settled_state(cluster, endpoint));
+Status run_cluster_recover(ClusterClient& cluster, const RecoverOptions& options) {
+  cluster.fetch_all_maps();
+  ShardStates shards;
+  query_new_shards(cluster, shards);
+  SLOTKV_ASSIGN_OR_RETURN(const Survivors survivors,
+                          choose_survivors(cluster.get_map(), shards, options.is_fenced));
+  if (options.plan.is_dry_run && !survivors.empty()) {
+    print_line("The slot plan depends on what these shards then commit.");
+    return {};
+  }
+  SLOTKV_RETURN_IF_ERROR(force_quorums(cluster, shards, survivors, options.is_fenced));
+  SLOTKV_ASSIGN_OR_RETURN(const RecoveryPlan plan, run_slot_plan(cluster, shards, options.plan));
+  if (!plan.skipped_ids.empty() && !options.plan.skips_other_shards) {
+    return describe_skipped_shard(shards, plan.skipped_ids.front());
+  }
+  if (options.plan.is_dry_run) {
+    SLOTKV_RETURN_IF_ERROR(handle_retained_copies(cluster, shards, /*drops_copies=*/false));
+    return check_no_lost_slots(plan);
+  }
+  print_line("{} of {} shards are serving.", shards.size() - plan.skipped_ids.size(),
+             shards.size());
+  if (plan.skipped_ids.empty() || options.drops_retained) {
+    SLOTKV_RETURN_IF_ERROR(finish_retained_copies(cluster, shards, options.drops_retained));
+  }
+  SLOTKV_RETURN_IF_ERROR(add_spares(cluster, shards));
+  return check_no_lost_slots(plan);
+}
+
+Status run_shard_recover(ClusterClient& cluster, const Endpoint& endpoint,
+                         const RecoverOptions& options) {
+  SLOTKV_ASSIGN_OR_RETURN(const std::vector<NodeState> nodes,
+                          cluster.wait_for_nodes({&endpoint, 1}));
+  const NodeState& node = nodes.front();
   SLOTKV_RETURN_IF_ERROR(cluster.fetch_map(endpoint));
   cluster.fetch_all_maps();
-  if (initial_state.is_serving() && initial_state.has_primary) {
-    cancel_recreation(cluster, initial_state.shard_id);
-    print_line("Shard {} has a primary and needs no recovery.",
-               abbreviate_id(initial_state.shard_id));
-    return wait_for_other_shards(cluster, endpoint, initial_state.shard_id, skips_other_shards);
+  SLOTKV_RETURN_IF_ERROR(check_present_member(cluster.get_map(), node));
+  SLOTKV_RETURN_IF_ERROR(copy_shard_record(cluster.get_map(), node.shard_id));
+  ShardStates shards;
+  query_new_shards(cluster, shards);
+  SLOTKV_RETURN_IF_ERROR(restore_quorum_on_member(cluster, shards, node, options.is_fenced));
+  if (ShardState& shard = shards.at(node.shard_id);
+      !kRecoveryPlansFeature.is_enabled(shard.primary.format_version)) {
+    return options.plan.skips_other_shards ? skip_shards_of_earlier_release(cluster, shard)
+                                           : Status();
   }
-  SLOTKV_RETURN_IF_ERROR(check_present_member(cluster.get_map(), initial_state));
-  SLOTKV_ASSIGN_OR_RETURN(const client::Command command,
-                          plan_recovery(cluster, initial_state, is_fenced));
-  SLOTKV_RETURN_IF_ERROR(check_can_discard_handoff(initial_state));
-  cancel_recreation(cluster, initial_state.shard_id);
-  SLOTKV_RETURN_IF_ERROR(cluster.get_connections().run_command(endpoint, command));
-  SLOTKV_RETURN_IF_ERROR(retry_until_success(cluster.get_timeout(), [&]() -> Status {
-    SLOTKV_ASSIGN_OR_RETURN(const NodeState state, cluster.fetch_node_state(endpoint));
-    if (!state.is_serving() || !state.has_primary) {
-      return make_error("{} has not recovered: {}", format_endpoint(endpoint), state.reason);
+  SLOTKV_ASSIGN_OR_RETURN(const RecoveryPlan plan, run_slot_plan(cluster, shards, options.plan));
+  // A shard without a primary is no error, because it may be the next one to recover.
+  if (!plan.skipped_ids.empty() && !options.plan.skips_other_shards) {
+    const auto shard = shards.find(node.shard_id);
+    if (shard != shards.end() && shard->second.primary.awaits_plan) {
+      print_warning("shard {} refuses reads and writes, because {}", abbreviate_id(node.shard_id),
+                    describe_skipped_shard(shards, plan.skipped_ids.front()).message);
     }
     return {};
-  }));
+  }
   print_line("Shard {} is serving from the newest log of its reachable members.",
-             abbreviate_id(initial_state.shard_id));
-  print_line("If it now has fewer than {} nodes, run 'slotkv cluster replace-node --shard'.",
-             kNodesPerShard);
-  print_line("With only one node it refuses writes, because a write needs two copies.");
-  return wait_for_other_shards(cluster, endpoint, initial_state.shard_id, skips_other_shards);
+             abbreviate_id(node.shard_id));
+  if (const Status status = check_no_lost_slots(plan); !status) {
+    print_warning("{}", status.get_error().message);
+  }
+  return plan.skipped_ids.empty() ? finish_retained_copies(cluster, shards, /*drops_copies=*/false)
+                                  : Status();
 }
 
 }  // namespace slotkv::cli

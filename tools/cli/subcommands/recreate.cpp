@@ -8,13 +8,15 @@
 
 #include "cli/cluster/bootstrap.h"
 #include "cli/cluster/health.h"
-#include "cli/cluster/member_survey.h"
+#include "cli/cluster/member_query.h"
 #include "cli/cluster/placement.h"
 #include "cli/cluster/selector.h"
 #include "cli/cluster/shard_fence.h"
+#include "cli/cluster/slot_plan.h"
 #include "cli/console.h"
 #include "cli/retry.h"
 #include "cli/subcommands/subcommands.h"
+#include "util/features.h"
 #include "util/recovery_epoch.h"
 
 namespace slotkv::cli {
@@ -53,13 +55,14 @@ Result<NodeLock> lock_attempt(ClusterClient& cluster, ShardId lost_id,
 Result<std::vector<std::string>> check_no_surviving_member(ClusterClient& cluster,
                                                            const ShardRecord& shard,
                                                            std::string_view advice) {
-  SLOTKV_ASSIGN_OR_RETURN(MemberSurvey survey, survey_members(cluster, shard));
-  if (!survey.running_members.empty()) {
+  MemberStates members = query_members(cluster, shard);
+  SLOTKV_RETURN_IF_ERROR(members.status);
+  if (!members.running_members.empty()) {
     return make_error("{} is still a member of shard {}; {}",
-                      format_address(survey.running_members.front().address),
+                      format_address(members.running_members.front().address),
                       abbreviate_id(shard.id), advice);
   }
-  return std::move(survey.missing_members);
+  return std::move(members.missing_members);
 }
 
 Result<std::vector<std::string>> check_shard_lost(ClusterClient& cluster, ShardId lost_id) {
@@ -80,10 +83,10 @@ ShardPartition partition_shards(ClusterClient& cluster, ShardId lost_id,
     if (id == lost_id) {
       continue;
     }
-    const Result<MemberSurvey> survey = survey_members(snapshot, shard);
-    if (survey && survey->running_members.empty()) {
+    const MemberStates members = query_members(snapshot, shard);
+    if (members.status && members.running_members.empty()) {
       partition.other_lost_ids.insert(id);
-      std::ranges::copy(survey->missing_members, std::back_inserter(missing_members));
+      std::ranges::copy(members.missing_members, std::back_inserter(missing_members));
     } else {
       partition.witness_ids.push_back(id);
     }
@@ -108,27 +111,21 @@ Status check_majority_applied(ClusterClient& cluster, const NodeState& primary) 
   return {};
 }
 
-// Sends nothing, and returns nullopt, if the shard is older than `min_version`.
-Result<std::optional<client::Reply>> run_on_witness(ClusterClient& cluster, ShardId witness_id,
-                                                    FormatVersion min_version,
-                                                    const client::Command& command) {
-  std::optional<client::Reply> reply;
+Result<client::Reply> run_on_witness(ClusterClient& cluster, ShardId witness_id,
+                                     const client::Command& command) {
+  client::Reply reply;
   SLOTKV_RETURN_IF_ERROR(retry_until_success(cluster.get_timeout(), [&]() -> Status {
     SLOTKV_RETURN_IF_ERROR(cluster.refresh_map());
-    SLOTKV_ASSIGN_OR_RETURN(const NodeState primary, cluster.fetch_primary_state(witness_id));
-    if (primary.shard_format_version >= min_version) {
-      SLOTKV_ASSIGN_OR_RETURN(reply, cluster.run_on_primary(witness_id, command));
-    }
+    SLOTKV_ASSIGN_OR_RETURN(reply, cluster.run_on_primary(witness_id, command));
     return {};
   }));
   return reply;
 }
 
-// A shard of version 1 cannot store a fence, and relies on the tombstone alone.
 Status fence_shard(ClusterClient& cluster, std::span<const ShardId> witness_ids, ShardId id) {
   for (const ShardId witness_id : witness_ids) {
-    SLOTKV_RETURN_IF_ERROR(run_on_witness(cluster, witness_id, kFormatVersion2,
-                                          {"CLUSTER", "FENCESHARD", format_identifier(id)}));
+    SLOTKV_RETURN_IF_ERROR(
+        run_on_witness(cluster, witness_id, {"CLUSTER", "FENCESHARD", format_identifier(id)}));
     std::optional<NodeState> primary;
     SLOTKV_RETURN_IF_ERROR(retry_until_success(cluster.get_timeout(), [&]() -> Status {
       if (!primary) {
@@ -153,11 +150,9 @@ Result<ClusterMap> register_substitute(ClusterClient& cluster, std::span<const S
                                 planned.encode_map()};
   ClusterMap substitutes;
   for (const ShardId witness_id : witness_ids) {
-    SLOTKV_ASSIGN_OR_RETURN(const std::optional<client::Reply> reply,
-                            run_on_witness(cluster, witness_id, kFormatVersion3, command));
-    if (reply) {
-      SLOTKV_RETURN_IF_ERROR(substitutes.merge_encoded(reply->text));
-    }
+    SLOTKV_ASSIGN_OR_RETURN(const client::Reply reply,
+                            run_on_witness(cluster, witness_id, command));
+    SLOTKV_RETURN_IF_ERROR(substitutes.merge_encoded(reply.text));
   }
   return substitutes;
 }
@@ -211,6 +206,22 @@ Result<SlotSet> fetch_maps_of_witnesses(ClusterClient& cluster,
     }));
   }
   return owned_slots;
+}
+
+// Returns the slots of which a witness holds a whole copy, from a migration to or from `lost_id`.
+Result<SlotSet> fetch_copied_slots(ClusterClient& cluster, std::span<const ShardId> witness_ids,
+                                   ShardId lost_id) {
+  SlotSet slots;
+  for (const ShardId id : witness_ids) {
+    SLOTKV_ASSIGN_OR_RETURN(const NodeState primary, cluster.fetch_primary_state(id));
+    if (kRetainedSlotsFeature.is_enabled(primary.shard_format_version)) {
+      SLOTKV_ASSIGN_OR_RETURN(const SlotReport report, fetch_report(cluster, primary));
+      for (const SlotCopy& copy : report.copies) {
+        slots.insert_set(copy.peer_id == lost_id ? copy.slots : SlotSet{});
+      }
+    }
+  }
+  return slots;
 }
 
 ClusterMap substitute_shard(ClusterMap map, ShardId lost_id, const ShardRecord& new_shard,
@@ -312,8 +323,11 @@ Result<ShardId> create_substitute(ClusterClient& cluster, ShardId lost_id,
   }
   SLOTKV_ASSIGN_OR_RETURN(const ClusterMap earlier_substitutes,
                           fence_former_owners(cluster, witness_ids, lost_id, new_shard));
-  SLOTKV_ASSIGN_OR_RETURN(const SlotSet served_slots,
-                          fetch_maps_of_witnesses(cluster, witness_ids));
+  // The slot plan at the end of the command serves these copies, which are better than empty slots.
+  SLOTKV_ASSIGN_OR_RETURN(SlotSet served_slots, fetch_copied_slots(cluster, witness_ids, lost_id));
+  served_slots.erase_set(reserved_slots);
+  SLOTKV_ASSIGN_OR_RETURN(const SlotSet owned_slots, fetch_maps_of_witnesses(cluster, witness_ids));
+  served_slots.insert_set(owned_slots);
   // A member that has started meanwhile may have been confirmed before the last fence.
   SLOTKV_RETURN_IF_ERROR(check_shard_lost(cluster, lost_id));
   SLOTKV_RETURN_IF_ERROR(check_substitutes_stopped(cluster, earlier_substitutes));
@@ -329,11 +343,18 @@ Result<ShardId> create_substitute(ClusterClient& cluster, ShardId lost_id,
 // has returned. Either would find no witness after its next restart.
 void lift_fences_of_serving_shards(ClusterClient& cluster, const std::set<ShardId>& ids) {
   const ClusterSnapshot snapshot = fetch_snapshot(cluster);
+  std::vector<NodeState> primaries;
+  std::set<ShardId> serving_ids;
   for (const auto& [id, state] : snapshot.states) {
-    if (state && state->role == NodeRole::kPrimary && state->is_serving() &&
-        ids.contains(state->shard_id)) {
-      lift_shard_fence(cluster, snapshot, state->shard_id);
+    if (state && state->role == NodeRole::kPrimary && state->is_serving()) {
+      primaries.push_back(*state);
+      if (ids.contains(state->shard_id)) {
+        serving_ids.insert(state->shard_id);
+      }
     }
+  }
+  for (const NodeState& primary : primaries) {
+    std::ignore = lift_shard_fences(cluster, primary, serving_ids);
   }
 }
 
@@ -355,8 +376,7 @@ Status check_tombstone_committed(ClusterClient& cluster, ShardId shard_id, Shard
   // A primary logs a tombstone at once, and answers only after all earlier entries have committed.
   // A recovered one may refuse reads, so it repeats the fence instead.
   const client::Command barrier =
-      get_recovery_epoch(primary.term) != RecoveryEpoch{} &&
-              primary.shard_format_version >= kFormatVersion2
+      get_recovery_epoch(primary.term) != RecoveryEpoch{}
           ? client::Command{"CLUSTER", "FENCESHARD", format_identifier(lost_id)}
           : client::Command{"DBSIZE"};
   SLOTKV_RETURN_IF_ERROR(cluster.run_on_primary(shard_id, barrier));
@@ -418,6 +438,10 @@ Status run_recreate(ClusterClient& cluster, std::string_view shard_selector,
     }));
   }
   lift_fences_of_serving_shards(cluster, {new_id});
+  // A recovered shard may have waited for the lost one.
+  if (ShardStates shards; partition.other_lost_ids.empty()) {
+    SLOTKV_RETURN_IF_ERROR(run_slot_plan(cluster, shards, {}));
+  }
   // The lost shard's own map decides how many witnesses it needs, and may lack newer shards.
   if (!partition.other_lost_ids.empty()) {
     print_warning(

@@ -1,7 +1,7 @@
 #include <algorithm>
 #include <limits>
 
-#include "cli/cluster/member_survey.h"
+#include "cli/cluster/member_query.h"
 #include "cli/cluster/node_lock.h"
 #include "cli/cluster/selector.h"
 #include "cli/console.h"
@@ -51,7 +51,7 @@ Status check_formed_shards_own_all_slots(ClusterClient& cluster) {
   SlotSet other_slots{{kAllSlots}};
   for (const ShardId id : list_formed_shards(cluster.get_map())) {
     SLOTKV_ASSIGN_OR_RETURN(const NodeState primary, cluster.fetch_primary_state(id));
-    if (!primary.is_serving() || primary.reason == kHandoffSurveyReason) {
+    if (!primary.is_serving() || primary.awaits_plan) {
       return make_error("{} is not serving: {}", format_address(primary.address), primary.reason);
     }
     if (primary.migrating_slot_count > 0) {
@@ -67,7 +67,7 @@ Status check_formed_shards_own_all_slots(ClusterClient& cluster) {
 Status check_shard_not_awaited(ClusterClient& cluster, ShardId id) {
   for (const ShardId other_id : list_formed_shards(cluster.get_map())) {
     if (const Result<NodeState> primary = cluster.fetch_primary_state(other_id);
-        primary && primary->reason == kHandoffSurveyReason) {
+        primary && primary->awaits_plan) {
       return make_error(
           "shard {} may have formed and taken slots that the forced recovery of shard {} has no "
           "record of; start its nodes, or accept the loss of its data with 'slotkv shard recover "
@@ -86,15 +86,16 @@ Status check_planned_shard_stopped(ClusterClient& cluster, ShardId id, bool is_f
     return make_error("shard {} has formed meanwhile; repeat the command", abbreviate_id(id));
   }
   SLOTKV_ASSIGN_OR_RETURN(const ShardRecord shard, copy_shard_record(cluster.get_map(), id));
-  SLOTKV_ASSIGN_OR_RETURN(const MemberSurvey survey, survey_members(cluster, shard));
-  if (!survey.running_members.empty()) {
+  const MemberStates members = query_members(cluster, shard);
+  SLOTKV_RETURN_IF_ERROR(members.status);
+  if (!members.running_members.empty()) {
     return make_error(
         "shard {} has not formed, but its member {} is running; stop its members, or repeat "
         "'slotkv cluster add-shard'",
-        abbreviate_id(id), format_address(survey.running_members.front().address));
+        abbreviate_id(id), format_address(members.running_members.front().address));
   }
   SLOTKV_RETURN_IF_ERROR(check_shard_not_awaited(cluster, id));
-  if (const Status status = check_fenced(survey.missing_members, is_fenced); !status) {
+  if (const Status status = check_fenced(members.missing_members, is_fenced); !status) {
     return make_error(
         "no node knows that shard {} has formed, so its removal copies no data, and {}",
         abbreviate_id(id), status.get_error().message);

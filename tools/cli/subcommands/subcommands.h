@@ -11,6 +11,7 @@
 
 #include "cli/cluster/cluster_client.h"
 #include "cli/cluster/placement.h"
+#include "cli/cluster/slot_plan.h"
 #include "cli/import/import_options.h"
 #include "cli/local/simulated_hosts.h"
 #include "cli/rebalance/slot_usage.h"
@@ -72,9 +73,17 @@ Status run_fix_placement(ClusterClient& cluster, std::span<const Endpoint> endpo
 enum class FailoverDirection : uint8_t { kToNode, kFromNode };
 
 Status run_failover(ClusterClient& cluster, std::string_view selector, FailoverDirection direction);
-// For both, `is_fenced` is the operator's confirmation that no unreachable member runs.
-Status run_recover(ClusterClient& cluster, const Endpoint& endpoint, bool is_fenced,
-                   bool skips_other_shards);
+
+struct RecoverOptions {
+  bool is_fenced = false;  // The operator's confirmation that no unreachable member runs.
+  bool drops_retained = false;
+  SlotPlanOptions plan;
+};
+
+Status run_cluster_recover(ClusterClient& cluster, const RecoverOptions& options);
+// Forces only the quorum of the shard of `endpoint`, and adds no spare.
+Status run_shard_recover(ClusterClient& cluster, const Endpoint& endpoint,
+                         const RecoverOptions& options);
 Status run_recreate(ClusterClient& cluster, std::string_view shard_selector,
                     const std::vector<Endpoint>& endpoints, const SlotSet& reserved_slots,
                     bool is_fenced);

@@ -1,15 +1,12 @@
-#include <gtest/gtest-spi.h>
-
-#include "topology/gossip_messages.h"
+#include "simulation/recovery_coordinator.h"
 #include "unit/node/paused_handoff.h"
 #include "unit/node/shard_fixture.h"
-#include "util/serialization.h"
 
 namespace slotkv::simulation {
 namespace {
 
 // The other shard has prepared the slot of `other_key`.
-class PreparedSlotSurveyTest : public ShardTest {
+class PreparedSlotRecoveryTest : public ShardTest {
  protected:
   void SetUp() override {
     ASSERT_EQ(client.run_command({"MSET", key, "sold", other_key, "sold"}), "OK");
@@ -41,19 +38,21 @@ class PreparedSlotSurveyTest : public ShardTest {
     world.run_for(5s);
     return cluster.connect_to(*Cluster::find_primary(shard));
   }
+
+  RecoveryCoordinator coordinator{cluster};
 };
 
-TEST_F(PreparedSlotSurveyTest, SoleSurvivorServesAllOtherSlots) {
+TEST_F(PreparedSlotRecoveryTest, SoleSurvivorServesAllSlots) {
   replica.kill_process();
   other_replica.kill_process();
 
   BlockingClient reader = recover_shard();
 
   EXPECT_EQ(reader.run_command({"GET", key}), "sold");
-  EXPECT_THAT(reader.run_command({"GET", other_key}), StartsWith("-CLUSTERDOWN"));
+  EXPECT_EQ(reader.run_command({"GET", other_key}), "sold");
 }
 
-TEST_F(PreparedSlotSurveyTest, RecoveredSourceServesTheSlotWithoutAnOperator) {
+TEST_F(PreparedSlotRecoveryTest, ReplicaOfARecoveredSourceServesTheSlot) {
   for (Machine* machine : {&primary, &replica, &other_replica}) {
     machine->lose_power();
   }
@@ -67,7 +66,7 @@ TEST_F(PreparedSlotSurveyTest, RecoveredSourceServesTheSlotWithoutAnOperator) {
   EXPECT_EQ(reader.run_command({"GET", other_key}), "sold");
 }
 
-using SecondLogRecoveryTest = PreparedSlotSurveyTest;
+using SecondLogRecoveryTest = PreparedSlotRecoveryTest;
 
 TEST_F(SecondLogRecoveryTest, LearnerContributesNoAbandonedHandoff) {
   Machine& learner = *shard.machines.back();
@@ -84,7 +83,6 @@ TEST_F(SecondLogRecoveryTest, LearnerContributesNoAbandonedHandoff) {
 
   BlockingClient admin = recover_shard();
 
-  admin.run_command({"CLUSTER", "SETSLOT", "2", "STABLE"});
   EXPECT_EQ(admin.run_command({"GET", other_key}), "sold");
 }
 

@@ -1,8 +1,8 @@
-#include "cli/cluster/member_survey.h"
+#include "cli/cluster/member_query.h"
 
 namespace slotkv::cli {
 
-Result<MemberSurvey> survey_members(ClusterClient& cluster, const ShardRecord& shard) {
+MemberStates query_members(ClusterClient& cluster, const ShardRecord& shard) {
   std::vector<Endpoint> endpoints;
   endpoints.reserve(shard.nodes.size());
   for (const NodeRecord& node : shard.nodes) {
@@ -13,29 +13,29 @@ Result<MemberSurvey> survey_members(ClusterClient& cluster, const ShardRecord& s
   for (size_t index = 0; index < states.size(); ++index) {
     snapshot.states.emplace(shard.nodes[index].id, std::move(states[index]));
   }
-  return survey_members(snapshot, shard);
+  return query_members(snapshot, shard);
 }
 
-Result<MemberSurvey> survey_members(const ClusterSnapshot& snapshot, const ShardRecord& shard) {
-  MemberSurvey survey;
+MemberStates query_members(const ClusterSnapshot& snapshot, const ShardRecord& shard) {
+  MemberStates members;
   for (const NodeRecord& node : shard.nodes) {
     const Result<NodeState>& state = snapshot.states.at(node.id);
     if (state && state->shard_id == shard.id && shard.find_node(state->id) != nullptr) {
-      survey.running_members.push_back(*state);
+      members.running_members.push_back(*state);
     } else if (state) {
-      survey.missing_members.push_back(
+      members.missing_members.push_back(
           format_text("{} is {}", format_address(node.address),
                       state->shard_id ? "another node" : "an empty node"));
     } else if (const auto connection = client::Connection::open(node.address.get_client_endpoint());
                !connection) {
-      survey.missing_members.push_back(connection.get_error().message);
+      members.missing_members.push_back(connection.get_error().message);
     } else {
-      return make_error(
+      members.status = make_error(
           "{} is running and may hold acknowledged writes; wait until it answers, or stop it ({})",
           format_address(node.address), state.get_error().message);
     }
   }
-  return survey;
+  return members;
 }
 
 Status check_fenced(const std::vector<std::string>& missing_members, bool is_fenced) {

@@ -11,15 +11,16 @@
 
 namespace slotkv::cli {
 
-struct MemberSurvey {
+struct MemberStates {
   std::vector<NodeState> running_members;
   std::vector<std::string> missing_members;  // Each one's address, and what was found there.
+  // An error if a member's address accepts connections but reports no state, as a process does that
+  // is loading or paused. It may hold acknowledged writes, so a repair must not discard it.
+  Status status;
 };
 
-// Both fail if a member's address accepts connections but reports no state, as a process does that
-// is loading or paused. It may hold acknowledged writes, so a repair must not discard it.
-Result<MemberSurvey> survey_members(ClusterClient& cluster, const ShardRecord& shard);
-Result<MemberSurvey> survey_members(const ClusterSnapshot& snapshot, const ShardRecord& shard);
+MemberStates query_members(ClusterClient& cluster, const ShardRecord& shard);
+MemberStates query_members(const ClusterSnapshot& snapshot, const ShardRecord& shard);
 
 // Fails, and lists the members, unless the operator has confirmed that they are stopped.
 Status check_fenced(const std::vector<std::string>& missing_members, bool is_fenced);

@@ -1,0 +1,48 @@
+# Retained keys and one recovery plan
+
+## The problem
+
+Version 0.3.0 deleted a slot's keys in the entry that decided its handoff. A forced recovery commits whatever tail its survivor
+holds, so it had to guess whether such an entry was abandoned. The guesses accumulated: an approval entry before each handoff, Raft
+truncating "uncommitted handoffs", two refusals in the CLI, a gossip survey of all shards, a verifier for disputed slots, and
+`SETSLOT NODE` serving lost slots empty. Each fix in `journal/bugs/` closed one interleaving, and three known issues still lost keys.
+Recovering nine shards took 124 s, because each `shard recover` waited 5 s for the shards that were still down.
+
+## The decision
+
+**A shard deletes a slot's keys only after another shard has committed their activation.** Any log tail can then commit, and
+ownership after a recovery is a selection among existing copies. One pure function makes that selection for all shards.
+
+| Question | Chosen | Rejected |
+|---|---|---|
+| Where retained keys live | A staging area with a marked ID. No command, scan, expiry or backup reads staging areas, and checkpoints and snapshots already copy them. One new effect moves a table in constant time | A fifth slot state: every reader of the served tables would have needed a filter, and a slot that migrates back would have collided with its retained copy |
+| What deletes them | A confirmation that says "activated" | Any confirmation: a target without the job confirms too, and so does one that a recovery has emptied |
+| The approval entry | Removed, which takes one commit out of each freeze | Keeping it: it only protected the deletion |
+| Who plans | The CLI, or the simulator | The recovered primary: that is the survey again, with one coordinator for each shard |
+| Migrations between healthy shards | They continue. The compare-and-set covers only the reassigned slots and the jobs of recovered shards | A cluster-wide pause: an interrupted command would leave it in force |
+| Rounds | Two. All shards give up slots and end jobs before any serves | One: a decision from the lost primary can still be in flight to a prepared target |
+| Epochs | Every slot of a recovered shard gets an epoch above any that a lost log can have issued | Raising only slots known to be in doubt: gossip can deliver a lost handoff later, which is why the verifier existed |
+| A retained and a prepared copy of one epoch | The retained one, which has the slot groups and import records | The prepared one |
+| `--skip-other-shards` | Raises no epoch and activates no copy, so a skipped shard that has taken a slot still wins in the map | A full plan over the shards that answer: the outdated copy would win |
+| `FLUSHALL` | Leaves retained keys | Deleting them: after an interrupted plan they can be the only copy of another shard's slot |
+
+## Costs
+
+- A recovered shard no longer resumes by itself when a missing shard returns. The operator repeats the command.
+- Copies that lose stay in memory until `--drop-retained`.
+- The overflow of a term's election number, after a million elections, now needs `cluster recover` too.
+- If the source has deleted its copy after the confirmation, and the target then loses two disks before its survivor has the
+  prepared copy, the slot is lost. That is an acknowledged write that the survivor lacks.
+
+## What failed
+
+- The first CLI polled only the members that had answered its first query. An emptied member has no identity at that time, and
+  it can win the election, so the command never saw the primary.
+- The first model had an unsafe variant that failed only by blocking, and one that contradicted its own assertion. Neither showed
+  anything about the protocol, so one was corrected and the other removed.
+- The simulator's history checker accepts no lost write, so its scenarios cannot use a survivor that lacks acknowledged entries.
+  `tests/unit/node/lagging_survivor_test.cpp` has its own oracle: a slot may be lost only if an activation was.
+
+## Measurements
+
+`python3 -m benchmarks.measure_recovery --shards N --loss hosts|disks`

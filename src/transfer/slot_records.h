@@ -1,0 +1,12 @@
+#pragma once
+
+#include "transfer/transfer_context.h"
+
+namespace slotkv {
+
+// Removes and returns the slot groups and import records of `slots`, which the shard has given up.
+SlotRecords extract_slot_records(TransferContext& context, const SlotSet& slots);
+// Adds the slot groups and import records of `slots`, which the shard has activated.
+void store_slot_records(TransferContext& context, const SlotSet& slots, const SlotRecords& records);
+
+}  // namespace slotkv

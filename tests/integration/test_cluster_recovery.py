@@ -1,0 +1,156 @@
+"""`slotkv cluster recover` restores all shards at once, and gives each slot one owner."""
+
+import pytest
+
+from harness import Shard, make_key, run_program, wait_until
+from harness.operations import assert_healthy, get_node_state, interrupt_operation, run_operation
+from harness.transfers import migrate_slots
+
+
+def run_recover(seed, *arguments, check=True):
+    command = ["slotkv", "cluster", "recover", "--seed", seed.address]
+    return run_program(*command, *arguments, check=check)
+
+
+def write_keys(cluster):
+    """Returns one key of each shard, which all of its members have stored."""
+    keys = [make_key(shard.get_slots()[0]) for shard in cluster.shards]
+    for key, shard in zip(keys, cluster.shards, strict=True):
+        cluster.execute("SET", key, "sold")
+        for node in shard.nodes:
+            node.wait_until_stored(b"sold")
+    return keys
+
+
+def kill_all_but_survivors(shards):
+    survivors = [shard.nodes[0] for shard in shards]
+    for shard in shards:
+        for node in shard.nodes[1:]:
+            node.kill()
+    for node in survivors:
+        wait_until(lambda node=node: not get_node_state(node)["has_primary"], "the quorum is lost")
+    return survivors
+
+
+def lose_two_disks(shard, survivor):
+    """Restarts the stopped `survivor` with its disk, and the other members with empty ones."""
+    for node in shard.nodes:
+        if node is not survivor:
+            node.kill()
+            node.wipe_disk()
+    for node in shard.nodes:
+        node.start()
+
+
+def get_retained_bytes(shard):
+    return int(shard.wait_for_primary().get_info("memory")["mem_retained_slots"])
+
+
+def test_spares_restore_all_shards_from_sole_survivors(start_cluster):
+    cluster = start_cluster(3, host_count=0)
+    keys = write_keys(cluster)
+    run_operation(cluster, "add-spare", *(node.address for node in cluster.start_spare_nodes(6)))
+    survivors = kill_all_but_survivors(cluster.shards)
+    terms = [get_node_state(node)["term"] for node in survivors]
+
+    assert "add --fenced" in run_operation(cluster, "recover", check=False).stderr
+    plan = run_operation(cluster, "recover", "--fenced", "--dry-run").stdout
+    assert plan.count("discards the others") == 3
+    assert [get_node_state(node)["term"] for node in survivors] == terms
+    run_operation(cluster, "recover", "--fenced")
+
+    assert [cluster.execute("SET", key, "paid", "GET") for key in keys] == ["sold"] * 3
+    assert_healthy(cluster)
+
+
+@pytest.mark.parametrize("stage", ["forced", "planned"])
+def test_interrupted_command_can_be_repeated(start_cluster, stage):
+    cluster = start_cluster(3, host_count=0)
+    keys = write_keys(cluster)
+    run_operation(cluster, "add-spare", *(node.address for node in cluster.start_spare_nodes(6)))
+    survivors = kill_all_but_survivors(cluster.shards)
+    log_text = {"forced": "recovery was forced", "planned": "committed a recovery plan"}[stage]
+
+    interrupt_operation(
+        cluster, "recover", "--fenced", condition=lambda: log_text in survivors[0].read_log()
+    )
+    run_operation(cluster, "recover", "--fenced")
+
+    assert [cluster.execute("SET", key, "paid", "GET") for key in keys] == ["sold"] * 3
+    assert_healthy(cluster)
+
+
+def test_restart_of_everything_without_one_host_loses_nothing(start_cluster):
+    cluster = start_cluster(4, host_count=4)
+    keys = write_keys(cluster)
+    missing_nodes = cluster.agents[-1].nodes
+    for node in cluster.nodes:
+        node.kill()
+    for marker_path in cluster.marker_directory.glob("*"):  # A reboot deletes them.
+        if marker_path.is_file():
+            marker_path.unlink()
+    for node in cluster.nodes:
+        if node not in missing_nodes:
+            node.start()
+
+    run_operation(cluster, "recover")
+
+    assert [cluster.execute("SET", key, "paid", "GET") for key in keys] == ["sold"] * 4
+    for node in missing_nodes:
+        node.start()
+    assert_healthy(cluster)
+
+
+def test_losing_copy_stays_until_it_is_dropped(cluster):
+    source, target = cluster.shards
+    key = write_keys(cluster)[0]
+    survivor = source.get_replicas()[0]
+    survivor.kill()
+    migrate_slots(Shard([node for node in source.nodes if node is not survivor]), target, [0])
+    cluster.execute("SET", key, "refunded")
+    lose_two_disks(source, survivor)
+
+    output = run_recover(survivor, "--fenced").stdout
+
+    assert "has taken over slots 0" in output
+    assert "retains an unserved copy of slots 0" in output
+    assert cluster.execute("GET", key) == "refunded"
+    assert get_retained_bytes(source) > 0
+    run_operation(cluster, "recover", "--drop-retained")
+    assert get_retained_bytes(source) == 0
+    assert cluster.execute("GET", key) == "refunded"
+
+
+def test_slot_without_a_copy_needs_the_operators_consent(cluster):
+    source, target = cluster.shards
+    lost_key, kept_key = write_keys(cluster)
+    survivor = target.get_replicas()[0]
+    survivor.kill()
+    migrate_slots(source, Shard([node for node in target.nodes if node is not survivor]), [0])
+    lose_two_disks(target, survivor)
+
+    result = run_recover(survivor, "--fenced", check=False)
+
+    assert "no shard has a copy of slots 0" in result.stderr
+    assert cluster.execute("GET", kept_key) == "sold"
+    run_operation(cluster, "recover", "--accept-data-loss")
+    assert cluster.execute("GET", lost_key) is None
+    assert_healthy(cluster)
+
+
+def test_paused_member_of_a_serving_shard_blocks_no_recovery(cluster):
+    key = write_keys(cluster)[1]
+    cluster.shards[0].get_replicas()[0].pause()
+    [survivor] = kill_all_but_survivors(cluster.shards[1:])
+
+    run_program("slotkv", "shard", "recover", "--node", survivor.address, "--fenced")
+
+    assert survivor.execute("GET", key) == "sold"
+
+
+def test_healthy_cluster_is_left_alone(cluster):
+    terms = [get_node_state(node)["term"] for node in cluster.nodes]
+
+    assert run_operation(cluster, "recover").stdout == "2 of 2 shards are serving.\n"
+
+    assert [get_node_state(node)["term"] for node in cluster.nodes] == terms
