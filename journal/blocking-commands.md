@@ -13,7 +13,7 @@ can roll back. And a proxy promises to hide failovers, but never resends a write
 | The node blocks the circuit like any connection | Not built. When a primary dies, the proxy cannot know whether a pop has committed. It must then either answer `UNKNOWN` to every idle worker, or resend and silently lose a job. A disconnect or `CLIENT UNBLOCK` at the proxy also races with the pop |
 | The proxy polls | Not built. It has an idle cost, and no order |
 | Request IDs, with the result in the log | Not built. It is exact, but needs a replicated table with an expiry rule, which migrates with the slot |
-| **The node only says "ready", and the proxy repeats the request** | Chosen. A sleeping waiter has provably taken nothing, so the proxy owns its deadline and moves or ends it by closing its circuit. It costs one round trip for each wake-up, which overlaps with the commit of the push |
+| **The node only says "ready", and the proxy repeats the request** | Chosen. A sleeping waiter has provably taken nothing, so the proxy owns its deadline and moves or ends it by closing its circuit. It costs a round trip for each wake-up, and the pop usually commits one batch after the push: a p99 of 0.16 ms later without syncs, and of 6.4 ms with syncs on an overloaded disk. A direct waiter needs 0.03 ms |
 
 The notice creates a window between "ready" and the pop.
 
@@ -38,3 +38,18 @@ the push and the pop share one commit.
 
 The signals and effects of an attempt that blocks again are discarded. Otherwise two `XREADGROUP` waiters on the same two
 streams could wake each other for ever by updating their consumers.
+
+## What the measurements changed
+
+- Notified waiters first stayed in their queue, and each pass counted them. Every pop signals its key, so one `RPUSH` for 10,000 proxied
+  waiters took 2,205 ms. They now leave the ordered set and keep their sequence number, and the queue counts the reservations: 101 ms,
+  beside Valkey's 116.
+- Callgrind counted `RequestRunner::run_requests` for 32,000 operations (24 `GET`, 6 `SET`, an `INCR` and a transaction in each pipeline).
+  0.3.0 needs 2,447 instructions each, and the first version 2,502. The queues were not the cause. Two more calls of the key visitor, for
+  `SORT` and `XREAD`, had stopped the inlining in `resolve_command`, and `CLIENT REPLY` had added 17. With movable keys in a function of
+  their own, it is 2,449, and 2,467 while a client is blocked.
+
+## Valkey's tests
+
+The Tcl suite of 9.1.0 ran against a node and a proxy, with its settings of encodings and `FUNCTION FLUSH` stubbed out, and without the tests
+that need `DEBUG` or `SYNC`. See the counts below.

@@ -77,6 +77,8 @@ struct KeyPositions {
   // The keys are the first half of the arguments after the STREAMS option of XREAD, which is at or
   // after `first`. If the options are invalid, the handler gets no keys and must fail.
   bool follows_streams_option = false;
+
+  bool is_movable() const { return count_index != 0 || has_store_option || follows_streams_option; }
 };
 
 // One row of the command table.

@@ -132,37 +132,44 @@ const CommandSpec* find_subcommand(const CommandNameIndex::Bucket& container,
   return {};
 }
 
-// Calls `visit_key` with each key among `arguments`, whose count the command accepts.
-template <typename Visitor>
-void visit_keys(const KeyPositions& positions, Arguments arguments, Visitor visit_key) {
-  if (positions.first == 0 ||
-      (positions.is_cursor && arguments[positions.first].find('{') == std::string_view::npos)) {
-    return;
+// Appends every `step`th of `names` to `keys`. Returns false at one that is too long.
+bool append_keys(Arguments names, size_t step, const KeyHasher& hasher,
+                 std::vector<SlotKey>& keys) {
+  for (size_t index = 0; index < names.size(); index += step) {
+    if (names[index].size() > kMaxKeyBytes) [[unlikely]] {
+      return false;
+    }
+    keys.push_back(hasher.make_key(names[index]));
   }
-  if (positions.follows_streams_option) [[unlikely]] {
-    std::ranges::for_each(find_stream_keys(arguments), visit_key);
-    return;
-  }
-  size_t first = positions.first;
-  size_t last = positions.last < 0 ? arguments.size() + positions.last : positions.last;
-  const size_t step = positions.step;
-  if (positions.count_index != 0) [[unlikely]] {
-    first = positions.count_index + size_t{1};
+  return true;
+}
+
+// The same for a command whose arguments say where its keys are. Keeping this out of
+// resolve_command lets the compiler inline all else there.
+[[gnu::noinline]] bool append_movable_keys(const KeyPositions& positions, Arguments arguments,
+                                           const KeyHasher& hasher, std::vector<SlotKey>& keys) {
+  Arguments leading_key;
+  Arguments other_keys;
+  if (positions.is_cursor) {
+    leading_key = arguments.subspan(
+        positions.first, arguments[positions.first].find('{') != std::string_view::npos ? 1 : 0);
+  } else if (positions.follows_streams_option) {
+    other_keys = find_stream_keys(arguments);
+  } else if (positions.has_store_option) {
+    leading_key = arguments.subspan(positions.first, 1);
+    other_keys = find_store_key(arguments);
+  } else {
+    other_keys = arguments.subspan(positions.count_index + size_t{1});
     const int64_t key_count = parse_int64(arguments[positions.count_index]).value_or(0);
-    if (key_count <= 0 || static_cast<size_t>(key_count) > (arguments.size() - first) / step) {
-      return;
+    if (key_count <= 0 || static_cast<size_t>(key_count) > other_keys.size() / positions.step) {
+      return true;
     }
-    last = first + (key_count - 1) * step;
-    if (positions.first < positions.count_index) {
-      visit_key(arguments[positions.first]);
-    }
+    other_keys = other_keys.first(key_count * positions.step);
+    leading_key =
+        arguments.subspan(positions.first, positions.first < positions.count_index ? 1 : 0);
   }
-  for (size_t index = first; index <= last; index += step) {
-    visit_key(arguments[index]);
-  }
-  if (positions.has_store_option) [[unlikely]] {
-    std::ranges::for_each(find_store_key(arguments), visit_key);
-  }
+  return append_keys(leading_key, 1, hasher, keys) &&
+         append_keys(other_keys, positions.step, hasher, keys);
 }
 
 Error describe_unknown_command(Arguments arguments) {
@@ -206,22 +213,22 @@ const CommandSpec* find_requested_command(Arguments arguments) {
   return find_subcommand(*bucket, arguments[1]);
 }
 
-const CommandSpec* resolve_command(Arguments arguments, const KeyHasher& hasher,
-                                   std::vector<SlotKey>& keys) {
+[[gnu::flatten]] const CommandSpec* resolve_command(Arguments arguments, const KeyHasher& hasher,
+                                                    std::vector<SlotKey>& keys) {
   const CommandSpec* command = find_requested_command(arguments);
   if (command == nullptr || !command->accepts_argument_count(arguments.size())) [[unlikely]] {
     return nullptr;
   }
+  const KeyPositions& positions = command->keys;
+  if (positions.first == 0) {
+    return command;
+  }
   const auto initial_count = std::ssize(keys);
-  bool has_oversized_key = false;
-  visit_keys(command->keys, arguments, [&](std::string_view name) {
-    if (name.size() > kMaxKeyBytes) [[unlikely]] {
-      has_oversized_key = true;
-    } else {
-      keys.push_back(hasher.make_key(name));
-    }
-  });
-  if (has_oversized_key) [[unlikely]] {
+  const size_t end = (positions.last < 0 ? arguments.size() + positions.last : positions.last) + 1;
+  if (!(positions.is_movable() || positions.is_cursor
+            ? append_movable_keys(positions, arguments, hasher, keys)
+            : append_keys(arguments.first(end).subspan(positions.first), positions.step, hasher,
+                          keys))) [[unlikely]] {
     keys.erase(keys.begin() + initial_count, keys.end());
     return nullptr;
   }

@@ -279,17 +279,18 @@ ExecutionResult RequestRunner::attempt_request(ClientConnection& connection, con
     node_.statistics.errors.record_error(output.substr(reply_offset + 1),
                                          !result.has_computed_error_code);
   }
-  if (result.wait_reason == WaitReason::kNone &&
+  if (connection.session.reply_mode != ReplyMode::kOn && result.wait_reason == WaitReason::kNone &&
       connection.session.advance_reply_mode(request.command)) [[unlikely]] {
     attempt.output.truncate_to(reply_offset);
     shared_values_.clear();
-  }
-  if (!shared_values_.empty()) [[unlikely]] {
-    connection.shared_values.append_values(shared_values_,
-                                           is_primary ? connection.output.size() : 0);
-  }
-  if (is_primary && attempt.output.size() > reply_offset) {
-    hold_reply(connection, reply_offset, result);
+  } else {
+    if (!shared_values_.empty()) [[unlikely]] {
+      connection.shared_values.append_values(shared_values_,
+                                             is_primary ? connection.output.size() : 0);
+    }
+    if (is_primary && result.wait_reason == WaitReason::kNone) {
+      hold_reply(connection, reply_offset, result);
+    }
   }
   clients_.charge_output(connection);
   if (ByteBuffer& effects = executor_.get_unlogged_notifications(); !effects.empty()) [[unlikely]] {

@@ -24,19 +24,17 @@ std::vector<std::string_view> select_names(
 }
 
 std::vector<std::string_view> list_flags(const CommandSpec& command) {
-  return select_names(
-      {{"write", command.is_write() && !command.flags.is_admin},
-       {"readonly", is_read(command)},
-       {"denyoom", command.flags.grows_memory},
-       {"admin", command.flags.is_admin},
-       {"pubsub", command.flags.is_pubsub},
-       {"noscript", !command.is_allowed_in_script()},
-       {"blocking", command.flags.is_blocking},
-       {"fast", command.flags.is_fast},
-       {"no_auth", command.flags.allows_unauthenticated},
-       {"no_multi", command.flags.forbids_transaction},
-       {"movablekeys", command.keys.has_store_option || command.keys.count_index != 0 ||
-                           command.keys.follows_streams_option}});
+  return select_names({{"write", command.is_write() && !command.flags.is_admin},
+                       {"readonly", is_read(command)},
+                       {"denyoom", command.flags.grows_memory},
+                       {"admin", command.flags.is_admin},
+                       {"pubsub", command.flags.is_pubsub},
+                       {"noscript", !command.is_allowed_in_script()},
+                       {"blocking", command.flags.is_blocking},
+                       {"fast", command.flags.is_fast},
+                       {"no_auth", command.flags.allows_unauthenticated},
+                       {"no_multi", command.flags.forbids_transaction},
+                       {"movablekeys", command.keys.is_movable()}});
 }
 
 void write_name_set(const std::vector<std::string_view>& names, std::string_view prefix,
