@@ -36,6 +36,18 @@ Checking only in the commit would fail a run halfway, or a cut-over behind its f
 The CLI sends `EXISTS` only for slots that have keys on both sides. The commit reads the rejected table of the prepared merge, so a large job without conflicts
 adds no blocking pass. A pull checks at the seal, since a prepared job cannot roll back.
 
+The checks cost about 1 s for each million keys in slots that the target has populated. Three alternating runs on a loaded machine imported a file of 1 million
+100-byte strings into two shards, without a policy:
+
+| Target | 0.3.0, s | With records and both checks, s |
+|---|---|---|
+| Empty | 3.2, 3.1, 3.5 | 1.5, 1.8, 2.5 |
+| 200,000 other keys | 2.1, 2.1, 2.5 | 3.0, 3.3, 3.6 |
+
+The first row shows no gain, only that the noise is as large as the difference. `--replace` and `--merge` skip both checks.
+
+The simulator's import sources claim their slots in half of their jobs. With the owner's check of the claim removed, 13 seeds of a run of 200 report a job that was published after another had taken its slots.
+
 ## Fingerprints stay
 
 Raw jobs promise that an ID never applies twice to a slot, for any number of IDs and without the loader stating what it expects. A bounded record cannot answer that for an ID

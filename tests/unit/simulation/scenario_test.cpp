@@ -45,12 +45,16 @@ TEST(ScenarioTest, SelectedFeaturesTakeEffect) {
 TEST(ScenarioTest, OperatorsRaceWithAutomaticRepairs) {
   for (const Feature feature : {Feature::kReplaceNode, Feature::kForcedRecovery}) {
     Coverage total;
-    for (uint64_t seed = 1; seed <= 4; ++seed) {
+    // Few seeds let the operator win, and each change of the workload selects other ones.
+    const auto has_operator_won = [&] {
+      return total.replacement_count + total.forced_recovery_count > 0;
+    };
+    for (uint64_t seed = 1; seed <= 4 || (seed <= 32 && !has_operator_won()); ++seed) {
       const ScenarioResult result = run_scenario(seed, {.required = {Feature::kRepair, feature}});
       EXPECT_EQ(result.violations, std::vector<std::string>{}) << "seed=" << seed;
       total += result.coverage;
     }
-    EXPECT_GT(total.replacement_count + total.forced_recovery_count, 0);
+    EXPECT_TRUE(has_operator_won());
   }
 }
 
