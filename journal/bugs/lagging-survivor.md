@@ -11,7 +11,7 @@ the entry at the log's middle byte, which is any entry larger than the rest toge
 
 **Cost.** Heavy writers run at the slower voter's rate, and the backlog can hold one entry more.
 
-**Still open.** Light writers are not limited, and 16 MiB take over 2 s below about 70 Mbit/s. Pacing all writes was built
+**Remaining limit.** Light writers are not limited, and 16 MiB take over 2 s below about 70 Mbit/s. Pacing all writes was built
 (1d2f48c) and removed. It allowed half a voter's rate, but at least 2 MiB/s, while that voter's backlog exceeded 0.5 s of its rate.
 
 | Load | Without pacing | With it |
@@ -35,4 +35,4 @@ So only the time of the wait can be chosen. Acknowledging from a log with a gap 
 the primary.
 
 **Tests.** `LaggingVoterCountsAsBackloggedUntilItCatchesUp`, `OneEntryBeyondTheBacklogLimitCausesNoSnapshot`, and
-`CatchUpTest`, of which `WritesThatOutranAVoterResumeSoonAfterTheOtherFails` is expected to fail.
+`CatchUpTest`. A [second attempt](../progress-deadlines.md#a-lagging-survivor) had the same result.

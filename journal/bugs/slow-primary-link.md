@@ -1,4 +1,4 @@
-# Low bandwidth at a primary stops its shard (open)
+# Low bandwidth at a primary stopped its shard
 
 **Found by** an independent tester (a model). The peer output of the primary's host was limited to 20 Mbit/s, and a client pipelined 30,000 writes of 1 KiB.
 Another client's writes failed for 18 to 27 s, where 2 s are promised. No data is lost. The tester reproduced it on the previous release too.
@@ -25,6 +25,6 @@ Neither change reaches 2 s. The first deposes a primary for a large write on a u
 **Not tried.** Stepping down after 3 s without a commit, and resetting the links to drop their queues. `PeerSender` has no reset, and an agent's links carry other shards too.
 The rule would also apply on a uniformly slow network, where no primary could then commit a large write. A full fix must first measure the bandwidth between the replicas.
 
-**Way around it.** With the primary killed 3 s after the start of the burst, the outage was under 3 s in three of three runs.
+**Fix.** A [commit window](../progress-deadlines.md#slow-links-of-a-primary) keeps the backlog out of the log. One large write remains a limit.
 
-**Tests.** `SlowLinkTest.LargeBacklogOfThePrimaryStopsWritesForAtMostTwoSeconds` is expected to fail: 16 MiB stop writes for 13 simulated seconds. With a small backlog, the same check passes.
+**Tests.** `SlowLinkTest`.

@@ -12,6 +12,8 @@ constexpr Duration kMinIdleDuration = kPressureCheckInterval / 2;
 // Extra readers share this fraction of the input limit. Each is granted at least one full read.
 constexpr size_t kExtraInputDivisor = 16;
 constexpr size_t kMinExtraInputBytes = 128 * kKiB;
+// A preferred reader that blocks another request must receive this much per kClientStallTimeout.
+constexpr size_t kMinReaderProgressBytes = 512 * kKiB;
 
 // A proxy keeps a complete request in the input until its reply.
 bool awaits_input(const ClientConnection& connection) {
@@ -112,7 +114,7 @@ void ClientMemoryLimiter::relieve_input_pressure() {
       std::exchange(preferred_reader_id_, id) != id) {
     turn_start_time_ = now_;
   }
-  select_extra_readers(largest_first);
+  enforce_min_input_rate(select_extra_readers(largest_first));
   checked_input_bytes_ = input_bytes_;
   next_reader_ids_.clear();
   if (preferred_reader_id_ && has_input_pressure() && now_ >= stall_search_deadline_) {
@@ -205,7 +207,7 @@ ClientId ClientMemoryLimiter::select_reader(
 
 // While the preferred reader's sender is slow, other requests proceed if the rest that they
 // have announced fits into a fixed share of the limit. Those that have waited longest go first.
-void ClientMemoryLimiter::select_extra_readers(std::vector<ClientConnection*> connections) {
+bool ClientMemoryLimiter::select_extra_readers(std::vector<ClientConnection*> connections) {
   const auto count_missing_bytes = [](const ClientConnection& connection) {
     return std::max(
         subtract_saturating(connection.parser.get_announced_bytes(), connection.input.size()),
@@ -224,22 +226,45 @@ void ClientMemoryLimiter::select_extra_readers(std::vector<ClientConnection*> co
   const auto reader = connections_.find(preferred_reader_id_);
   if (!has_input_pressure() || now_ < stall_search_deadline_ || reader == connections_.end() ||
       now_ - turn_start_time_ < kClientStallTimeout || control_.has_unread_input(*reader->second)) {
-    return;
+    return false;
   }
   free_bytes = std::min(free_bytes,
                         subtract_saturating(limits_.max_input_bytes,
                                             input_bytes_ + count_missing_bytes(*reader->second)) /
                             2);
   std::ranges::sort(connections, {}, &ClientConnection::last_input_time);
+  const size_t share_bytes = free_bytes;
+  bool has_blocked_request = false;
   for (const ClientConnection* connection : connections) {
+    if (!awaits_input(*connection) || !control_.has_unread_input(*connection)) {
+      continue;
+    }
     const size_t missing_bytes = count_missing_bytes(*connection);
-    if (missing_bytes <= free_bytes && awaits_input(*connection) &&
-        control_.has_unread_input(*connection)) {
+    has_blocked_request |= missing_bytes > share_bytes;
+    if (missing_bytes <= free_bytes) {
       const uint64_t offset = connection->input_offset + connection->input.size();
       extra_inputs_.try_emplace(connection->session.id, ExtraInput{offset})
           .first->second.end_offset = offset + missing_bytes;
       free_bytes -= missing_bytes;
     }
+  }
+  return has_blocked_request;
+}
+
+void ClientMemoryLimiter::enforce_min_input_rate(bool blocks_request) {
+  const auto found = connections_.find(preferred_reader_id_);
+  if (found == connections_.end()) {
+    return;
+  }
+  ClientConnection& reader = *found->second;
+  const uint64_t offset = reader.input_offset + reader.input.size();
+  if (reader_progress_time_ < turn_start_time_ ||
+      offset >= reader_progress_offset_ + kMinReaderProgressBytes) {
+    reader_progress_time_ = now_;
+    reader_progress_offset_ = offset;
+  } else if (blocks_request && now_ - reader_progress_time_ >= kClientStallTimeout) {
+    stall_search_deadline_ = now_ + kClientStallTimeout;
+    evict_connection(reader, "input");
   }
 }
 

@@ -100,7 +100,10 @@ class ClientMemoryLimiter {
   bool is_sender_idle(const ClientConnection& connection, Duration duration) const;
   void evict_stalled_connections(std::span<ClientConnection* const> largest_first);
   ClientId select_reader(std::span<ClientConnection* const> largest_first) const;
-  void select_extra_readers(std::vector<ClientConnection*> connections);
+  // Returns whether a request has to wait for the preferred reader, since it exceeds the share.
+  bool select_extra_readers(std::vector<ClientConnection*> connections);
+  // Closes the preferred reader if `blocks_request` and its sender is below the minimum rate.
+  void enforce_min_input_rate(bool blocks_request);
   bool is_extra_reader(const ClientConnection& connection) const;
   void relieve_output_pressure();
   void evict_connection(ClientConnection& connection, std::string_view buffer_kind);
@@ -117,6 +120,9 @@ class ClientMemoryLimiter {
   // Under input pressure, the one connection that may continue to receive a large request.
   ClientId preferred_reader_id_;
   MonotonicTime turn_start_time_;
+  // When that reader was last seen at the minimum rate, and its input offset then.
+  MonotonicTime reader_progress_time_;
+  uint64_t reader_progress_offset_ = 0;
   std::vector<ClientId> next_reader_ids_;  // As of the last check. Taken from the back.
   size_t checked_input_bytes_ = 0;         // `input_bytes_` after the last check.
   std::map<ClientId, ExtraInput> extra_inputs_;

@@ -24,10 +24,11 @@ class WaitQueue {
             .retry_term = wait.retry_term};
   }
   void park_connection(ClientConnection& connection, WaitReason reason, uint64_t end_offset);
-  static void finish_request(ClientConnection& connection, uint64_t end_offset, bool is_refused) {
+  static void finish_request(ClientConnection& connection, uint64_t end_offset,
+                             bool shares_timeout) {
     RequestWait& wait = connection.wait;
-    // The requests behind one that waited in vain have waited too, and get no timeout of their own.
-    if (is_refused && end_offset == wait.timed_offset && !wait.is_timeout_shared) {
+    // The requests behind a refused or throttled one have waited too, and get no new timeout.
+    if (shares_timeout && end_offset == wait.timed_offset && !wait.is_timeout_shared) {
       wait.timed_offset = connection.input_offset + connection.input.size();
       wait.is_timeout_shared = true;
     }

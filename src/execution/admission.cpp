@@ -219,6 +219,13 @@ bool needs_recovery_plan(const AdmissionState& state, const AdmissionRequirement
          !requirements.changes_membership && !(requirements.is_write && state.has_single_voter);
 }
 
+bool needs_throttled_slot(const AdmissionState& state, const AdmissionRequirements& requirements) {
+  const SlotSet& slots = state.transfers.get_throttled_slots();
+  return !slots.is_empty() && std::ranges::any_of(requirements.keys, [&](const SlotKey& key) {
+    return slots.contains(key.get_slot());
+  });
+}
+
 Admission admit_write(const AdmissionState& state, const AdmissionRequirements& requirements) {
   if (state.has_single_voter && !requirements.changes_membership) [[unlikely]] {
     return refuse_request("NOREPLICAS Not enough good replicas to write.");
@@ -298,6 +305,10 @@ Admission admit_request(const AdmissionState& state, const AdmissionRequirements
     if (Admission admission = admit_flush(state, progress); !admission.is_granted()) {
       return admission;
     }
+  }
+  if (requirements.is_write && needs_throttled_slot(state, requirements) &&
+      progress.waited < state.settings.slot_move_timeout) [[unlikely]] {
+    return {WaitReason::kRouting};
   }
   if (migrating_slot && (requirements.is_write || requirements.is_transaction)) [[unlikely]] {
     return route_migrating_slot(state, *migrating_slot, progress);

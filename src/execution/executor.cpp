@@ -136,7 +136,8 @@ void Executor::begin_batch() {
   writer_.reset();
   if (admission_state_.role == ServingRole::kPrimary) {
     writer_.emplace(keyspace_, shard_time_).set_work_limiter(&work_limiter_);
-    admission_state_.has_proposal_capacity = log.has_proposal_capacity();
+    max_batch_effect_bytes_ = log.get_proposal_capacity();
+    admission_state_.has_proposal_capacity = max_batch_effect_bytes_ > 0;
     admission_state_.has_single_voter = log.has_single_voter();
     admission_state_.memory = {keyspace_, log.get_shard_memory_limits(),
                                node_.transfers.get_reserved_serving_bytes()};
@@ -455,8 +456,7 @@ ExecutionResult Executor::execute_unit(Unit& unit, Attempt& attempt) {
     result.reply_kind = !has_written                  ? ReplyKind::kRead
                         : attempt.progress.retry_term ? ReplyKind::kMultiBatchWrite
                                                       : ReplyKind::kWrite;
-    admission_state_.has_proposal_capacity &=
-        effect_bytes < node_.settings.replication.max_uncommitted_bytes;
+    admission_state_.has_proposal_capacity &= effect_bytes < max_batch_effect_bytes_;
   }
   return result;
 }

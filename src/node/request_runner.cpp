@@ -239,7 +239,8 @@ void RequestRunner::run_request(ClientConnection& connection, const Request& req
   }
   ++node_.statistics.request_count;
   connection.lockstep.record_request();
-  WaitQueue::finish_request(connection, end_offset, result.is_refused);
+  WaitQueue::finish_request(connection, end_offset,
+                            result.is_refused || !node_.transfers.get_throttled_slots().is_empty());
   connection.input.consume_front(request_bytes);
   connection.input_offset = end_offset;
 }

@@ -30,7 +30,9 @@ RaftLeader::RaftLeader(const ReplicationConfig& config, const ObserverClock& clo
       health_(health),
       heartbeat_time_(clock_.get_time() + config_.heartbeat_interval),
       first_index_(log_.get_last().index + 1),
-      status_{.last_round = last_round} {
+      status_{.last_round = last_round},
+      commit_window_(clock_.get_time(),
+                     log_.get_entries().get_end_offset(log_.get_commit().index)) {
   disk_health_.begin_term();
   shard_clock_.advance_to(log_.get_last_time());
   shard_clock_.begin_leading();
@@ -120,7 +122,19 @@ bool RaftLeader::is_behind_quorum() const {
   return compute_remote_quorum_index() > log_.get_writer().get_durable_index();
 }
 
+uint64_t RaftLeader::count_uncommitted_bytes() const {
+  return log_.get_entries().count_bytes(log_.get_commit().index, log_.get_last().index);
+}
+
+uint64_t RaftLeader::get_proposal_capacity() const {
+  return subtract_saturating(std::min(commit_window_.get_limit(), config_.max_uncommitted_bytes),
+                             count_uncommitted_bytes());
+}
+
 bool RaftLeader::has_backlogged_member() const {
+  if (count_uncommitted_bytes() >= commit_window_.get_heavy_writer_limit()) {
+    return true;
+  }
   return std::ranges::any_of(replicators_, [this](const Replicator& replicator) {
     // After another voter's failure, every commit would wait until this one has caught up.
     if (replicator.is_lagging() &&
@@ -380,6 +394,9 @@ Status RaftLeader::request_leadership_transfer(NodeId successor_id) {
 
 void RaftLeader::record_log_progress() {
   disk_health_.record_progress(log_.get_last().index.value, log_.get_commit().index.value);
+  commit_window_.record_progress(clock_.get_time(),
+                                 log_.get_entries().get_end_offset(log_.get_commit().index),
+                                 log_.get_commit().index < log_.get_last().index);
 }
 
 // Another member must have written what this node could not. Otherwise its disk is no better.

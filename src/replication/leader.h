@@ -8,6 +8,7 @@
 
 #include "health/disk_health_monitor.h"
 #include "health/observer_clock.h"
+#include "replication/commit_window.h"
 #include "replication/health_exchange.h"
 #include "replication/local_log.h"
 #include "replication/replication_config.h"
@@ -42,6 +43,8 @@ class RaftLeader {
   bool is_behind_quorum() const;
   bool has_lagging_member() const;
   bool has_backlogged_member() const;
+  // The bytes that may be proposed before further entries have to commit.
+  uint64_t get_proposal_capacity() const;
   bool is_waiting_for_snapshot() const;
 
   QuorumRound request_round();
@@ -105,6 +108,7 @@ class RaftLeader {
   std::vector<SuccessorCandidate> list_successor_candidates() const;
   // Returns the last index that is durable on a quorum without this node.
   LogIndex compute_remote_quorum_index() const;
+  uint64_t count_uncommitted_bytes() const;
   void record_log_progress();
   bool has_failed_disk() const;
   bool must_leave_at_once() const;
@@ -129,6 +133,7 @@ class RaftLeader {
   LogIndex first_index_;
   LogIndex recorded_commit_index_;  // The commit index in the last empty entry.
   LeaderStatus status_;
+  CommitWindow commit_window_;
   bool is_waiting_for_clocks_ = false;
   std::optional<MonotonicTime> clock_wait_start_time_;  // Set while the time is unconfirmed.
   // The latest request of each member that arrived in that interval.

@@ -145,11 +145,13 @@ void ReplicatedLog::collect_disk_problems(std::vector<HealthProblem>& problems) 
 
 bool ReplicatedLog::is_disk_healthy() const { return node_->get_disk_health().is_healthy(); }
 
-bool ReplicatedLog::has_proposal_capacity() const {
-  const LocalLog& log = node_->get_log();
-  return is_time_confirmed() && !are_proposals_paused_ &&
-         log.get_entries().count_bytes(log.get_commit().index, log.get_last().index) <
-             node_->get_config().max_uncommitted_bytes;
+uint64_t ReplicatedLog::get_proposal_capacity() const {
+  if (!is_time_confirmed() || are_proposals_paused_) {
+    return 0;
+  }
+  const RaftLeader* leader = node_->find_leader();
+  return leader != nullptr ? leader->get_proposal_capacity()
+                           : node_->get_config().max_uncommitted_bytes;
 }
 
 bool ReplicatedLog::has_backlogged_member() const {

@@ -83,9 +83,11 @@ class ReplicatedLog : public StoredStateLoader {
 
   // Requests of a kPrimary.
 
-  // False at max_uncommitted_bytes, during a pause, and unless is_time_confirmed. The caller then
-  // stops executing writes.
-  bool has_proposal_capacity() const;
+  // False at the CommitWindow's limit, during a pause, and unless is_time_confirmed. The caller
+  // then stops executing writes.
+  bool has_proposal_capacity() const { return get_proposal_capacity() > 0; }
+  // The size from which an entry exhausts that capacity.
+  uint64_t get_proposal_capacity() const;
   bool are_proposals_paused() const { return are_proposals_paused_; }
   void set_proposals_paused(bool is_paused) { are_proposals_paused_ = is_paused; }
   // Whether a working member is far behind. Bulk writes should then slow down: if the faster

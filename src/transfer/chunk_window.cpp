@@ -1,5 +1,7 @@
 #include "transfer/chunk_window.h"
 
+#include <algorithm>
+
 namespace slotkv {
 
 void ChunkWindow::append_chunk(ByteBuffer effects, std::optional<uint64_t> sealed_key_count) {
@@ -19,9 +21,12 @@ void ChunkWindow::acknowledge_chunks(uint64_t chunk_count) {
   }
 }
 
-std::vector<MigrationChunk> ChunkWindow::list_chunks(uint64_t first_sequence) const {
+std::vector<MigrationChunk> ChunkWindow::list_chunks(uint64_t first_sequence,
+                                                     size_t max_bytes) const {
   std::vector<MigrationChunk> chunks;
-  for (size_t index = first_sequence - acknowledged_count_; index < chunks_.size(); ++index) {
+  for (size_t index = first_sequence - acknowledged_count_; index < chunks_.size() && max_bytes > 0;
+       ++index) {
+    max_bytes -= std::min(max_bytes, chunks_[index].effects.size());
     chunks.push_back({chunks_[index].effects.get_view(), chunks_[index].seal});
   }
   return chunks;

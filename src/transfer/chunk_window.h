@@ -20,7 +20,9 @@ class ChunkWindow {
   // Drops the chunks before `chunk_count`, which must not exceed get_sent_count.
   void acknowledge_chunks(uint64_t chunk_count);
   // Returns views of the chunks from the unacknowledged `first_sequence` on.
-  std::vector<MigrationChunk> list_chunks(uint64_t first_sequence) const;
+  // Ends with the chunk that reaches `max_bytes`.
+  std::vector<MigrationChunk> list_chunks(uint64_t first_sequence,
+                                          size_t max_bytes = SIZE_MAX) const;
 
  private:
   struct StoredChunk {

@@ -212,6 +212,14 @@ void MigrationSource::run_undecided_timers(const OutgoingMigration& job) {
   if (context_.poll_deadline(session.last_contact_time + timeout)) {
     return decide_job(job, MigrationOutcome::kFailed, describe_timeout(context_, job));
   }
+  if (session.has_missed_backlog_deadline) {
+    return decide_job(
+        job, MigrationOutcome::kFailed,
+        format_text(
+            "throttled writes to the slots outran the copy for {} ms, with pending_bytes={}: "
+            "pause their clients, or raise the target's import-budget",
+            timeout / 1ms, get_pending_bytes(job)));
+  }
   if (session.is_target_prepared && !is_handoff_paused(job)) {
     return hand_off_slots(job);
   }
@@ -316,6 +324,7 @@ void MigrationSource::handle_acknowledgement(const OutgoingMigration& job,
   const bool has_advanced = progress.chunk_count > window.get_acknowledged_count();
   session.last_contact_time = now;
   session.is_target_busy = progress.is_target_busy;
+  session.target_window_bytes = progress.max_window_bytes;
   session.target_bytes_per_second =
       progress.max_bytes_per_second == 0 ? kUnlimitedRate : progress.max_bytes_per_second;
   session.is_accepted |= progress.state >= TargetState::kReceiving;

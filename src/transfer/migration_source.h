@@ -4,6 +4,7 @@
 #include <memory>
 
 #include "storage/effects/slot_copier.h"
+#include "transfer/backlog_monitor.h"
 #include "transfer/chunk_window.h"
 #include "transfer/retry_timer.h"
 
@@ -32,6 +33,8 @@ class MigrationSource {
 
   // The data that is read or forwarded, but not acknowledged.
   uint64_t get_pending_bytes(const OutgoingMigration& job) const;
+  // The slots whose writers outrun the copy to a responsive target.
+  SlotSet list_throttled_slots() const;
   // See TransferConfig::paused_handoff_slots.
   bool is_handoff_paused(const OutgoingMigration& job) const;
 
@@ -58,6 +61,9 @@ class MigrationSource {
     uint64_t target_bytes_per_second = kUnlimitedRate;
     std::unique_ptr<SlotCopier> copier;
     ChunkWindow window;
+    uint64_t target_window_bytes = 0;  // See MigrationProgress::max_window_bytes.
+    BacklogMonitor backlog_monitor;
+    bool has_missed_backlog_deadline = false;
     // Once this many chunks are acknowledged, the target is at most one round trip behind.
     std::optional<uint64_t> catch_up_chunk_count;
     MonotonicTime freeze_deadline;  // Ends kFrozen.

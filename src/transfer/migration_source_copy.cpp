@@ -10,11 +10,15 @@ namespace {
 constexpr size_t kMaxBacklogBytes = 2 * kMaxValueBytes;
 // One full chunk of backlog restores half of the default window.
 constexpr size_t kWindowBytesPerBacklogByte = 8;
-// A backlog adds up to this many windows. The total is half of what the target queues.
+// A backlog adds up to this many windows.
 constexpr size_t kMaxExcessWindowCount = 3;
 // A target delays its acknowledgements while one of its members lags.
 constexpr Duration kTargetStallTimeout = 2s;
 constexpr unsigned kMaxFreezeTimeoutDoublings = 6;
+// After so many, the cause is a target that lags behind the writes rather than one pause of it.
+constexpr unsigned kFreezeTimeoutsUntilThrottling = 2;
+// A slow target then acknowledges often enough for the BacklogMonitor.
+constexpr size_t kMinChunksPerWindow = 8;
 
 // Each handoff can carry all of the shard's import fingerprints, so many of those allow few at
 // once.
@@ -74,6 +78,19 @@ uint64_t MigrationSource::get_pending_bytes(const OutgoingMigration& job) const 
   return session.window.get_unacknowledged_bytes() + session.copier->get_backlog_bytes();
 }
 
+SlotSet MigrationSource::list_throttled_slots() const {
+  const MonotonicTime now = context_.environment.now;
+  SlotSet slots;
+  for (const auto& [number, session] : sessions_) {
+    if ((session.backlog_monitor.is_throttling(now) ||
+         session.freeze_timeout_count >= kFreezeTimeoutsUntilThrottling) &&
+        now < session.last_contact_time + kTargetStallTimeout) {
+      slots.insert_set(context_.jobs.outgoing.find_by_number(number)->slots);
+    }
+  }
+  return slots;
+}
+
 void MigrationSource::send_chunks() {
   // The jobs for one target share a window, which bounds the queue ahead of a sealed chunk.
   std::map<ShardId, size_t> window_bytes_by_target;
@@ -98,13 +115,15 @@ void MigrationSource::send_chunks() {
     // writes.
     const TransferPacer& pacer = context_.pacer;
     const size_t backlog_bytes = session->copier ? count_unpaced_bytes(*session->copier) : 0;
-    // Many light writers can outrun both limits together, and nothing makes those wait.
+    // Many light writers can outrun both limits together, and should not be throttled for that.
     const size_t forwarded_bytes = session->copier ? session->copier->get_backlog_bytes() : 0;
     const size_t excess_bytes =
         forwarded_bytes < max_sent_bytes
             ? 0
             : std::min(forwarded_bytes, kMaxExcessWindowCount * context_.config.max_window_bytes);
-    if (window_bytes >= std::min(context_.config.max_window_bytes + excess_bytes,
+    const size_t previous_bytes = session->window.get_unacknowledged_bytes();
+    if (previous_bytes >= session->target_window_bytes ||
+        window_bytes >= std::min(context_.config.max_window_bytes + excess_bytes,
                                  pacer.get_window_bytes(session->is_target_busy) +
                                      kWindowBytesPerBacklogByte * backlog_bytes)) {
       continue;
@@ -120,14 +139,16 @@ void MigrationSource::send_chunks() {
       context_.request_wakeup(*time);
       continue;
     }
-    const size_t previous_bytes = session->window.get_unacknowledged_bytes();
     const size_t paced_bytes =
         backlog_bytes + std::min(pacer.get_iteration_bytes(session->is_target_busy),
                                  RateLimiter::compute_burst_bytes(
                                      bytes_per_second, context_.environment.host.tick_duration));
     const size_t max_chunk_bytes =
         max_sent_bytes - sent_bytes + std::min(excess_bytes, context_.config.max_window_bytes);
-    if (send_next_chunk(*job, *session, std::min(paced_bytes, max_chunk_bytes),
+    const size_t max_buffered_bytes = std::min(session->target_window_bytes - previous_bytes,
+                                               session->target_window_bytes / kMinChunksPerWindow);
+    if (send_next_chunk(*job, *session,
+                        std::min({paced_bytes, max_chunk_bytes, max_buffered_bytes}),
                         handoffs.admits_handoff(job->peer_shard_id))) {
       handoffs.add_frozen_job();
       sealed_jobs.push_back(job);
@@ -153,6 +174,9 @@ bool MigrationSource::send_next_chunk(const OutgoingMigration& job, Session& ses
   }
   ByteBuffer effects;
   session.copier->read_chunk(target_bytes, effects);
+  session.has_missed_backlog_deadline |= !session.backlog_monitor.record_chunk(
+      context_.environment.now, session.copier->get_backlog_bytes(),
+      context_.config.migration_timeout);
 
   const ChunkWindow& window = session.window;
   std::optional<uint64_t> sealed_key_count;
@@ -192,9 +216,10 @@ void MigrationSource::send_new_chunk(const OutgoingMigration& job, Session& sess
 
 void MigrationSource::send_data(const OutgoingMigration& job, const Session& session,
                                 uint64_t first_sequence) {
-  context_.messenger.send_to_primary(job.peer_shard_id,
-                                     MigrationData{job.id, job.attempt, first_sequence,
-                                                   session.window.list_chunks(first_sequence)});
+  context_.messenger.send_to_primary(
+      job.peer_shard_id,
+      MigrationData{job.id, job.attempt, first_sequence,
+                    session.window.list_chunks(first_sequence, session.target_window_bytes)});
 }
 
 void MigrationSource::freeze_slots(const OutgoingMigration& job) {

@@ -23,7 +23,8 @@ MigrationProgress make_progress(const TransferContext& context, const IncomingMi
           job.chunk_count,
           has_missing_chunks,
           context.pacer.is_busy() || context.environment.has_lagging_member,
-          bytes_per_second == kUnlimitedRate ? 0 : bytes_per_second};
+          bytes_per_second == kUnlimitedRate ? 0 : bytes_per_second,
+          context.budget.get_window_share()};
 }
 
 PullRequest make_pull_request(const IncomingMigration& job, const ImportJob& import_job) {
@@ -125,7 +126,7 @@ void MigrationTarget::handle_message(const TransferSender& sender, const Migrati
   if (offer.attempt > job->attempt) {
     // The source has committed the new attempt, so it will never hand off an earlier one.
     stager_.drop_staging(*job);
-    get_session(*job).deferred_chunks.clear();
+    get_session(*job).deferred_chunks = {};
     update_job(*job, [&](IncomingMigration& record) {
       record.state = TargetState::kQueued;
       record.attempt = offer.attempt;
@@ -136,7 +137,8 @@ void MigrationTarget::handle_message(const TransferSender& sender, const Migrati
     update_job(*job, [&](IncomingMigration& record) { record.offered_bytes = offer.memory_bytes; });
   }
   renew_lease(*job);
-  const uint64_t received_count = job->chunk_count + get_session(*job).deferred_chunks.size();
+  const uint64_t received_count =
+      job->chunk_count + get_session(*job).deferred_chunks.count_chunks();
   context_.messenger.send_to_primary(
       sender.shard_id, make_progress(context_, *job, offer.chunk_count > received_count));
 }
@@ -242,11 +244,11 @@ Status MigrationTarget::check_capacity(const IncomingMigration& job) const {
 void MigrationTarget::handle_message(const TransferSender& sender, const MigrationData& data) {
   const IncomingMigration* job = context_.jobs.incoming.find_by_id(data.id);
   if (!job || job->state < TargetState::kReceiving || data.attempt != job->attempt ||
-      data.first_sequence > job->chunk_count + get_session(*job).deferred_chunks.size()) {
+      data.first_sequence > job->chunk_count + get_session(*job).deferred_chunks.count_chunks()) {
     return;
   }
-  std::deque<DeferredChunk>& deferred_chunks = get_session(*job).deferred_chunks;
-  for (size_t index = job->chunk_count + deferred_chunks.size() - data.first_sequence;
+  DeferredChunks& deferred_chunks = get_session(*job).deferred_chunks;
+  for (size_t index = job->chunk_count + deferred_chunks.count_chunks() - data.first_sequence;
        index < data.chunks.size(); ++index) {
     if (job->state == TargetState::kPrepared) {
       // A chunk after a seal shows that the source has committed to resuming writes.
@@ -257,7 +259,7 @@ void MigrationTarget::handle_message(const TransferSender& sender, const Migrati
     }
     const MigrationChunk& chunk = data.chunks[index];
     const Result<ChunkOutcome> outcome =
-        deferred_chunks.empty() ? stage_chunk(*job, chunk) : ChunkOutcome::kAwaitsCommit;
+        deferred_chunks.is_empty() ? stage_chunk(*job, chunk) : ChunkOutcome::kAwaitsCommit;
     if (!outcome) {
       return abort_job(*job, outcome.get_error().message);
     }
@@ -265,7 +267,7 @@ void MigrationTarget::handle_message(const TransferSender& sender, const Migrati
       break;
     }
     if (*outcome == ChunkOutcome::kAwaitsCommit) {
-      deferred_chunks.push_back({std::string(chunk.effects), chunk.seal});
+      deferred_chunks.append_chunk(chunk);
     }
   }
   renew_lease(*job);
@@ -278,13 +280,34 @@ void MigrationTarget::handle_message(const TransferSender& sender, const Migrati
   }
 }
 
+uint64_t MigrationTarget::count_deferred_bytes() const {
+  uint64_t byte_count = 0;
+  for (const auto& [number, session] : sessions_) {
+    byte_count += session.deferred_chunks.get_memory_bytes();
+  }
+  return byte_count;
+}
+
+void MigrationTarget::trim_deferred_chunks() {
+  const uint64_t max_bytes = subtract_saturating(context_.budget.get_message_limit(),
+                                                 uint64_t{context_.messenger.get_queued_bytes()});
+  uint64_t byte_count = count_deferred_bytes();
+  for (auto& [number, session] : sessions_ | std::views::reverse) {
+    DeferredChunks& chunks = session.deferred_chunks;
+    while (byte_count > max_bytes && !chunks.is_empty() &&
+           (chunks.count_chunks() > 1 || byte_count > chunks.get_memory_bytes())) {
+      byte_count -= chunks.get_memory_bytes();
+      chunks.drop_last();
+      byte_count += chunks.get_memory_bytes();
+    }
+  }
+}
+
 Status MigrationTarget::stage_deferred_chunks(const IncomingMigration& job) {
   Session& session = get_session(job);
-  std::deque<DeferredChunk>& chunks = session.deferred_chunks;
-  while (!chunks.empty()) {
-    // A later chunk has revoked the seal.
-    const std::optional<ChunkSeal> seal = chunks.size() == 1 ? chunks.front().seal : std::nullopt;
-    const Result<ChunkOutcome> outcome = stage_chunk(job, {chunks.front().effects, seal});
+  DeferredChunks& chunks = session.deferred_chunks;
+  while (!chunks.is_empty()) {
+    const Result<ChunkOutcome> outcome = stage_chunk(job, chunks.get_first());
     if (!outcome) {
       return outcome.get_error();
     }
@@ -293,10 +316,10 @@ Status MigrationTarget::stage_deferred_chunks(const IncomingMigration& job) {
       break;
     }
     if (*outcome == ChunkOutcome::kAwaitsMemory) {
-      chunks.clear();
+      chunks = {};
       break;
     }
-    chunks.pop_front();
+    chunks.drop_first();
     session.is_acknowledgement_delayed = job.state != TargetState::kPrepared;
     if (!session.is_acknowledgement_delayed) {
       context_.messenger.send_to_primary(job.peer_shard_id, make_progress(context_, job));

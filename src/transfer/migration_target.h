@@ -1,9 +1,9 @@
 #pragma once
 
-#include <deque>
 #include <map>
 
 #include "transfer/chunk_stager.h"
+#include "transfer/deferred_chunks.h"
 #include "transfer/publication_preparer.h"
 #include "transfer/retry_timer.h"
 
@@ -38,6 +38,10 @@ class MigrationTarget {
     stager_.reset_batches();
   }
   void run_timers();
+  uint64_t count_deferred_bytes() const;
+  // Drops deferred chunks until they and the queued messages fit into the budget's message limit.
+  // A single chunk stays, since one element can exceed that limit.
+  void trim_deferred_chunks();
   // Starts queued migrations, oldest first, while the budget has space for them. One that a
   // committing import awaits has that import's age. Returns kPending if one of them waits for a
   // preparation instead.
@@ -56,10 +60,6 @@ class MigrationTarget {
     kAwaitsCommit,  // A part of the chunk may be staged.
     kAwaitsMemory,  // Nothing was staged. The source sends the chunk again.
   };
-  struct DeferredChunk {
-    std::string effects;
-    std::optional<ChunkSeal> seal;
-  };
   struct Session {
     MonotonicTime last_contact_time;
     TransferRetryTimer retry_timer;
@@ -67,8 +67,7 @@ class MigrationTarget {
     std::optional<UnixTime> handoff_time;  // Present once the source has handed the slots off.
     SlotRecords slot_records;              // Of that handoff.
     ImportReasonCode import_reason_code = ImportReasonCode::kOther;  // For a pull that fails.
-    // The job's next chunks, which wait for a commit. The source's window bounds them.
-    std::deque<DeferredChunk> deferred_chunks;
+    DeferredChunks deferred_chunks;
   };
 
   Session& get_session(const IncomingMigration& job);

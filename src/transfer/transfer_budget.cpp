@@ -21,6 +21,19 @@ void TransferBudget::recompute_reservations() {
   }
 }
 
+uint64_t TransferBudget::get_source_buffer_bytes() const {
+  return jobs_.imports.is_empty() ? 0
+                                  : std::min(environment_.source_buffer_bytes, get_buffer_limit());
+}
+
+// A window gets half of its share, because a seal or a retransmission repeats its chunks.
+uint64_t TransferBudget::get_window_share() const {
+  constexpr uint64_t kMinWindowBytes = 8 * kKiB;
+  const uint64_t job_count =
+      std::ranges::count_if(jobs_.incoming.get_records(), &IncomingMigration::has_reservation);
+  return std::max(get_message_limit() / 2 / std::max<uint64_t>(job_count, 1), kMinWindowBytes);
+}
+
 uint64_t TransferBudget::get_allocated_bytes() const {
   const MemoryUsage usage = keyspace_.get_memory_usage();
   return usage.staged_bytes + usage.dropped_staged_bytes + record_bytes_;

@@ -32,6 +32,12 @@ class TransferBudget {
   uint64_t get_buffer_limit() const {
     return environment_.memory_limits.import_budget_bytes - get_staging_limit();
   }
+  // The part of the buffer limit that the input of import sources occupies.
+  uint64_t get_source_buffer_bytes() const;
+  // The rest, for queued messages and deferred chunks. Those yield, because they are sent again.
+  uint64_t get_message_limit() const { return get_buffer_limit() - get_source_buffer_bytes(); }
+  // Divides the message limit among the running incoming migrations.
+  uint64_t get_window_share() const;
   uint64_t get_staging_limit() const { return environment_.memory_limits.get_staging_bytes(); }
   // The memory that transfers occupy now.
   uint64_t get_allocated_bytes() const;

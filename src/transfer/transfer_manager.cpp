@@ -58,7 +58,8 @@ TransferManager::~TransferManager() = default;
 
 void TransferManager::handle_message(const Endpoint& sender, std::string_view message) {
   TransferContext& context = components_->context;
-  context.messenger.receive_message(sender, message);
+  context.messenger.receive_message(sender, message, context.budget.get_message_limit(),
+                                    components_->target.count_deferred_bytes());
   if (context.messenger.has_queued_messages()) {
     context.request_wakeup(context.environment.now);
   }
@@ -91,6 +92,8 @@ void TransferManager::begin_batch(const TransferEnvironment& environment) {
     context.request_wakeup(environment.now);
   }
   context.environment = environment;
+  target.trim_deferred_chunks();
+  throttled_slots_ = source.list_throttled_slots();
   context.pacer.measure_load(environment.now, environment.client_request_count);
   context.budget.recompute_reservations();
   // A replica can apply a rollback and the next job's data faster than it frees in the background.
@@ -179,7 +182,8 @@ void TransferManager::process_messages() {
     // More messages may remain, and an acknowledgement lets the next iteration send more.
     context.request_wakeup(context.environment.now +
                            (bytes_per_second == kUnlimitedRate ? Duration{} : kNextTickDelay));
-    const std::optional<TransferMessage> message = messenger.dequeue_message();
+    std::string bytes;
+    const std::optional<TransferMessage> message = messenger.dequeue_message(bytes);
     if (!message) {
       continue;
     }
@@ -259,12 +263,10 @@ ImportGauges TransferManager::get_import_gauges() const {
       migrating_slot_count += job.slots.count_slots();
     }
   }
-  // Input beyond the budget's share counts toward the limits of the client and peer buffers.
-  const uint64_t queued_bytes = jobs.incoming.is_empty() ? 0 : context.messenger.get_queued_bytes();
-  const uint64_t source_bytes =
-      jobs.imports.is_empty() ? 0 : context.environment.source_buffer_bytes;
+  // Source input beyond the budget's share counts toward the limit of the client buffers.
   const uint64_t buffer_bytes =
-      std::min(source_bytes + queued_bytes, context.budget.get_buffer_limit());
+      context.budget.get_source_buffer_bytes() + components_->target.count_deferred_bytes() +
+      (jobs.incoming.is_empty() ? 0 : context.messenger.get_queued_bytes());
   return {.import_jobs = jobs.imports.count_records(),
           .import_sources = components_->import_sessions.get_connections().count_clients(),
           .importing_slots = importing_slots.count_slots(),

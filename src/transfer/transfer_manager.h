@@ -81,6 +81,8 @@ class TransferManager {
   // Returns the move that `slot` is part of. A slot that is still being copied from this shard, or
   // that this shard owns and imports keys into, has none.
   std::optional<SlotMove> find_move(Slot slot) const;
+  // The slots whose writes wait, because they outrun an outgoing migration. See BacklogMonitor.
+  const SlotSet& get_throttled_slots() const { return throttled_slots_; }
   bool is_import_source(ClientId client_id) const;
   // The share of the import budget for the buffered input of all sources.
   uint64_t get_max_source_buffer_bytes() const;
@@ -118,6 +120,7 @@ class TransferManager {
   void process_messages();
 
   std::unique_ptr<Components> components_;
+  SlotSet throttled_slots_;
   uint64_t restored_term_ = 0;  // The last in which the listed fingerprints were restored.
 };
 

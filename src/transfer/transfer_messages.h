@@ -72,6 +72,9 @@ struct MigrationProgress {
 
   static constexpr size_t kVersion1FieldCount = 7;
   uint64_t max_bytes_per_second = 0;  // Zero if the target sets no limit.
+  static constexpr size_t kVersion3FieldCount = 8;
+  uint64_t max_window_bytes =
+      0;  // The unacknowledged chunks of this job that the target can buffer.
 
   bool is_valid() const { return state <= TargetState::kPrepared; }
 };

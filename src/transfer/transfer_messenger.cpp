@@ -5,7 +5,8 @@
 namespace slotkv {
 namespace {
 
-constexpr size_t kMaxQueuedBytes = 32 * kMiB;
+// The messages of handoffs get this much even without an import budget.
+constexpr uint64_t kMinQueueBytes = 64 * kKiB;
 
 }  // namespace
 
@@ -60,12 +61,24 @@ MonotonicTime TransferMessenger::send_due_probes() {
   return next_probe_time_;
 }
 
-void TransferMessenger::receive_message(const Endpoint& sender, std::string_view bytes) {
+void TransferMessenger::receive_message(const Endpoint& sender, std::string_view bytes,
+                                        uint64_t max_bytes, uint64_t deferred_bytes) {
+  std::optional<TransferMessage> message = decode_value<TransferMessage>(bytes);
+  if (!message) {
+    return;
+  }
   if (environment_.primary_term == 0) {
-    relay_message(sender, bytes);
-  } else if (queued_bytes_ < kMaxQueuedBytes) {
-    queue_.push_back({sender, std::string(bytes)});
+    return relay_message(sender, *std::move(message));
+  }
+  const bool has_chunks = std::holds_alternative<MigrationData>(message->body);
+  const bool is_admitted = has_chunks
+                               ? queued_bytes_ + deferred_bytes + bytes.size() <= max_bytes ||
+                                     (queued_data_count_ == 0 && deferred_bytes == 0)
+                               : queued_bytes_ < std::max(max_bytes, kMinQueueBytes);
+  if (is_admitted) {
+    queue_.push_back({sender, std::string(bytes), has_chunks});
     queued_bytes_ += sizeof(QueuedMessage) + bytes.size();
+    queued_data_count_ += has_chunks ? 1 : 0;
   }
 }
 
@@ -75,25 +88,26 @@ void TransferMessenger::handle_partial_message(const Endpoint& sender) {
   }
 }
 
-std::optional<TransferMessage> TransferMessenger::dequeue_message() {
-  dequeued_ = std::move(queue_.front());
+std::optional<TransferMessage> TransferMessenger::dequeue_message(std::string& bytes) {
+  QueuedMessage queued = std::move(queue_.front());
   queue_.pop_front();
-  queued_bytes_ -= sizeof(QueuedMessage) + dequeued_->bytes.size();
+  bytes = std::move(queued.bytes);
+  queued_bytes_ -= sizeof(QueuedMessage) + bytes.size();
+  queued_data_count_ -= queued.has_chunks ? 1 : 0;
 
-  std::optional<TransferMessage> message = decode_value<TransferMessage>(dequeued_->bytes);
+  std::optional<TransferMessage> message = decode_value<TransferMessage>(bytes);
   if (!message || message->recipient_shard_id != environment_.shard_id) {
     return std::nullopt;
   }
   ShardRoute& route = routes_[message->sender.shard_id];
-  route.handle_received_message(*message, dequeued_->sender, environment_.now);
+  route.handle_received_message(*message, queued.sender, environment_.now);
   next_probe_time_ = std::min(next_probe_time_, route.get_next_probe_time());
   return message;
 }
 
 void TransferMessenger::release_buffers() {
   queue_.clear();
-  queued_bytes_ = 0;
-  dequeued_.reset();
+  queued_bytes_ = queued_data_count_ = 0;
   encoded_ = {};
 }
 
@@ -136,17 +150,16 @@ void TransferMessenger::send_message(PeerSender& peers, const Endpoint& recipien
   peers.send_message(recipient, PeerChannel::kTransfer, encoded_.get_view());
 }
 
-void TransferMessenger::relay_message(const Endpoint& sender, std::string_view bytes) {
-  std::optional<TransferMessage> message = decode_value<TransferMessage>(bytes);
+void TransferMessenger::relay_message(const Endpoint& sender, TransferMessage message) {
   const ShardRecord* shard = cluster_map_.find_shard(environment_.shard_id);
-  if (!message || !message->should_relay || shard == nullptr ||
-      shard->id != message->recipient_shard_id || shard->primary_id == environment_.node_id) {
+  if (!message.should_relay || shard == nullptr || shard->id != message.recipient_shard_id ||
+      shard->primary_id == environment_.node_id) {
     return;
   }
-  message->should_relay = false;
-  message->origin = sender;
+  message.should_relay = false;
+  message.origin = sender;
   peers_.send_message(shard->get_primary().address.get_peer_endpoint(), PeerChannel::kTransfer,
-                      encode_value(*message));
+                      encode_value(message));
 }
 
 }  // namespace slotkv

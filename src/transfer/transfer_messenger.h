@@ -36,12 +36,15 @@ class TransferMessenger {
   // Returns when to call it again. Only for a primary.
   MonotonicTime send_due_probes();
 
-  // A primary queues the message, unless the queue is full. Another node relays or drops it.
-  void receive_message(const Endpoint& sender, std::string_view bytes);
+  // Another node than the primary relays or drops the message. A primary queues it if it fits into
+  // `max_bytes`, of which `deferred_bytes` are taken by chunks that give way to all but other
+  // chunks. A message beyond `max_bytes`, such as one with a large element, is held alone.
+  void receive_message(const Endpoint& sender, std::string_view bytes, uint64_t max_bytes,
+                       uint64_t deferred_bytes);
   void handle_partial_message(const Endpoint& sender);
   // Removes the oldest queued message. Returns nullopt if it is malformed or for another shard. The
-  // result's views are valid until the next call.
-  std::optional<TransferMessage> dequeue_message();
+  // result's views point into `bytes`, which receives the message.
+  std::optional<TransferMessage> dequeue_message(std::string& bytes);
   bool has_queued_messages() const { return !queue_.empty(); }
   size_t get_queued_bytes() const { return queued_bytes_; }
 
@@ -52,6 +55,7 @@ class TransferMessenger {
   struct QueuedMessage {
     Endpoint sender;
     std::string bytes;
+    bool has_chunks = false;
   };
 
   // Returns the shard's route, and keeps probing it.
@@ -60,7 +64,7 @@ class TransferMessenger {
   TransferMessage make_message(ShardId shard_id, TransferMessageBody body, bool should_relay) const;
   void send_on_route(PeerSender& peers, ShardId shard_id, TransferMessageBody body);
   void send_message(PeerSender& peers, const Endpoint& recipient, const TransferMessage& message);
-  void relay_message(const Endpoint& sender, std::string_view bytes);
+  void relay_message(const Endpoint& sender, TransferMessage message);
 
   const ClusterMap& cluster_map_;
   PeerSender& confirmed_peers_;
@@ -70,7 +74,7 @@ class TransferMessenger {
   MonotonicTime next_probe_time_ = MonotonicTime::max();  // The earliest of `routes_`.
   std::deque<QueuedMessage> queue_;
   size_t queued_bytes_ = 0;
-  std::optional<QueuedMessage> dequeued_;
+  size_t queued_data_count_ = 0;  // The messages with chunks.
   ByteBuffer encoded_;
 };
 

@@ -100,6 +100,9 @@ TEST_F(ImportSourceTest, PartialRequestsOfAnEndedJobTakeNoInputMemoryOfOtherClie
 TEST_F(ImportSourceTest, SourceIsReadWhileOtherClientsKeepTheUncommittedLogLong) {
   BlockingClient source = cluster.connect_to(primary);
   ASSERT_EQ(source.run_command(begin_command), "OK");
+  for (int index = 0; index < 40; ++index) {  // These commits open the CommitWindow.
+    ASSERT_EQ(client.run_command({"SET", other_key, std::string(512 * kKiB, 'v')}), "OK");
+  }
   primary.stall_disk(800ms);
   for (int index = 0; index < 20; ++index) {
     client.send_command({"SET", other_key, std::string(512 * kKiB, 'v')});

@@ -394,7 +394,7 @@ TEST_F(MissedPauseExpiryTest, WriteAfterAMissedPauseHasNoEffect) {
   }
 }
 
-// Expected to fail: see docs/known-issues.md.
+// Expected to fail: this is outside the fault model. See "Clocks" in docs/guarantees.md.
 TEST_F(MissedPauseExpiryTest, WriteAfterAMissedPauseHasNoEffectIfThePrimaryDies) {
   persist_key_after_missed_pause();
   const ReplicatedLog& log = replica.get_services().log;

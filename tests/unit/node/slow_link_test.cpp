@@ -1,5 +1,3 @@
-#include <gtest/gtest-spi.h>
-
 #include "replication/messages.h"
 #include "unit/node/shard_fixture.h"
 
@@ -25,11 +23,15 @@ class SlowLinkTest : public ShardTest {
   }
 
   // Sends `write_count` writes of 32 KiB. Returns the time until another client's write succeeds.
-  Duration measure_outage(int write_count) {
+  Duration measure_outage_after_burst(int write_count) {
     for (int index = 0; index < write_count; ++index) {
       client.send_command({"SET", key, std::string(32 * kKiB, 'x')});
       world.run_for(1ms);
     }
+    return measure_outage();
+  }
+
+  Duration measure_outage() {
     const Duration start_time = world.get_elapsed();
     for (; world.get_elapsed() - start_time < 60s; world.run_for(10ms)) {
       Machine* machine = Cluster::find_primary(shard);
@@ -57,13 +59,21 @@ class SlowLinkTest : public ShardTest {
 };
 
 TEST_F(SlowLinkTest, SmallBacklogOfThePrimaryStopsWritesForAtMostTwoSeconds) {
-  EXPECT_LE(measure_outage(10), 2s);
+  EXPECT_LE(measure_outage_after_burst(10), 2s);
 }
 
-// Expected to fail: see docs/known-issues.md.
 TEST_F(SlowLinkTest, LargeBacklogOfThePrimaryStopsWritesForAtMostTwoSeconds) {
-  const Duration outage = measure_outage(512);
-  EXPECT_NONFATAL_FAILURE(EXPECT_LE(outage, 2s), "outage");
+  EXPECT_LE(measure_outage_after_burst(512), 2s);
+}
+
+TEST_F(SlowLinkTest, BurstOfLightWritersStopsWritesForAtMostTwoSeconds) {
+  std::vector<BlockingClient> writers;
+  for (int index = 0; index < 512; ++index) {
+    writers.emplace_back(cluster.connect_to(primary))
+        .send_command({"SET", key, std::string(32 * kKiB, 'x')});
+  }
+  world.run_for(10ms);
+  EXPECT_LE(measure_outage(), 2s);
 }
 
 }  // namespace

@@ -1,5 +1,3 @@
-#include <gtest/gtest-spi.h>
-
 #include "unit/proxy/proxy_fixture.h"
 
 namespace slotkv::simulation {
@@ -141,13 +139,28 @@ TEST_F(StalledSenderTest, RequestsBesideASlowSenderReuseTheirShare) {
   EXPECT_TRUE(senders.front().get_socket().is_open());
 }
 
-// Expected failure: see docs/known-issues.md.
 TEST_F(StalledSenderTest, SlowSenderDoesNotBlockARequestBeyondTheExtraShare) {
   start_request(20 * kMiB).send_bytes(std::string(17 * kMiB, 'x'), 0);
   world.run_for(500ms);
   application.send_command({"SET", key, std::string(kMaxInputBytes / 8, 'x')});
   send_one_byte_per_second(20s);
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(application.has_reply()), "has_reply");
+  ASSERT_TRUE(application.has_reply());
+  EXPECT_EQ(application.receive_text(), "OK");
+  EXPECT_FALSE(senders.front().get_socket().is_open());
+}
+
+TEST_F(StalledSenderTest, SenderAtTheMinimumRateKeepsItsTurn) {
+  BlockingClient& sender = start_request(20 * kMiB);
+  sender.send_bytes(std::string(17 * kMiB, 'x'), 0);
+  world.run_for(500ms);
+  application.send_command({"SET", key, std::string(kMaxInputBytes / 8, 'x')});
+  for (int index = 0; index < 24; ++index) {
+    sender.send_bytes(std::string(128 * kKiB, 'x'), 0);
+    world.run_for(400ms);
+  }
+  sender.send_bytes("\r\n", 0);
+  EXPECT_EQ(sender.receive_text(), "OK");
+  EXPECT_EQ(application.receive_text(), "OK");
 }
 
 TEST_F(StalledSenderTest, SlowSendersTakeTurnsAndAreNotClosed) {

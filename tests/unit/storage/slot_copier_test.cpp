@@ -1,7 +1,5 @@
 #include "storage/effects/slot_copier.h"
 
-#include <gtest/gtest-spi.h>
-
 #include "unit/storage/storage_test_support.h"
 
 namespace slotkv {
@@ -110,28 +108,6 @@ TEST_F(SlotCopierTest, TemporaryBitmapDelaysWritersForABoundedNumberOfBytes) {
   read_chunk(copier, 4 * kMiB);
   ASSERT_FALSE(copier.is_caught_up());
   EXPECT_FALSE(copier.get_pacer().exceeds_debt_limit());
-}
-
-// Expected to fail: see docs/known-issues.md. Each write has under 64 KiB and stands for
-// another connection, so backpressure would delay none.
-TEST_F(SlotCopierTest, CopiesKeysBesideTemporaryBitmapsOfLightWriters) {
-  writer.set_string(make_key("a"), "v", kNoDeadline);
-  slots.insert_slot(compute_slot("x"));
-  writer.set_string(make_key("x"), std::string(kMiB, 'v'), kNoDeadline);
-  commit_batch(keyspace);
-  SlotCopier copier(keyspace, slots, 128 * kMiB);
-  read_chunk(copier, 4096);
-  for (int chunk_index = 0; chunk_index < 20; ++chunk_index) {
-    for (int writer_index = 0; writer_index < 100; ++writer_index) {
-      writer.set_string(make_key("{a}bitmap"), "", kNoDeadline);
-      writer.write_string_range(make_key("{a}bitmap"), 60'000, "x");
-      writer.delete_key(make_key("{a}bitmap"));
-    }
-    commit_batch(keyspace);
-    read_chunk(copier, 256 * kKiB + copier.get_catch_up_bytes());
-  }
-  ASSERT_FALSE(copier.is_broken());
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(copier.has_copied_all_keys()), "has_copied_all_keys");
 }
 
 TEST_F(SlotCopierTest, BreaksWhenBacklogExceedsLimit) {

@@ -1,5 +1,4 @@
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "unit/transfer/migration_fixture.h"
@@ -53,6 +52,18 @@ class StalledChunkTest : public MigrationTest {
     cluster.run_for(2s);
   }
 
+  // Calls `write_batch` in each step, or once per 100 ms while kSlot is throttled, as a node does.
+  bool is_copy_finished_beside(const std::function<void()>& write_batch, Milliseconds timeout) {
+    const auto is_copied = [&] { return get_latest_migration(source).state != "snapshotting"; };
+    for (Milliseconds elapsed{}; elapsed < timeout && !is_copied(); ++elapsed) {
+      if (!source.get_transfers().get_throttled_slots().contains(kSlot) || elapsed % 100 == 0ms) {
+        write_batch();
+      }
+      cluster.run_step();
+    }
+    return get_latest_migration(source).state == "failover-paused";
+  }
+
   Endpoint source_endpoint;
 };
 
@@ -98,12 +109,7 @@ class UndoCopyTest : public StalledChunkTest {
   }
 
   bool is_copy_finished_beside_writer() {
-    const auto is_copied = [&] { return get_latest_migration(source).state != "snapshotting"; };
-    for (int step = 0; step < 1500 && !is_copied(); ++step) {
-      renew_deadline(600);
-      cluster.run_step();
-    }
-    return is_copied() && get_latest_migration(source).state == "failover-paused";
+    return is_copy_finished_beside([&] { renew_deadline(600); }, 1500ms);
   }
 
   bool has_partial_chunk() {
@@ -133,12 +139,56 @@ TEST_F(UndoCopyTest, LargeBudgetSplitsNoChunk) {
 
 TEST_F(UndoCopyTest, CopyFinishesBesideAWriter) { EXPECT_TRUE(is_copy_finished_beside_writer()); }
 
-// Expected to fail: see docs/known-issues.md.
 TEST_F(UndoCopyTest, CopyThatNearlyFillsTheBudgetFinishesBesideAWriter) {
   target.memory_limits.import_budget_bytes = 8 * kMiB;
-  const bool is_finished = is_copy_finished_beside_writer();
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_finished), "is_finished");
-  EXPECT_NE(get_latest_migration(source).state, "failed");
+  EXPECT_TRUE(is_copy_finished_beside([&] { renew_deadline(600); }, 10s));
+  expect_success();
+}
+
+TEST_F(UndoCopyTest, JobFailsIfThrottledWritesStillOutrunIt) {
+  target.memory_limits.import_budget_bytes = 8 * kMiB;
+  cluster.config.migration_timeout = 3s;
+  const auto has_failed = [&] {
+    renew_deadline(600);
+    return get_latest_migration(source).state == "failed";
+  };
+
+  ASSERT_TRUE(cluster.run_until(has_failed, 5s));
+
+  EXPECT_THAT(get_latest_migration(source).message, HasSubstr("outran the copy for 3000 ms"));
+  ASSERT_TRUE(cluster.run_until_idle());
+  EXPECT_TRUE(source.get_transfers().get_throttled_slots().is_empty());
+  EXPECT_EQ(count_keys(source), 50'001);
+}
+
+TEST_F(UndoCopyTest, SilentTargetThrottlesNoWriter) {
+  target.memory_limits.import_budget_bytes = 8 * kMiB;
+  const SlotSet& throttled_slots = source.get_transfers().get_throttled_slots();
+  const auto is_throttled = [&] {
+    renew_deadline(600);
+    return throttled_slots == make_slots(0, 0);
+  };
+  ASSERT_TRUE(cluster.run_until(is_throttled, 2s));
+
+  cluster.packet_filter = make_drop_filter<MigrationProgress>();
+
+  EXPECT_TRUE(cluster.run_until([&] { return throttled_slots.is_empty(); }, 2100ms));
+}
+
+// Each write has under 64 KiB and stands for another connection, so none is a heavy writer.
+TEST_F(StalledChunkTest, CopyFinishesBesideTemporaryBitmapsOfLightWriters) {
+  cluster.packet_filter = {};
+  const auto write_bitmaps = [&] {
+    KeyWriter writer(source.get_keyspace(), source.get_shard_time());
+    const std::string name = make_key(0, "bitmap");
+    const SlotKey key = source.get_keyspace().get_hasher().make_key(name);
+    for (int writer_index = 0; writer_index < 100; ++writer_index) {
+      writer.set_string(key, "", kNoDeadline);
+      writer.write_string_range(key, 60'000, "x");
+      writer.delete_key(key);
+    }
+  };
+  EXPECT_TRUE(is_copy_finished_beside(write_bitmaps, 10s));
 }
 
 TEST_F(UndoCopyTest, NewTargetPrimaryContinuesInsideAChunk) {

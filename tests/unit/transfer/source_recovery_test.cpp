@@ -65,6 +65,7 @@ class SourceRecoveryTest : public testing::Test {
 };
 
 TEST_F(SourceRecoveryTest, TargetDiscardsAPartialChunkOfALostAttempt) {
+  cluster.ignores_target_windows = true;
   target.memory_limits.import_budget_bytes =
       source.get_keyspace().get_slot_counters(Slot{0}).memory_bytes * 3 / 2;
   source.fail_over();

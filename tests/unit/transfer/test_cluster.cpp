@@ -30,7 +30,7 @@ bool is_idle(const TransferManager& transfers) {
 
 std::string make_key(size_t slot_index, std::string_view suffix) {
   static const auto tags = [] {
-    std::array<std::string, 16> found;
+    std::array<std::string, 64> found;
     for (size_t number = 0; std::ranges::count(found, "") > 0; ++number) {
       const std::string tag = std::to_string(number);
       if (const Slot slot = compute_slot(tag); slot.value < found.size()) {
@@ -313,7 +313,12 @@ void TestCluster::deliver_packet(const Packet& packet) {
   get_shard((packet.recipient.port - 1) / 2).receive_packet(packet);
 }
 
-void TestCluster::send_packet(const Packet& packet) {
+void TestCluster::send_packet(Packet packet) {
+  if (TransferMessage message = packet.decode_message();
+      ignores_target_windows && std::holds_alternative<MigrationProgress>(message.body)) {
+    std::get<MigrationProgress>(message.body).max_window_bytes = kGiB;
+    packet.bytes = encode_value(message);
+  }
   if ((packet_filter && !packet_filter(packet)) || random_.draw_boolean(faults.loss_probability)) {
     return;
   }

@@ -15,7 +15,7 @@ namespace slotkv::transfer_test {
 // Shard i starts with the slots from i * kSlotsPerShard.
 inline constexpr size_t kSlotsPerShard = 4;
 
-// Returns a key in slot `slot_index`, which must be below 16.
+// Returns a key in slot `slot_index`, which must be below 64.
 std::string make_key(size_t slot_index, std::string_view suffix);
 SlotSet make_slots(size_t first, size_t last);
 
@@ -157,13 +157,14 @@ class TestCluster {
 
   TransferConfig config;
   NetworkFaults faults;
+  bool ignores_target_windows = false;  // Each MigrationProgress arrives with a window of 1 GiB.
   // Sees each message when its batch commits, and returns whether the network carries it.
   std::function<bool(const Packet&)> packet_filter;
 
   void deliver_packet(const Packet& packet);
 
  private:
-  void send_packet(const Packet& packet);
+  void send_packet(Packet packet);
 
   Random random_;
   MonotonicTime now_;

@@ -1,0 +1,68 @@
+# Bounds for buffers and waits
+
+Five known issues and one bug had a queue without a bound, or a wait without a progress deadline. Times are simulated unless stated otherwise.
+
+## Migration chunks on the target
+
+**Problem.** Chunks that waited for a commit were bounded only by each source's window: 54 MiB from four sources beside a budget of 16 MiB, on real
+processes. The message queue had another 32 MiB of its own, and the last dequeued message stayed allocated.
+
+| Option | Result |
+|---|---|
+| Charge them to the staging memory | Rejected: it is scarcest exactly when chunks wait, and an overrun fails the job |
+| Drop chunks beyond the budget's input share | Bounds the memory, but each drop costs a retransmission after 40 ms |
+| The same, and the target advertises a window for each job | Chosen. Drops remain only for a window that has just shrunk |
+
+With 12 sources and a budget of 16 MiB, the buffers peak at 1.7 MiB, or at 2.0 MiB if the sources ignore the window. Without either bound they hold the whole backlog of that test, 3.6 MiB.
+A budget under 64 MiB now narrows the default window of 4 MiB.
+
+## Writes that outrun a migration
+
+**Problem.** Only heavy writers waited for a copy. Many light ones, whose few bytes cost the target much memory for undo, kept the backlog from ever
+emptying, and the job neither ended nor failed.
+
+**Choice.** `BacklogMonitor` judges by time, since bytes do not predict the cost. A throttled write takes the existing wait for a moving slot, so
+throttling needs no queue, and adds a fixed 100 ms. If the backlog does not shrink even then, the job fails and says why.
+
+What failed, with pipelined `PEXPIRE` and 80 ms syncs on the target:
+
+- Each command of a pipeline had its own wait, so 200 commands took 17 s. They now share one.
+- One chunk filled the whole advertised window, so the monitor got a sample only every 3 to 6 s. A window now has at least eight chunks.
+- With a fixed 2 s of throttling after the backlog had emptied, the writers refilled the window each time, and a copy of 4 MB had not ended after 27 s.
+  That time now doubles. Throttling until the end of the job would let one burst delay hundreds of slots for minutes.
+- The backlog can also sit in the window, where only freeze timeouts reveal it. Two of those throttle too.
+
+## A slow sender
+
+One byte per second kept a connection's turn under input pressure, and blocked every request beyond the extra share. A sender that blocks such a request must now
+deliver 256 KiB/s. A general minimum would also close slow clients that delay nobody.
+
+## Slow links of a primary
+
+**Problem.** A primary admitted 32 MiB of writes whatever its links carried. Every later write, heartbeat and leadership transfer queued behind them.
+[Earlier attempts](bugs/slow-primary-link.md) tried to depose that primary, and failed on the same queue.
+
+**Choice.** `CommitWindow` admits what the shard has lately committed in 500 ms, and half of that for heavy writers. The backlog then waits in its clients.
+The slow host detection and the leadership transfer work unchanged, because their messages pass. Nothing is deposed on a uniformly slow network.
+
+| Burst of 16 MiB at 20 Mbit/s | Until another client's write succeeds |
+|---|---|
+| One connection, before | 13 s |
+| One connection | 0.34 s |
+| 512 connections | 1.46 s |
+
+**Cost.** After an idle period, a burst needs about four commits to open the window to 32 MiB, and a stalled disk stops execution sooner.
+
+**Limit.** One entry cannot be split, and a window that was open admits its bytes even if the links have just become slow.
+
+## A lagging survivor
+
+The second attempt at a fix made all writers wait while a voter is two windows behind. Clients offered 256 KB/s for 5 s, and one voter stored 40 KB/s.
+
+| | Writes accepted by the healthy shard | Outage after the other replica's failure |
+|---|---|---|
+| No throttling | 2,500 of 2,500 | 28 s |
+| Throttling | 405 of 2,500 | 0.4 s |
+
+With throttling, one replica's disk stall of 900 ms also refused 422 of 1,000 writes. So one slow member would cause the outage that now needs a slow member and a failure,
+as [the argument](bugs/lagging-survivor.md) predicts. It stays a documented limit.
