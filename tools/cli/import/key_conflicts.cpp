@@ -1,5 +1,7 @@
 #include "cli/import/key_conflicts.h"
 
+#include "util/byte_size.h"
+
 namespace slotkv::cli {
 namespace {
 

@@ -2,6 +2,7 @@
 
 #include "cli/import/run_planner.h"
 #include "cli/import/target_cluster.h"
+#include "cli/task_group.h"
 
 namespace slotkv::cli {
 

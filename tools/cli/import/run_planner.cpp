@@ -67,8 +67,15 @@ std::vector<KnownRun> list_runs(const TargetRecords& records, const SlotSet& slo
       runs.back().run.slots = intersect_slots(run.slots, slots);
     }
   }
-  std::ranges::stable_sort(runs, std::greater(), &KnownRun::get_priority);
+  std::ranges::sort(runs, std::greater(), &KnownRun::get_priority);
   return runs;
+}
+
+// Puts the runs that satisfy `predicate` first. In each part, the latest run stays first.
+void move_to_front(std::vector<KnownRun>& runs, const auto& predicate) {
+  std::ranges::sort(runs, std::greater(), [&](const KnownRun& known) {
+    return std::pair(predicate(known), known.get_priority());
+  });
 }
 
 SlotSet find_claimed_slots(uint64_t run_id, const TargetRecords& records) {
@@ -148,8 +155,7 @@ Error refuse_resumption(const KnownRun& known, std::string_view cause, const Run
 
 // A slot's run of the same source decides whether it is finished, and otherwise its latest run.
 Status skip_finished_slots(const RunRequest& request, std::vector<KnownRun> runs, RunPlan& plan) {
-  std::ranges::stable_partition(
-      runs, [&](const KnownRun& known) { return known.has_source_of(request); });
+  move_to_front(runs, [&](const KnownRun& known) { return known.has_source_of(request); });
   SlotSet undecided_slots = plan.pending_slots;
   for (const KnownRun& known : runs) {
     if (known.run.is_done) {
@@ -200,7 +206,7 @@ Status add_claims(const RunRequest& request, const TargetRecords& records, const
       {request.run_id, /*is_done=*/false, encode_value(request.description), slots},
       request.description};
   std::vector<KnownRun> runs = list_runs(records, records.slots);
-  std::ranges::stable_partition(runs, [](const KnownRun& known) { return !known.run.is_done; });
+  move_to_front(runs, [](const KnownRun& known) { return !known.run.is_done; });
   std::vector<size_t> run_counts(kSlotCount, 1);
   for (const KnownRun& known : runs) {
     SlotSet displaced_slots = intersect_slots(known.run.slots, slots);
