@@ -32,3 +32,22 @@ Every message is logged, and a consumer reads each shard's committed messages wi
   skips only handoffs that precede all of its confirmations.
 - A proxy of 0.3.0 ignores an error reply to its feed request, and its subscribers would stay open without messages. It closes them if the node
   answers `OK` and closes the circuit.
+- A step of the consumer's monotonic clock made its subscriptions look an hour old, and its round trips an hour long. The first delivered old
+  messages and the second stalled feeds for 10 s, in 5 of 500 seeds. Late timers now void the ages of earlier subscriptions, and samples are capped.
+
+## The cost
+
+`benchmarks.measure_pubsub`, one shard with `fsync`, three alternating runs on a machine with a load average of 40 to 55.
+
+| Case | 0.3.0 | Feed |
+|---|---|---|
+| Messages/s in pipelines of 64, 1 subscriber | 878,000, 841,000, 502,000 | 125,000, 72,000, 44,000 |
+| 1 subscriber on a replica | 345,000, 340,000, 258,000 | 286,000, 71,000, 67,000 |
+| 100 subscribers | 76,000, 67,000, 65,000 | 59,000, 27,500, 27,300 |
+| 1,000 subscribers | 9,800, 5,800, 5,700 | 5,800, 5,600, 4,000 |
+| Median latency of a lone message, ms | 0.04, 0.06, 0.07 | 1.6, 3.6, 5.1 |
+| The same from a script that writes | 2.9, 2.9, 4.0 | 3.1, 3.2, 3.4 |
+| The last of a million `expired`, ms | 1,424, 1,605, 1,698 | 1,459, 1,517, 1,695 |
+
+The publisher awaits each pipeline's replies, so it gets 64 messages per commit, and the spread is that of the shared disk. Messages that were
+already logged cost the same as before.

@@ -18,6 +18,8 @@ constexpr Duration kCloseDelay = 500ms;
 constexpr size_t kMaxQueuedBytes = kMiB;
 // The timers of all readers run together, at most this often.
 constexpr Duration kMinPollInterval = 10ms;
+// Timers that are this late show a pause, or a step of the clock.
+constexpr Duration kMinClockGap = 100ms;
 
 constexpr FeedCursor kEndCursor{RecoveryEpoch{UINT64_MAX}, LogIndex{UINT64_MAX}};
 
@@ -34,6 +36,7 @@ void FeedConsumer::handle_response(FeedResponse response) {
   if (response.status == FeedStatus::kNotUpgraded) {
     handle_outdated_shard(key.first);
   }
+  detect_clock_gap();
   Feed& feed = entry->second;
   pending_keys_.insert(key);
   next_wakeup_ = now;
@@ -69,12 +72,14 @@ void FeedConsumer::handle_response(FeedResponse response) {
                                .required_time = bound_required_time(*response.skip_age),
                                .is_skip = true});
   }
+  const bool are_ages_comparable =
+      untimed_subscribe_time_ <= std::max(feed.start_time, feed.open_time - Duration{1});
   for (FeedBatch& batch : response.batches) {
     feed.queued_bytes += batch.effects.size();
     feed.deliveries.push_back(
         {{response.cursor.epoch, batch.index},
          std::move(batch.effects),
-         batch.proposal_age
+         batch.proposal_age && are_ages_comparable
              ? std::min(confirmed_time_,
                         response.header.send_time + response.hold_duration - *batch.proposal_age)
              : MonotonicTime{},
@@ -112,12 +117,14 @@ bool FeedConsumer::update_feeds() {
   next_wakeup_ = subscriptions.get_filter().shrink_filter_if_due(now);
   if (close_time_ && (now >= *close_time_ || feeds_.empty())) {
     feeds_.clear();
+    poll_time_ = MonotonicTime::max();
     pending_keys_.clear();
     open_time_ = cluster_open_time_ = close_time_ = std::nullopt;
     context_.min_filter_version = 0;
     next_wakeup_ = MonotonicTime::max();
     return false;
   }
+  detect_clock_gap();
   update_sources();
   const uint64_t filter_version = subscriptions.get_filter().get_version();
   has_news_ |= std::exchange(filter_version_, filter_version) != filter_version;
@@ -134,6 +141,12 @@ bool FeedConsumer::update_feeds() {
       std::min({next_wakeup_, poll_time_, close_time_.value_or(MonotonicTime::max()),
                 pending_keys_.empty() ? MonotonicTime::max() : now + kDependencyCheckInterval});
   return has_confirmed;
+}
+
+void FeedConsumer::detect_clock_gap() {
+  if (context_.now - kMinClockGap > poll_time_) [[unlikely]] {
+    untimed_subscribe_time_ = context_.subscriptions.get_last_subscribe_time();
+  }
 }
 
 void FeedConsumer::update_sources() {

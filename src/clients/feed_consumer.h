@@ -72,6 +72,7 @@ class FeedConsumer {
   };
   using FeedKey = std::pair<ShardId, FeedScope>;
 
+  void detect_clock_gap();
   void update_sources();
   void poll_feed(Feed& feed);
   void deliver_pending_feeds();
@@ -86,8 +87,9 @@ class FeedConsumer {
   FeedReaderContext context_;
   MessageDispatcher& dispatcher_;
   std::map<FeedKey, Feed> feeds_;
-  std::set<FeedKey> pending_keys_;  // Of the feeds with deliveries or without a request.
-  MonotonicTime confirmed_time_;    // The subscriptions through it are confirmed.
+  std::set<FeedKey> pending_keys_;        // Of the feeds with deliveries or without a request.
+  MonotonicTime confirmed_time_;          // The subscriptions through it are confirmed.
+  MonotonicTime untimed_subscribe_time_;  // The age of those through it is unknown.
   // Of the first subscription that needs the node's own shard, and that needs all shards.
   std::optional<MonotonicTime> open_time_;
   std::optional<MonotonicTime> cluster_open_time_;

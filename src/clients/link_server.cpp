@@ -417,7 +417,7 @@ void LinkServer::push_map_changes() {
   const bool has_removal = removed_ids.size() != pushed_removed_ids_.size();
   pushed_removed_ids_.assign(removed_ids.begin(), removed_ids.end());
   for (const std::unique_ptr<Link>& link : links_) {
-    if (link && has_removal) {  // It must precede the later messages of a feed.
+    if (link && has_removal) {  // Publishers await it. See NodeLink::may_lack_removal.
       push_own_shard(*link);
     }
     if (link && (has_own_change || link->subscribed_digest)) {

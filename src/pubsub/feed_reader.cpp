@@ -6,7 +6,7 @@ namespace slotkv {
 namespace {
 
 constexpr Duration kMinResponseTimeout = 300ms;
-constexpr Duration kMaxResponseTimeout = 10s;
+constexpr Duration kMaxRoundTrip = 500ms;  // A longer sample may include a pause or a clock step.
 // After each member has failed once.
 constexpr Duration kRetryDelay = 50ms;
 constexpr size_t kSkipRoundCount = 2;
@@ -105,7 +105,7 @@ void FeedReader::send_request() {
   const bool is_prompt = has_news() || request.awaited_index != LogIndex{};
   request.may_hold = !has_news() || request.subscribe_time > barrier_time_;
   sent_consumption_ = context_.consumption;
-  const Duration timeout = std::clamp(4 * round_trip_, kMinResponseTimeout, kMaxResponseTimeout);
+  const Duration timeout = std::max(4 * round_trip_, kMinResponseTimeout);
   request_ = {request.header.number, now + timeout + (is_prompt ? 0s : kMaxFeedHoldDuration),
               request.topics.version, is_prompt, awaited_index_};
   if (!context_.transport.send_request(source_.members[member_index_], request)) {
@@ -128,8 +128,8 @@ bool FeedReader::accept_response(const FeedResponse& response) {
       header.cursor == cursor_ &&
       header.filter_version >= std::max(context_.min_filter_version, accepted_filter_version_);
   if (is_awaited || is_next) {
-    round_trip_ = std::max(context_.now - header.send_time - response.hold_duration,
-                           round_trip_ - round_trip_ / 4);
+    round_trip_ = std::clamp(context_.now - header.send_time - response.hold_duration,
+                             round_trip_ / 2, kMaxRoundTrip);
   }
   // A member that has restarted or received a snapshot may lack entries that another still has.
   if (is_next && response.skip_age && cursor_ && cursor_->epoch == response.cursor.epoch &&

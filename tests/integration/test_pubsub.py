@@ -9,6 +9,7 @@ import pytest
 from harness import (
     Client,
     ReplyError,
+    Shard,
     get_error_code,
     has_reply,
     make_key,
@@ -345,6 +346,17 @@ def test_proxy_subscriber_learns_of_the_lost_messages_of_a_removed_shard(
         kept_shard.wait_for_primary().execute("EVAL", "redis.call('PUBLISH', 'orders', 'end')", 0)
         payloads = list(iter(lambda: subscriber.read_reply()[-1], "end"))
         assert len(payloads) == 100
+
+
+def test_subscribers_get_the_messages_of_an_added_shard(start_cluster, start_proxy, subscribe):
+    cluster = start_cluster(1)
+    servers = [start_proxy(cluster), *cluster.nodes]
+    subscribers = [subscribe(server, "SUBSCRIBE", "orders") for server in servers]
+    new_shard = Shard(cluster.start_spare_nodes(3))
+    run_operation(cluster, "add-shard", *(node.address for node in new_shard.nodes))
+    new_shard.wait_for_primary().execute("PUBLISH", "orders", "sold")
+    for subscriber in subscribers:
+        assert read_payloads(subscriber, 1) == ["sold"]
 
 
 def test_proxy_subscriber_outlasts_the_removal_of_a_shard(start_cluster, start_proxy, subscribe):
