@@ -34,6 +34,8 @@ Every message is logged, and a consumer reads each shard's committed messages wi
   answers `OK` and closes the circuit.
 - A step of the consumer's monotonic clock made its subscriptions look an hour old, and its round trips an hour long. The first delivered old
   messages and the second stalled feeds for 10 s, in 5 of 500 seeds. Late timers now void the ages of earlier subscriptions, and samples are capped.
+- A late subscriber at first skipped the entries that a member had applied before the subscription, by their age. A step of that member's clock
+  then caused a silent gap in 1 of 300 seeds. Ages may now only prove that a message is later. Any other message, or missing history, closes the subscriber.
 
 ## The cost
 

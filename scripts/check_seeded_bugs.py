@@ -260,7 +260,7 @@ SEEDED_BUGS = (
     SeededBug(
         "resume-feed-at-its-end",
         "src/pubsub/feed_producer.cpp",
-        "response.cursor = request_cursor.value_or(FeedCursor{end_cursor.epoch});",
+        "response.cursor = request.header.cursor.value_or(FeedCursor{});",
         "response.cursor = end_cursor;",
     ),
     SeededBug(

@@ -34,7 +34,8 @@ void FeedConsumer::handle_response(FeedResponse response) {
     return;
   }
   if (response.status == FeedStatus::kNotUpgraded) {
-    handle_outdated_shard(key.first);
+    handle_outdated_shard(key.first, response.header.send_time);
+    entry->second.barrier_wait_time.reset();
   }
   detect_clock_gap();
   Feed& feed = entry->second;
@@ -51,7 +52,7 @@ void FeedConsumer::handle_response(FeedResponse response) {
       (response.header.cursor && response.cursor != response.header.cursor)) {
     feed.barrier_wait_time.reset();
   }
-  if (confirmed_time_ < feed.open_time) {
+  if (context_.confirmed_time < feed.reader.get_open_time()) {
     feed.first_index = response.cursor.index;
   }
   if (response.dependencies) {
@@ -63,27 +64,24 @@ void FeedConsumer::handle_response(FeedResponse response) {
     }
     feed.dependencies = *std::move(response.dependencies);
   }
-  const auto bound_required_time = [&](Duration apply_age) {
-    // The member's clock may run faster than this one.
-    return std::min(confirmed_time_, now - (apply_age - apply_age / 16));
-  };
-  if (response.skip_age) {
+  if (response.has_gap) {
     feed.deliveries.push_back({.cursor = response.header.cursor.value_or(FeedCursor{}),
-                               .required_time = bound_required_time(*response.skip_age),
+                               .required_time = context_.confirmed_time,
                                .is_skip = true});
   }
   const bool are_ages_comparable =
-      untimed_subscribe_time_ <= std::max(feed.start_time, feed.open_time - Duration{1});
+      untimed_subscribe_time_ <=
+      std::max(feed.start_time, feed.reader.get_open_time() - Duration{1});
   for (FeedBatch& batch : response.batches) {
     feed.queued_bytes += batch.effects.size();
     feed.deliveries.push_back(
         {{response.cursor.epoch, batch.index},
          std::move(batch.effects),
          batch.proposal_age && are_ages_comparable
-             ? std::min(confirmed_time_,
+             ? std::min(context_.confirmed_time,
                         response.header.send_time + response.hold_duration - *batch.proposal_age)
              : MonotonicTime{},
-         bound_required_time(batch.apply_age)});
+         context_.confirmed_time});
   }
   feed.has_ended = response.status == FeedStatus::kEnded;
   if (feed.deliveries.empty() || !feed.deliveries.back().effects.empty() ||
@@ -102,9 +100,9 @@ void FeedConsumer::handle_disconnect(const Endpoint& member) {
   }
 }
 
-void FeedConsumer::handle_outdated_shard(ShardId shard_id) {
+void FeedConsumer::handle_outdated_shard(ShardId shard_id, MonotonicTime time) {
   if (const Feed* feed = find_feed(shard_id)) {
-    close_subscribers(*feed, MonotonicTime::max(), "has not finished its upgrade");
+    close_subscribers(*feed, time, "has not finished its upgrade");
   }
 }
 
@@ -143,9 +141,16 @@ bool FeedConsumer::update_feeds() {
   return has_confirmed;
 }
 
+// The feeds had no chance to make progress during a gap, so their timeouts restart.
 void FeedConsumer::detect_clock_gap() {
-  if (context_.now - kMinClockGap > poll_time_) [[unlikely]] {
-    untimed_subscribe_time_ = context_.subscriptions.get_last_subscribe_time();
+  if (context_.now - kMinClockGap <= poll_time_) [[likely]] {
+    return;
+  }
+  poll_time_ = context_.now;
+  untimed_subscribe_time_ = context_.subscriptions.get_last_subscribe_time();
+  for (auto& [key, feed] : feeds_) {
+    feed.progress_time = context_.now;
+    feed.barrier_wait_time.reset();
   }
 }
 
@@ -172,9 +177,8 @@ void FeedConsumer::update_sources() {
     } else {
       const MonotonicTime time =
           source.scope == FeedScope::kClusterMessages ? *cluster_open_time_ : *open_time_;
-      feeds_.emplace(key, Feed{.reader = {context_, std::move(source), time},
-                               .open_time = time,
-                               .progress_time = context_.now});
+      feeds_.emplace(
+          key, Feed{.reader = {context_, std::move(source), time}, .progress_time = context_.now});
     }
   }
   for (auto entry = feeds_.begin(); entry != feeds_.end();) {
@@ -195,7 +199,7 @@ void FeedConsumer::poll_feed(Feed& feed) {
   }
   if (feed.removal_time &&
       context_.now >= std::max(*feed.removal_time, feed.progress_time) + kRemovalTimeout) {
-    close_subscribers(feed, std::min(confirmed_time_, *feed.removal_time),
+    close_subscribers(feed, std::min(context_.confirmed_time, *feed.removal_time),
                       "was removed before its last messages arrived");
     feed.has_ended = has_map_changed_ = true;
     feed.delivered_cursor = kEndCursor;
@@ -335,7 +339,7 @@ bool FeedConsumer::confirm_subscriptions() {
   const size_t old_count = clients.size();
   for (; !clients.empty() && clients.front().subscribe_time <= confirmable_time;
        clients.pop_front()) {
-    confirmed_time_ = clients.front().subscribe_time;
+    context_.confirmed_time = clients.front().subscribe_time;
     context_.min_filter_version = clients.front().filter_version;
     dispatcher_.confirm_subscription(clients.front().id);
   }
@@ -348,7 +352,7 @@ bool FeedConsumer::confirm_subscriptions() {
 void FeedConsumer::close_subscribers(const Feed& feed, MonotonicTime subscribe_time,
                                      std::string_view reason) {
   const FeedSource& source = feed.reader.get_source();
-  if (subscribe_time < feed.open_time) {
+  if (subscribe_time < feed.reader.get_open_time()) {
     return;
   }
   const size_t closed_count = dispatcher_.close_subscribers([&](const Subscriber& subscriber) {

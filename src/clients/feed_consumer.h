@@ -14,8 +14,8 @@ namespace slotkv {
 //
 // A subscription *starts* in a feed at a barrier, which follows every write that was acknowledged
 // before it. It is confirmed once it has a barrier in each feed that responds. In any other feed it
-// starts at the first message that is evidently later than the subscription, and it is closed if a
-// message for it could be either earlier or later.
+// starts at the first message that is evidently later than the subscription, and it is closed at
+// any other message for it. So a wrong clock can close a subscriber, but never cause a gap.
 class FeedConsumer {
  public:
   FeedConsumer(FeedTransport& transport, SubscriptionTable& subscriptions,
@@ -25,8 +25,8 @@ class FeedConsumer {
   void handle_map_change() { has_map_changed_ = true; }
   void handle_response(FeedResponse response);
   void handle_disconnect(const Endpoint& member);
-  // A member of `shard_id` can publish without its log, so the subscribers would miss messages.
-  void handle_outdated_shard(ShardId shard_id);
+  // At `time`, a member of `shard_id` could publish without its log, so subscribers miss messages.
+  void handle_outdated_shard(ShardId shard_id, MonotonicTime time = MonotonicTime::max());
   // Sends the due requests, delivers messages and confirms subscriptions. It must follow the calls
   // above and each change of the subscriptions. Returns whether it has confirmed one.
   bool update_feeds();
@@ -55,8 +55,7 @@ class FeedConsumer {
   };
   struct Feed {
     FeedReader reader;
-    MonotonicTime open_time;  // No subscription before it needs the feed.
-    LogIndex first_index;     // The entries through it have preceded every confirmation.
+    LogIndex first_index;  // The entries through it have preceded every confirmation.
     std::deque<Delivery> deliveries;
     size_t queued_bytes = 0;
     FeedCursor delivered_cursor;
@@ -88,7 +87,6 @@ class FeedConsumer {
   MessageDispatcher& dispatcher_;
   std::map<FeedKey, Feed> feeds_;
   std::set<FeedKey> pending_keys_;        // Of the feeds with deliveries or without a request.
-  MonotonicTime confirmed_time_;          // The subscriptions through it are confirmed.
   MonotonicTime untimed_subscribe_time_;  // The age of those through it is unknown.
   // Of the first subscription that needs the node's own shard, and that needs all shards.
   std::optional<MonotonicTime> open_time_;

@@ -102,7 +102,7 @@ bool Notifier::are_expiry_subscribers_behind() {
 }
 
 void Notifier::flush_output() {
-  history_.stamp_entries(node_.now.monotonic, node_.settings.keyspace_event_flags);
+  history_.stamp_entries(node_.settings.keyspace_event_flags);
   dispatcher_.begin_slice();
   const bool was_congested = node_.feeds.has_congested_consumer();
   if (feeds_.update_feeds() || (was_congested && !node_.feeds.has_congested_consumer())) {

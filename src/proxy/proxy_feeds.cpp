@@ -85,13 +85,14 @@ void ProxyFeeds::MemberCircuit::handle_circuit_data(LinkCircuit& /*source*/, std
 }
 
 bool ProxyFeeds::MemberCircuit::handle_reply(std::string_view encoded_reply) {
-  std::optional<FeedResponse> response = decode_value<FeedResponse>(get_bulk_text(encoded_reply));
-  if (response) {
+  if (auto response = decode_value<FeedResponse>(get_bulk_text(encoded_reply))) {
     feeds.consumer_.handle_response(*std::move(response));
-  } else if (encoded_reply.starts_with("-ERR the channel filter")) {  // From release 0.3.
+    return true;
+  }
+  if (encoded_reply.starts_with("-ERR the channel filter")) {  // From release 0.3.
     feeds.consumer_.handle_outdated_shard(shard_id);
   }
-  return response.has_value();
+  return false;
 }
 
 void ProxyFeeds::MemberCircuit::handle_circuit_closed(bool /*is_clean*/) {

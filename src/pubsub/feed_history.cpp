@@ -31,30 +31,20 @@ void FeedHistory::skip_to(LogPosition position) {
   entries_.clear();
   unstamped_count_ = 0;
   start_index_ = position.index;
-  is_start_unstamped_ = true;
 }
 
-void FeedHistory::stamp_entries(MonotonicTime now, KeyEventFlags event_flags) {
-  if (std::exchange(is_start_unstamped_, false)) {
-    start_time_ = now;
-  }
+void FeedHistory::stamp_entries(KeyEventFlags event_flags) {
   for (; unstamped_count_ > 0; --unstamped_count_) {
-    Entry& entry = entries_[entries_.size() - unstamped_count_];
-    entry.apply_time = now;
-    entry.event_flags = event_flags;
+    entries_[entries_.size() - unstamped_count_].event_flags = event_flags;
   }
 }
 
 void FeedHistory::evict_entries(size_t max_bytes, LogIndex last_index) {
   while (!entries_.empty() && end_offset_ - entries_.front().offset > max_bytes &&
          entries_.front().index <= last_index) {
-    if (unstamped_count_ == entries_.size()) {
-      --unstamped_count_;
-      is_start_unstamped_ = true;
-    }
     start_index_ = entries_.front().index;
-    start_time_ = entries_.front().apply_time;
     entries_.pop_front();
+    unstamped_count_ = std::min(unstamped_count_, entries_.size());
   }
 }
 

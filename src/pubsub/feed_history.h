@@ -14,8 +14,7 @@ class FeedHistory {
   struct Entry {
     LogIndex index;
     UnixTime shard_time;
-    MonotonicTime apply_time;
-    KeyEventFlags event_flags = 0;  // The member's setting at `apply_time`.
+    KeyEventFlags event_flags = 0;  // The member's setting when it applied the entry.
     uint64_t offset = 0;            // The bytes of all earlier entries.
     std::string effects;
   };
@@ -25,17 +24,15 @@ class FeedHistory {
   void append_entry(const LogEntry& entry, bool has_notifications);
   // The log continues after `position`, as when a snapshot has replaced the state.
   void skip_to(LogPosition position);
-  // Sets the apply time and event flags of the new entries. It must precede reading them.
-  void stamp_entries(MonotonicTime now, KeyEventFlags event_flags);
-  bool has_unstamped_entries() const { return unstamped_count_ > 0 || is_start_unstamped_; }
+  // Sets the event flags of the new entries. It must precede reading them.
+  void stamp_entries(KeyEventFlags event_flags);
+  bool has_unstamped_entries() const { return unstamped_count_ > 0; }
   // Each new entry evicts the oldest ones beyond this.
   void set_max_bytes(size_t max_bytes) { max_bytes_ = max_bytes; }
   // Evicts the oldest entries through `last_index`, until at most `max_bytes` remain.
   void evict_entries(size_t max_bytes, LogIndex last_index = LogIndex{UINT64_MAX});
 
   LogIndex get_start_index() const { return start_index_; }
-  // The entries through the start index were applied by this time.
-  MonotonicTime get_start_time() const { return start_time_; }
   FeedCursor get_end_cursor() const { return make_feed_cursor(applied_position_); }
   const std::deque<Entry>& get_entries() const { return entries_; }
   Iterator find_entry_after(LogIndex index) const;
@@ -46,10 +43,8 @@ class FeedHistory {
   size_t max_bytes_ = 32 * kMiB;
   uint64_t end_offset_ = 0;
   LogIndex start_index_;
-  MonotonicTime start_time_;
   LogPosition applied_position_;
   size_t unstamped_count_ = 0;
-  bool is_start_unstamped_ = false;
 };
 
 }  // namespace slotkv

@@ -151,7 +151,7 @@ bool FeedProducer::advance_response(Session& session, const FeedEnvironment& env
   if (request.header.scope == FeedScope::kRegistration) {
     response.barrier_time = request.subscribe_time;
   } else {
-    position_cursor(session, environment.now);
+    position_cursor(session);
     advance_barrier(session, environment.now);
     scan_entries(session, environment.now);
     if (const Barrier& barrier = session.barrier;
@@ -165,7 +165,7 @@ bool FeedProducer::advance_response(Session& session, const FeedEnvironment& env
   const bool is_due =
       !request.may_hold || environment.now >= session.receive_time + kMaxFeedHoldDuration ||
       response.status == FeedStatus::kEnded || response.barrier_time > request.barrier_time ||
-      response.skip_age || !response.batches.empty() || session.scanned_bytes >= kMaxScannedBytes ||
+      response.has_gap || !response.batches.empty() || session.scanned_bytes >= kMaxScannedBytes ||
       (request.awaited_index != LogIndex{} && response.cursor.index >= request.awaited_index);
   response.dependency_digest = dependency_digest_;
   if (is_due && request.dependency_digest != dependency_digest_) {
@@ -174,28 +174,19 @@ bool FeedProducer::advance_response(Session& session, const FeedEnvironment& env
   return is_due;
 }
 
-// Starts at the request's cursor or lookback, and skips what the history lacks.
-void FeedProducer::position_cursor(Session& session, MonotonicTime now) {
+// Starts at the request's cursor, and skips what the history lacks.
+void FeedProducer::position_cursor(Session& session) {
+  const FeedRequest& request = session.request;
   FeedResponse& response = *session.response;
   const FeedCursor end_cursor = history_.get_end_cursor();
-  const std::optional<FeedCursor>& request_cursor = session.request.header.cursor;
   if (!std::exchange(session.has_cursor, true)) {
-    response.cursor = request_cursor.value_or(FeedCursor{end_cursor.epoch});
-    const auto first_entry =
-        std::ranges::partition_point(history_.get_entries(), [&](const FeedHistory::Entry& entry) {
-          return !request_cursor && now - entry.apply_time > session.request.lookback;
-        });
-    if (first_entry != history_.get_entries().begin()) {
-      response.cursor.index = first_entry[-1].index;
-      response.skip_age = now - first_entry[-1].apply_time;
-    }
+    response.cursor = request.header.cursor.value_or(FeedCursor{});
+    response.has_gap = !request.header.cursor && !request.needs_whole_log;
   }
-  if (response.cursor.epoch != end_cursor.epoch) {
+  if (response.has_gap || response.cursor.epoch != end_cursor.epoch ||
+      response.cursor.index < history_.get_start_index()) {
+    response.has_gap = true;
     response.cursor = end_cursor;
-    response.skip_age = Duration{};
-  } else if (response.cursor.index < history_.get_start_index()) {
-    response.cursor.index = history_.get_start_index();
-    response.skip_age = now - history_.get_start_time();
   }
 }
 
@@ -204,7 +195,7 @@ void FeedProducer::scan_entries(Session& session, MonotonicTime now) {
   const bool includes_all = session.request.header.scope == FeedScope::kAllMessages;
   for (auto entry = history_.find_entry_after(response.cursor.index);
        entry != history_.get_entries().end(); ++entry) {
-    const std::optional<Duration> proposal_age = bound_proposal_age(*entry, now);
+    const std::optional<Duration> proposal_age = bound_proposal_age(*entry);
     if (session.scanned_bytes >= kMaxScannedBytes ||
         (!proposal_age && now < session.barrier.start_time + kShardTimeTimeout)) {
       return;
@@ -221,8 +212,7 @@ void FeedProducer::scan_entries(Session& session, MonotonicTime now) {
       }
     });
     if (!effects.empty()) {
-      response.batches.push_back(
-          {entry->index, proposal_age, now - entry->apply_time, std::string(effects.get_view())});
+      response.batches.push_back({entry->index, proposal_age, std::string(effects.get_view())});
     }
     response.cursor.index = entry->index;
     session.scanned_bytes += sizeof(FeedHistory::Entry) + entry->effects.size();
@@ -230,15 +220,12 @@ void FeedProducer::scan_entries(Session& session, MonotonicTime now) {
   response.cursor = std::max(response.cursor, history_.get_end_cursor());
 }
 
-std::optional<Duration> FeedProducer::bound_proposal_age(const FeedHistory::Entry& entry,
-                                                         MonotonicTime now) const {
+std::optional<Duration> FeedProducer::bound_proposal_age(const FeedHistory::Entry& entry) const {
   const std::optional<UnixTime> max_time =
       log_.get_serving_role() != ServingRole::kPrimary ? log_.compute_max_primary_time()
       : log_.is_time_confirmed()                       ? std::optional(log_.get_shard_time())
                                                        : std::nullopt;
-  return max_time ? std::optional(
-                        std::max<Duration>(*max_time - entry.shard_time, now - entry.apply_time))
-                  : std::nullopt;
+  return max_time ? std::optional<Duration>(*max_time - entry.shard_time) : std::nullopt;
 }
 
 void FeedProducer::advance_barrier(Session& session, MonotonicTime now) {

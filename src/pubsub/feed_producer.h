@@ -79,10 +79,9 @@ class FeedProducer {
   void clear_topics(Session& session);
   // Returns whether the response is due.
   bool advance_response(Session& session, const FeedEnvironment& environment);
-  void position_cursor(Session& session, MonotonicTime now);
+  void position_cursor(Session& session);
   void scan_entries(Session& session, MonotonicTime now);
-  std::optional<Duration> bound_proposal_age(const FeedHistory::Entry& entry,
-                                             MonotonicTime now) const;
+  std::optional<Duration> bound_proposal_age(const FeedHistory::Entry& entry) const;
   void advance_barrier(Session& session, MonotonicTime now);
 
   FeedHistory& history_;

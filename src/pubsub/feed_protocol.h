@@ -59,8 +59,8 @@ struct FeedRequest {
   FeedRequestHeader header;
   std::optional<ChannelFilter> filter;  // Absent if the member has it.
   TopicChanges topics;
-  Duration lookback{};    // Without a cursor, the feed starts this long ago.
-  bool may_hold = false;  // The response may wait for a message.
+  bool needs_whole_log = false;  // Otherwise a feed without a cursor starts at its end.
+  bool may_hold = false;         // The response may wait for a message.
   // If the first exceeds the second, the consumer needs a barrier for its latest subscription.
   MonotonicTime subscribe_time;
   MonotonicTime barrier_time;
@@ -69,11 +69,11 @@ struct FeedRequest {
   ExpiryConsumptions consumption;
 };
 
-// The matching messages of one entry. The ages are as of the response.
+// The matching messages of one entry.
 struct FeedBatch {
   LogIndex index;
-  std::optional<Duration> proposal_age;  // An upper bound, if the member knows the shard's time.
-  Duration apply_age{};                  // On this member.
+  // An upper bound as of the response, if the member knows the shard's time.
+  std::optional<Duration> proposal_age;
   std::string effects;
 };
 
@@ -96,9 +96,7 @@ struct FeedResponse {
   FeedRequestHeader header;
   FeedStatus status = FeedStatus::kOk;
   Duration hold_duration{};
-  // Present if the feed does not start at the request's cursor. The member has applied the last of
-  // the omitted messages at least this long ago.
-  std::optional<Duration> skip_age;
+  bool has_gap = false;  // Messages after the request's cursor may be missing.
   std::vector<FeedBatch> batches;
   FeedCursor cursor;
   // `cursor` follows every entry that was committed before a request with this `subscribe_time`.

@@ -12,8 +12,6 @@ constexpr Duration kRetryDelay = 50ms;
 constexpr size_t kSkipRoundCount = 2;
 // Only the primary's subscriber counts are used, so a reader returns to it at this interval.
 constexpr Duration kPreferredMemberInterval = 2s;
-// It covers the transit time of a request without a cursor.
-constexpr Duration kLookbackMargin = 1s;
 
 }  // namespace
 
@@ -89,8 +87,7 @@ void FeedReader::send_request() {
       .header = {context_.consumer_id, ++context_.request_count, now, source_.shard_id,
                  source_.scope, cursor_, filter.get_version()},
       .topics = subscriptions.list_changes_after(topic_version_),
-      .lookback = std::max(now - start_time_, Duration{}) +
-                  (context_.min_filter_version != 0 ? kLookbackMargin : Duration{}),
+      .needs_whole_log = context_.confirmed_time >= open_time_,
       .barrier_time = barrier_time_,
       .awaited_index = cursor_ && cursor_->index < awaited_index_ ? awaited_index_ : LogIndex{},
       .dependency_digest = dependency_digest_,
@@ -132,7 +129,7 @@ bool FeedReader::accept_response(const FeedResponse& response) {
                              round_trip_ / 2, kMaxRoundTrip);
   }
   // A member that has restarted or received a snapshot may lack entries that another still has.
-  if (is_next && response.skip_age && cursor_ && cursor_->epoch == response.cursor.epoch &&
+  if (is_next && response.has_gap && cursor_ && cursor_->epoch == response.cursor.epoch &&
       skip_count_ < kSkipRoundCount * (source_.members.size() - 1)) {
     if (is_awaited) {
       ++skip_count_;

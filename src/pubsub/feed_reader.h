@@ -35,6 +35,7 @@ struct FeedReaderContext {
   const MonotonicTime& now;
   uint64_t consumer_id = 0;
   uint64_t request_count = 0;
+  MonotonicTime confirmed_time;  // The subscriptions through it are confirmed.
   // A response to an older filter could omit a message of a confirmed subscription.
   uint64_t min_filter_version = 0;
   ExpiryConsumptions consumption;
@@ -44,9 +45,9 @@ struct FeedReaderContext {
 // that fails.
 class FeedReader {
  public:
-  // Without a cursor, the feed starts with the entries that were applied at `start_time`.
-  FeedReader(FeedReaderContext& context, FeedSource source, MonotonicTime start_time)
-      : context_(context), source_(std::move(source)), start_time_(start_time) {}
+  // No subscription before `open_time` needs the feed.
+  FeedReader(FeedReaderContext& context, FeedSource source, MonotonicTime open_time)
+      : context_(context), source_(std::move(source)), open_time_(open_time) {}
 
   void set_members(std::vector<Endpoint> members);
   // Sends a request if one is due. Returns the time for the next call.
@@ -59,6 +60,7 @@ class FeedReader {
   void await_index(LogIndex index) { awaited_index_ = std::max(awaited_index_, index); }
 
   const FeedSource& get_source() const { return source_; }
+  MonotonicTime get_open_time() const { return open_time_; }
   const std::optional<FeedCursor>& get_cursor() const { return cursor_; }
   // The cursor has passed the barrier of the subscriptions through this time.
   MonotonicTime get_barrier_time() const { return barrier_time_; }
@@ -79,7 +81,7 @@ class FeedReader {
 
   FeedReaderContext& context_;
   FeedSource source_;
-  MonotonicTime start_time_;
+  MonotonicTime open_time_;
   std::optional<FeedCursor> cursor_;
   MonotonicTime barrier_time_;
   uint64_t accepted_filter_version_ = 0;

@@ -571,14 +571,26 @@ TEST_F(FirstSubscriberTest, GetsTheLaterMessagesOfAShardThatWasUnreachable) {
   for (const Machine* machine : shard.machines) {
     proxy.hold_link(*machine);
   }
-  client.run_command({"PUBLISH", "seats", "opened"});
-  world.run_for(500ms);
   RecordingSubscriber subscriber(world, proxy, "SUBSCRIBE seats");
   client.run_transaction({{"SET", key, "held"}, {"PUBLISH", "seats", "held"}});
   for (const Machine* machine : shard.machines) {
     proxy.reset_link(*machine);
   }
   EXPECT_THAT(subscriber.take_texts(3s), ElementsAre("[message, seats, held]"));
+}
+
+TEST_F(FirstSubscriberTest, IsClosedIfAnUnreachableShardHasAMessageThatMayPrecedeIt) {
+  for (const Machine* machine : shard.machines) {
+    proxy.hold_link(*machine);
+  }
+  client.run_command({"PUBLISH", "seats", "held"});
+  world.run_for(10ms);
+  RecordingSubscriber subscriber(world, proxy, "SUBSCRIBE seats");
+  for (const Machine* machine : shard.machines) {
+    proxy.reset_link(*machine);
+  }
+  EXPECT_THAT(subscriber.take_texts(3s), ElementsAre());
+  EXPECT_FALSE(subscriber.get_socket().is_open());
 }
 
 TEST_F(FirstSubscriberTest, AwaitsEveryLinkOfAStartingProxy) {
