@@ -32,19 +32,22 @@ QueueWorkload::QueueWorkload(Cluster& cluster, Duration end_time, Slot moving_sl
 
 void QueueWorkload::run_step() {
   schedule_step(100ms);
-  Command command{"RPUSH", world_.draw_element(lists_)};
+  push_jobs(world_.draw_element(lists_), world_.draw_element(cluster_.get_machines()));
+}
+
+void QueueWorkload::push_jobs(const std::string& list, Machine& machine) {
+  Command command{"RPUSH", list};
   for (uint64_t count = 1 + random_.draw_below(3); count > 0; --count) {
     command.push_back(format_text("job{}", pushes_.size()));
     pushes_[command.back()] = Outcome::kUnknown;
   }
-  send_with_redirects(world_.draw_element(cluster_.get_machines()), command,
-                      [this, command](const Reply& reply) {
-                        for (const std::string& job : std::span(command).subspan(2)) {
-                          pushes_[job] = has_unknown_outcome(reply) ? Outcome::kUnknown
-                                         : reply.is_error()         ? Outcome::kNotApplied
-                                                                    : Outcome::kApplied;
-                        }
-                      });
+  send_with_redirects(machine, command, [this, command](const Reply& reply) {
+    for (const std::string& job : std::span(command).subspan(2)) {
+      pushes_[job] = has_unknown_outcome(reply) ? Outcome::kUnknown
+                     : reply.is_error()         ? Outcome::kNotApplied
+                                                : Outcome::kApplied;
+    }
+  });
 }
 
 void QueueWorkload::take_job(Worker& worker) {
@@ -129,6 +132,10 @@ std::vector<std::string> QueueWorkload::read_list(const std::string& key) {
 
 void QueueWorkload::check_jobs() {
   for (const std::string& list : lists_) {
+    if (Machine* owner = cluster_.find_owner(slot_)) {
+      push_jobs(list, *owner);  // Only the workers without a timeout can take these.
+      world_.run_for(100ms);
+    }
     if (!world_.run_until([&] { return read_list(list).empty(); }, 20s, 100ms)) {
       world_.report_violation(
           format_text("queue: workers stay blocked beside the jobs of {}", list));

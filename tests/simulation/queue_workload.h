@@ -37,6 +37,7 @@ class QueueWorkload final : public Actor {
   };
 
   void run_step() override;
+  void push_jobs(const std::string& list, Machine& machine);
   void take_job(Worker& worker);
   void finish_take(Worker& worker, Take& take, const std::vector<Reply>& replies);
   std::vector<std::string> read_list(const std::string& key);
