@@ -52,4 +52,13 @@ streams could wake each other for ever by updating their consumers.
 ## Valkey's tests
 
 The Tcl suite of 9.1.0 ran against a node and a proxy, with its settings of encodings and `FUNCTION FLUSH` stubbed out, and without the tests
-that need `DEBUG` or `SYNC`. See the counts below.
+that need `DEBUG` or `SYNC`.
+
+| Units | Node | Proxy | Failures |
+|---|---|---|---|
+| `list`, `list-2` | 254 of 255 | 250 of 255 | `INFO` has no `rdb_changes_since_last_save`. The proxy also lacks `CONFIG RESETSTAT` (two tests), does not count paused clients as blocked, and can show the element of a circular `BRPOPLPUSH` on its way |
+| `zset` | 318 of 318 | 318 of 318 | |
+| `sort`, in cluster mode | | 19 of 19 | |
+
+The simulator's first check for missed wake-ups passed with the migration signal removed: workers with a timeout had emptied the lists.
+It now pushes a last job after those have stopped.
