@@ -177,9 +177,13 @@ def test_comparison_detects_differences(shard, start_oracle, connect_pair):
         client.execute("SET", "string", value, "EX", value)
         client.execute("HSET", "hash", "field", value)
         client.execute("SADD", "set", value)
+        client.execute("XADD", "stream", "1-1", "field", "value")
+        client.execute("XGROUP", "CREATE", "stream", "group", "$", "ENTRIESREAD", value)
 
     for text in ("GET string", "TTL string", "HGETALL hash", "HSCAN hash 0", "SRANDMEMBER set"):
         with pytest.raises(AssertionError):
             pair.compare_command(text.split())
+    with pytest.raises(AssertionError):
+        pair.compare_command(["XINFO", "GROUPS", "stream"])
     with pytest.raises(AssertionError):
         pair.compare_contents()

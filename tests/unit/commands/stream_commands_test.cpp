@@ -1,6 +1,6 @@
 // What the comparison with Valkey cannot check: clocks, limits, memory and rollbacks.
 
-#include "storage/streams/stream_view.h"
+#include "rdb/stream_parts.h"
 #include "unit/commands/data_command_fixture.h"
 #include "util/features.h"
 
@@ -119,6 +119,29 @@ TEST_F(StreamCommandsTest, RefusesOversizedNamesAndEntries) {
             "ERR Elements are too large to be stored: an entry has at most 67108864 bytes");
   EXPECT_EQ(run_command("XRESTORE s x"), "ERR XRESTORE is only allowed in IMPORT APPLY");
   EXPECT_EQ(run_command("EXISTS s"), "0");
+}
+
+TEST_F(StreamCommandsTest, StreamOfCorruptPartsRemainsReadable) {
+  add_entries(20);
+  run_command("XGROUP CREATE s g 0");
+  run_command("XREADGROUP GROUP g c COUNT 5 STREAMS s >");
+  KeyWriter writer(keyspace, now);
+  std::vector<std::string> parts;
+  visit_stream_parts(StreamView(*writer.find_key(keyspace.get_hasher().make_key("s"))),
+                     [&](const RdbElement& part) { parts.emplace_back(part.text); });
+  size_t refused_count = 0;
+  for (int round = 0; round < 300; ++round) {
+    run_command("DEL copy");
+    for (std::string part : parts) {
+      if (random.draw_boolean(0.2)) {
+        part[random.draw_below(part.size())] = static_cast<char>(random.draw_below(6));
+      }
+      refused_count +=
+          restore_stream_part(writer, keyspace.get_hasher().make_key("copy"), part) ? 0 : 1;
+    }
+    ASSERT_TRUE(run_command("XINFO STREAM copy FULL COUNT 0").starts_with("['length'"));
+  }
+  EXPECT_GT(refused_count, 0);
 }
 
 TEST_F(StreamCommandsTest, ShardOfThePreviousVersionCreatesNoStream) {
