@@ -206,7 +206,7 @@ void MigrationSource::send_new_chunk(const OutgoingMigration& job, Session& sess
   if (!sealed_key_count) {
     return send_data(job, session, session.window.get_sent_count() - 1);
   }
-  // The target prepares while the freeze commits. Its copy is served only after the approval, which
+  // The target prepares while the freeze commits. Its copy is served only after the handoff, which
   // follows in the same term. Earlier chunks may still be waiting for their commit.
   const uint64_t sequence = session.window.get_acknowledged_count();
   context_.messenger.send_speculatively(

@@ -358,3 +358,28 @@ def test_new_types_wait_for_their_shard_and_harm_no_old_program(start_cluster, s
     with proxy.connect() as client:
         assert client.execute("TYPE", make_key(0, "stream")) == "stream"
         assert client.execute("DBSIZE") == 4
+
+
+@pytest.mark.parametrize("other_shard_state", ["answered", "skipped", "awaited"])
+def test_shard_that_the_previous_release_has_recovered_opens(old_cluster, other_shard_state):
+    shard, other_shard = old_cluster.shards
+    old_cluster.execute("SET", make_key(0), "sold")
+    survivor = shard.wait_for_primary()
+    stopped_nodes = [] if other_shard_state == "answered" else other_shard.nodes
+    for node in [*shard.get_replicas(), *stopped_nodes]:
+        node.kill()
+    flags = ["--skip-other-shards"] if other_shard_state == "skipped" else []
+    old_program = find_previous_release() / "slotkv"
+    run_program(old_program, "shard", "recover", "--node", survivor.address, "--fenced", *flags)
+
+    survivor.terminate()
+    survivor.program = get_program("slotkv-server")
+    survivor.start()
+    for node in stopped_nodes:
+        node.start()
+    if other_shard_state == "answered":
+        assert old_cluster.execute("GET", make_key(0)) == "sold"
+    run_program("slotkv", "cluster", "recover", "--seed", survivor.address)
+
+    assert survivor.execute("GET", make_key(0)) == "sold"
+    assert not get_node_state(survivor)["problems"]

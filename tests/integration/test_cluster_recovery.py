@@ -1,10 +1,12 @@
 """`slotkv cluster recover` restores all shards at once, and gives each slot one owner."""
 
+from concurrent.futures import ThreadPoolExecutor
+
 import pytest
 
 from harness import Shard, make_key, run_program, wait_until
 from harness.operations import assert_healthy, get_node_state, interrupt_operation, run_operation
-from harness.transfers import migrate_slots
+from harness.transfers import migrate_slots, resume_handoffs, set_slot_migrating
 
 
 def run_recover(seed, *arguments, check=True):
@@ -136,6 +138,47 @@ def test_slot_without_a_copy_needs_the_operators_consent(cluster):
     run_operation(cluster, "recover", "--accept-data-loss")
     assert cluster.execute("GET", lost_key) is None
     assert_healthy(cluster)
+
+
+@pytest.mark.parametrize("lost_side", ["source", "target"])
+def test_recreate_serves_the_copy_of_an_unfinished_migration(cluster, lost_side):
+    source, target = cluster.shards
+    key = write_keys(cluster)[0]
+    lost_shard, seed = (source, target) if lost_side == "source" else (target, source)
+    lost_id = get_node_state(lost_shard.nodes[0])["shard_id"]
+    new_addresses = [node.address for node in cluster.start_spare_nodes(3)]
+    set_slot_migrating(source, target, 0)
+    for node in lost_shard.nodes:
+        node.kill()
+    if lost_side == "target":
+        resume_handoffs(source)
+        wait_until(lambda: get_retained_bytes(source) > 0, "the source has handed the slot off")
+
+    run_program(
+        *("slotkv", "shard", "recreate", "--seed", seed.nodes[0].address, "--shard", lost_id),
+        *("--accept-data-loss", "--fenced", *new_addresses),
+    )
+
+    assert cluster.execute("GET", key) == "sold"
+    assert_healthy(cluster)
+
+
+def test_concurrent_commands_agree(start_cluster):
+    cluster = start_cluster(3, host_count=0)
+    keys = write_keys(cluster)
+    survivors = kill_all_but_survivors(cluster.shards)
+
+    with ThreadPoolExecutor() as executor:
+        list(executor.map(lambda seed: run_recover(seed, "--fenced"), survivors))
+
+    assert [cluster.execute("GET", key) for key in keys] == ["sold"] * 3
+
+
+def test_malformed_plan_is_refused(shard):
+    with shard.wait_for_primary().connect() as client:
+        for arguments in (["PREPAREPLAN", "plan", "digest"], ["COMMITPLAN", "plan"]):
+            assert "not an encoded recovery plan" in str(client.try_execute("CLUSTER", *arguments))
+        assert "positive integer" in str(client.try_execute("CLUSTER", "DROPRETAINED", "all"))
 
 
 def test_paused_member_of_a_serving_shard_blocks_no_recovery(cluster):

@@ -324,7 +324,7 @@ def test_recreate_ends_an_undecided_migration(cluster, lost_shard_index):
 
     wait_until_transfers_released(cluster)
     assert_healthy(cluster)
-    assert cluster.execute("SET", key, "new", "GET") == [None, "sold"][lost_shard_index]
+    assert cluster.execute("SET", key, "new", "GET") == "sold"
 
 
 def test_recreated_shard_that_returns_redirects_to_its_substitute(cluster):

@@ -2,7 +2,9 @@
 
 #include "simulation/cluster_inspector.h"
 #include "simulation/recovery_coordinator.h"
+#include "transfer/transfer_messages.h"
 #include "unit/node/shard_fixture.h"
+#include "util/serialization.h"
 
 namespace slotkv::simulation {
 namespace {
@@ -94,16 +96,22 @@ TEST_P(LaggingSurvivorTest, KeepsEverySlotWhoseActivationHasSurvived) {
   }
   run_for(200ms);
   // Lost messages keep each migration in its intermediate states for longer.
-  cluster.get_network().set_message_filter([this](const Endpoint&, PeerChannel channel, auto&) {
-    return channel != PeerChannel::kTransfer || random.draw_boolean(0.4);
+  const double decision_probability = GetParam() % 2 == 0 ? 0.4 : 0.005;
+  cluster.get_network().set_message_filter([&](const Endpoint&, PeerChannel channel, auto& bytes) {
+    if (channel != PeerChannel::kTransfer) {
+      return true;
+    }
+    const bool is_decision =
+        std::holds_alternative<DecisionNotice>(decode_value<TransferMessage>(bytes)->body);
+    return random.draw_boolean(is_decision ? decision_probability : 0.4);
   });
   const Migrator migrator(cluster, world.get_elapsed() + 3s);
-  run_for(world.draw_duration(100ms, 500ms));
+  run_for(world.draw_duration({}, 300ms));
   const size_t victim_count = 1 + random.draw_below(kShardCount);
-  for (const Shard& shard : std::span(cluster.get_shards()).first(victim_count)) {
-    lose_two_disks(shard, world.draw_duration({}, 150ms));
+  for (const Shard& shard : std::span(cluster.get_shards()).last(victim_count)) {
+    lose_two_disks(shard, world.draw_duration({}, 300ms));
   }
-  for (const Shard& shard : std::span(cluster.get_shards()).first(victim_count)) {
+  for (const Shard& shard : std::span(cluster.get_shards()).last(victim_count)) {
     for (Machine* machine : std::span(shard.machines).first(Cluster::kFounderCount)) {
       machine->start_process();
     }
@@ -128,7 +136,7 @@ TEST_P(LaggingSurvivorTest, KeepsEverySlotWhoseActivationHasSurvived) {
   EXPECT_TRUE(status) << status.get_error().message;
 }
 
-INSTANTIATE_TEST_SUITE_P(Seeds, LaggingSurvivorTest, testing::Range<uint64_t>(0, 30));
+INSTANTIATE_TEST_SUITE_P(Seeds, LaggingSurvivorTest, testing::Range<uint64_t>(0, 60));
 
 }  // namespace
 }  // namespace slotkv::simulation
