@@ -205,8 +205,8 @@ SEEDED_BUGS = (
     SeededBug(
         "handoff-without-relay",
         "src/transfer/transfer_messenger.cpp",
-        "    relay_message(sender, bytes);",
-        "",
+        "return relay_message(sender, *std::move(message));",
+        "return;",
         "single-fault,cut-shard-link",
     ),
     SeededBug(

@@ -44,6 +44,7 @@ TEST_F(MigrationThrottleTest, OnlyWritesThatOutrunTheCopyWait) {
 
   EXPECT_EQ(reply, format_moved(1, foreign_primary));
   EXPECT_GE(throttled_count, 20);
+  world.run_for(1s);  // The source redirects before the target has committed the activation.
   EXPECT_EQ(cluster.connect_to(foreign_primary).run_command({"DBSIZE"}), "200");
 }
 
