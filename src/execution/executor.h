@@ -157,8 +157,8 @@ class Executor {
   // executor_pubsub.cpp
   ExecutionResult execute_pubsub_request(const Request& request, Attempt& attempt);
   void run_publish(const Request& request, Unit& unit, Attempt& attempt, ReplyWriter& reply);
-  Admission admit_message(const PublishedMessage& message, const SubscriptionTable& subscriptions,
-                          const Request& request, const Unit& unit, const Attempt& attempt) const;
+  Admission admit_message(const PublishedMessage& message, const Request& request, const Unit& unit,
+                          const Attempt& attempt) const;
   void record_misses(const Request& request);
   // Makes CONFIG SET apply to the rest of its batch.
   void adopt_event_setting();

@@ -47,10 +47,16 @@ void Executor::run_publish(const Request& request, Unit& unit, Attempt& attempt,
       request.arguments[1], request.arguments[2],
       std::get<Publication>(request.command->handler) == Publication::kSharded};
   // A proxy poses as one server, so its replies count the subscribers of the whole cluster.
-  const SubscriptionTable& subscriptions = attempt.session.is_proxied
-                                               ? node_.feeds.get_subscriptions()
-                                               : node_.control.get_subscriptions();
-  unit.outcome = admit_message(message, subscriptions, request, unit, attempt);
+  const std::array all_tables{&std::as_const(node_.control.get_subscriptions()),
+                              &node_.feeds.get_subscriptions()};
+  const auto tables = std::span(all_tables).first(attempt.session.is_proxied ? 2 : 1);
+  for (const SubscriptionTable* table : tables) {
+    if (const Status status = table->check_matching_cost(message); !status) {
+      unit.outcome = {.refusal = status.get_error()};
+      return;
+    }
+  }
+  unit.outcome = admit_message(message, request, unit, attempt);
   if (!unit.outcome.is_granted()) {
     return;
   }
@@ -63,21 +69,22 @@ void Executor::run_publish(const Request& request, Unit& unit, Attempt& attempt,
   } else {
     encode_effect(make_message_effect(message), unlogged_notifications_);
   }
-  const uint64_t old_counting_bytes = subscriptions.get_counting_bytes();
-  reply.write_count(subscriptions.count_receivers(message));
+  size_t receiver_count = 0;
+  bool has_matched_many_patterns = false;
+  for (const SubscriptionTable* table : tables) {
+    const uint64_t old_counting_bytes = table->get_counting_bytes();
+    receiver_count += table->count_receivers(message);
+    has_matched_many_patterns |= table->get_counting_bytes() != old_counting_bytes;
+  }
+  reply.write_count(receiver_count);
   // A pipeline yields by this reading. A transaction's timeout counts from the previous one.
-  if (subscriptions.get_counting_bytes() != old_counting_bytes && !unit.requirements.is_transaction)
-      [[unlikely]] {
+  if (has_matched_many_patterns && !unit.requirements.is_transaction) [[unlikely]] {
     start_timing();
   }
 }
 
-Admission Executor::admit_message(const PublishedMessage& message,
-                                  const SubscriptionTable& subscriptions, const Request& request,
+Admission Executor::admit_message(const PublishedMessage& message, const Request& request,
                                   const Unit& unit, const Attempt& attempt) const {
-  if (const Status status = subscriptions.check_matching_cost(message); !status) {
-    return {.refusal = status.get_error()};
-  }
   const size_t unit_bytes = keyspace_.get_open_effects().size() - unit.savepoint.effect_bytes +
                             unlogged_notifications_.size();
   if (unit_bytes + message.channel.size() + message.payload.size() > kMaxUnitEffectBytes) {

@@ -20,6 +20,11 @@ constexpr size_t kCongestionBytes = 4 * kMiB;
 // entry can be larger than the limit.
 constexpr size_t kMaxHistoryOverdraftFactor = 4;
 
+// The table and the session each have a copy of `name`.
+size_t compute_topic_bytes(SubscriptionKind kind, std::string_view name) {
+  return SubscriptionTable::compute_subscription_bytes(kind, name) + name.size();
+}
+
 }  // namespace
 
 void FeedProducer::handle_request(const ConsumerAddress& address, FeedRequest request,
@@ -35,6 +40,9 @@ void FeedProducer::handle_request(const ConsumerAddress& address, FeedRequest re
   if (request.filter) {
     session.filter = *std::exchange(request.filter, {});
     session.filter_version = request.header.filter_version;
+  }
+  if (address == ConsumerAddress{}) {  // This process has its own table.
+    request.topics.counts.clear();
   }
   session.response = FeedResponse{.header = request.header};
   if (session.filter_version != request.header.filter_version ||
@@ -57,7 +65,7 @@ void FeedProducer::apply_topic_changes(Session& session, const TopicChanges& cha
   session.topic_version = changes.version;
   for (const auto& [kind, name, subscriber_count] : changes.counts) {
     const auto [entry, is_new] = session.topic_counts.try_emplace({kind, std::string(name)}, 0);
-    const size_t topic_bytes = SubscriptionTable::compute_subscription_bytes(kind, name);
+    const size_t topic_bytes = compute_topic_bytes(kind, name);
     const bool is_refused =
         is_new && (counted_topic_bytes_ + topic_bytes > max_subscription_bytes_ ||
                    (kind == SubscriptionKind::kPattern && name.size() > kMaxPatternBytes));
@@ -76,7 +84,7 @@ void FeedProducer::clear_topics(Session& session) {
   for (const auto& [topic, subscriber_count] : std::exchange(session.topic_counts, {})) {
     const auto& [kind, name] = topic;
     subscriptions_.add_remote_subscribers(kind, name, -int64_t{subscriber_count});
-    counted_topic_bytes_ -= SubscriptionTable::compute_subscription_bytes(kind, name);
+    counted_topic_bytes_ -= compute_topic_bytes(kind, name);
   }
 }
 

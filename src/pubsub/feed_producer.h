@@ -46,7 +46,7 @@ class FeedProducer {
   MonotonicTime get_next_wakeup() const { return next_wakeup_; }
 
   size_t count_sessions() const { return sessions_.size(); }
-  // The topics of all consumers. On a primary, those are the subscriptions of the whole cluster.
+  // The topics of the consumers in other processes. On a primary, those are all of the cluster.
   const SubscriptionTable& get_subscriptions() const { return subscriptions_; }
   // Whether the publisher of `message` should wait for a consumer that is behind but reading.
   bool is_congested(const PublishedMessage& message) const;

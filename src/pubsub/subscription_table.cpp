@@ -81,7 +81,7 @@ SubscriptionTable::SubscriptionTable(uint64_t hash_seed) : patterns_(hash_seed) 
 }
 
 size_t SubscriptionTable::compute_subscription_bytes(SubscriptionKind kind, std::string_view name) {
-  constexpr size_t kOverheadBytes = 288;
+  constexpr size_t kOverheadBytes = 352;
   constexpr size_t kPrefixOverheadBytes = 144;
   return kOverheadBytes + name.size() +
          (kind == SubscriptionKind::kPattern

@@ -95,9 +95,23 @@ void execute_unsubscribe(ConnectionContext& context, ReplyWriter& reply) {
   }
 }
 
-const SubscriptionTable& get_visible_subscriptions(const ServerContext& context) {
-  return context.session.is_proxied ? context.node.feeds.get_subscriptions()
-                                    : context.node.control.get_subscriptions();
+// A proxy poses as one server, so its replies cover the subscribers of the whole cluster.
+std::vector<std::string_view> list_topic_names(const ServerContext& context,
+                                               SubscriptionKind kind) {
+  const SubscriptionTable& local_table = context.node.control.get_subscriptions();
+  std::vector<std::string_view> names = local_table.list_names(kind);
+  if (context.session.is_proxied) {
+    std::ranges::copy_if(
+        context.node.feeds.get_subscriptions().list_names(kind), std::back_inserter(names),
+        [&](std::string_view name) { return local_table.find_topic(kind, name) == nullptr; });
+  }
+  return names;
+}
+
+size_t count_subscribers(const SubscriptionTable& table, SubscriptionKind kind,
+                         std::string_view name) {
+  const Topic* topic = table.find_topic(kind, name);
+  return topic != nullptr ? topic->subscriber_count : 0;
 }
 
 // PUBSUB CHANNELS and PUBSUB SHARDCHANNELS: [pattern]
@@ -111,7 +125,7 @@ void execute_channels(ServerContext& context, ReplyWriter& reply) {
   SLOTKV_ASSIGN_OR_REPLY(const GlobPattern pattern,
                          parse_pattern(context.arguments.size() == 3 ? context.arguments[2] : "*"),
                          reply);
-  std::vector<std::string_view> names = get_visible_subscriptions(context).list_names(kKind);
+  std::vector<std::string_view> names = list_topic_names(context, kKind);
   std::erase_if(names, [&](std::string_view name) { return !pattern.matches(name); });
   reply.write_array_header(names.size());
   for (const std::string_view name : names) {
@@ -125,15 +139,19 @@ void execute_numsub(ServerContext& context, ReplyWriter& reply) {
   const Arguments names = context.arguments.subspan(2);
   reply.write_array_header(2 * names.size());
   for (const std::string_view name : names) {
-    const Topic* topic = get_visible_subscriptions(context).find_topic(kKind, name);
     reply.write_bulk_string(name);
-    reply.write_count(topic != nullptr ? topic->subscriber_count : 0);
+    reply.write_count(count_subscribers(context.node.control.get_subscriptions(), kKind, name) +
+                      (context.session.is_proxied
+                           ? count_subscribers(context.node.feeds.get_subscriptions(), kKind, name)
+                           : 0));
   }
 }
 
 // PUBSUB NUMPAT
 void execute_numpat(ServerContext& context, ReplyWriter& reply) {
-  reply.write_count(get_visible_subscriptions(context).count_topics(kPattern));
+  reply.write_count(context.session.is_proxied
+                        ? list_topic_names(context, kPattern).size()
+                        : context.node.control.get_subscriptions().count_topics(kPattern));
 }
 
 // PUBSUB FEED request. The reply is a FeedResponse in a bulk string. A later request supersedes one
