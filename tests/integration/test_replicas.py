@@ -46,7 +46,11 @@ def test_replica_refuses_every_write_command_and_keeps_the_connection_usable(sha
     commands = [
         [name, *["1"] * (abs(arity) - 1)]
         for name, arity, flags, *_ in client.execute("COMMAND")
-        if "write" in flags
+        if "write" in flags and name != "xreadgroup"
+    ]
+    commands += [
+        ["xreadgroup", "GROUP", "group", "consumer", "STREAMS", "1", ">"],
+        ["xgroup", "DESTROY", "1", "group"],
     ]
     assert {"set", "del", "getex", "hset", "msetex", "flushall"} <= {name for name, *_ in commands}
 

@@ -97,6 +97,19 @@ const std::map<std::string_view, std::string_view> kWriteArguments = {
     {"smove", "$set $new# #"},
     {"spop", "$set"},
     {"srem", "$set #"},
+    {"xack", "$stream group 1-#"},
+    {"xadd", "$new# * field value"},
+    {"xautoclaim", "$stream group # 0 1-# COUNT 1"},
+    {"xclaim", "$stream group # 0 1-#"},
+    {"xdel", "$stream 1-#"},
+    {"xgroup|create", "$new# group 0 MKSTREAM"},
+    {"xgroup|createconsumer", "$stream group #"},
+    {"xgroup|delconsumer", "$stream group first"},
+    {"xgroup|destroy", "$stream group"},
+    {"xgroup|setid", "$stream group #"},
+    {"xreadgroup", "GROUP group # COUNT 1 STREAMS $stream >"},
+    {"xsetid", "$stream 2-#"},
+    {"xtrim", "$stream MINID 1-#"},
     {"zadd", "$sorted 2 #"},
     {"zincrby", "$sorted 2 #"},
     {"zdiffstore", "$new# 1 $sorted"},
@@ -171,12 +184,16 @@ class WriteCommandMemoryTest : public MemoryLimitsTest,
         redis.call('SADD', KEYS[4], index)
         redis.call('ZADD', KEYS[5], index, index)
         redis.call('HSETEX', KEYS[6], 'EX', 100000, 'FIELDS', 1, index, 1)
+        redis.call('XADD', KEYS[7], '1-*', 'field', index)
       end
+      redis.call('XGROUP', 'CREATE', KEYS[7], 'group', 0)
+      redis.call('XREADGROUP', 'GROUP', 'group', 'first', 'COUNT', 40, 'STREAMS', KEYS[7], '>')
       return redis.call('DUMP', KEYS[1]))";
     set_max_memory(16 * kMiB);
-    client.send_command({"EVAL", script, "6", make_long_key("string"), make_long_key("hash"),
+    client.send_command({"EVAL", script, "7", make_long_key("string"), make_long_key("hash"),
                          make_long_key("list"), make_long_key("set"), make_long_key("sorted"),
-                         make_long_key("expiring"), std::to_string(kRepeatCount), make_key(1, "")});
+                         make_long_key("expiring"), make_long_key("stream"),
+                         std::to_string(kRepeatCount), make_key(1, "")});
     payload_ = client.receive_reply().text;
     set_max_memory(kServingBytes + kMiB);
   }
@@ -247,7 +264,8 @@ class WriteCommandMemoryTest : public MemoryLimitsTest,
 
   void expect_all_writes_within_limits() {
     for (const CommandSpec& command : get_command_table()) {
-      if (!std::holds_alternative<WriteHandler>(command.handler)) {
+      // XRESTORE runs only in an import, which has its own budget.
+      if (!std::holds_alternative<WriteHandler>(command.handler) || command.name == "xrestore") {
         continue;
       }
       SCOPED_TRACE(command.name);
