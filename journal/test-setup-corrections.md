@@ -26,3 +26,10 @@ each stall doubles the node's hold-off, as documented, so 150 s pass in waits fo
 meanwhile, and the Python audit then reads their keys from six nodes. No check had failed, and without the limit the test passes.
 
 That scenario now has the limit of the other long ones. Its faults, load, assertions and the timeout of each wait are unchanged.
+
+## A disk outlier inside a bound for the proxy
+
+`AbandonsADeposedPrimaryThatOnlyTheProxyReaches` took 10.6 ms against its bound of 10 ms after an unrelated change had shifted the
+simulator's random draws. The proxy reacted in 0.2 ms. A trace showed that the new primary's disk drew one of its outliers of up to
+30 ms, 0.3 ms before the measured period, and the repeated read waits for that commit. The test now disables those outliers and
+keeps its bound.

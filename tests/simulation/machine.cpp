@@ -425,7 +425,8 @@ void Machine::schedule_watchdog_sample(MonotonicTime previous_time, Duration del
 }
 
 void Machine::schedule_disk_request(DiskLane lane) {
-  const Duration max_latency = world_.get_random().draw_boolean(0.02) ? 30ms : 1ms;
+  const Duration max_latency =
+      world_.get_random().draw_boolean(0.02) && has_disk_outliers_ ? 30ms : 1ms;
   const Duration latency = world_.draw_duration(50us, max_latency) + extra_disk_latency_;
   schedule_process_event(std::max(latency, disk_resume_time_ - world_.get_elapsed()),
                          [this, lane] { run_disk_request(lane); });

@@ -89,6 +89,8 @@ class Machine final : public SocketServer,
   // Whether the event loop reports that it uses a whole core.
   void set_cpu_busy(bool is_busy) { is_cpu_busy_ = is_busy; }
   void stall_disk(Duration duration) { disk_resume_time_ = world_.get_elapsed() + duration; }
+  // Otherwise one disk request in 50 takes up to 30 ms, instead of up to 1 ms.
+  void disable_disk_outliers() { has_disk_outliers_ = false; }
   void set_extra_disk_latency(Duration latency) { extra_disk_latency_ = latency; }
   // Lets the process run for a tenth of each 100 ms, as a CPU quota does.
   void throttle_process(Duration duration);
@@ -197,6 +199,7 @@ class Machine final : public SocketServer,
   AgentCoverage agent_coverage_;
   Duration disk_resume_time_{};
   Duration extra_disk_latency_{};
+  bool has_disk_outliers_ = true;
   uint64_t last_client_id_ = 0;
   uint64_t ended_process_count_ = 0;
   std::unique_ptr<Process> process_;

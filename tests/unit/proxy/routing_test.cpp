@@ -126,6 +126,8 @@ TEST_F(ProxyRoutingTest, HoldsRequestsUntilASilentPrimaryIsReplaced) {
 }
 
 TEST_F(ProxyRoutingTest, AbandonsADeposedPrimaryThatOnlyTheProxyReaches) {
+  // The repeated read awaits a commit, and the bound below is for the proxy's share.
+  std::ranges::for_each(shard.machines, &Machine::disable_disk_outliers);
   network.isolate_machine(primary);
   application.send_command({"INCR", key});
   other_application.send_command({"EXISTS", key});
