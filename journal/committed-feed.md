@@ -19,7 +19,7 @@ Every message is logged, and a consumer reads each shard's committed messages wi
 | Counts for a proxy | Each consumer registers its counts with every primary | A query per `PUBLISH` adds a round trip. The chosen way costs each primary the memory of the cluster's topics, and also works in scripts |
 | `PUBLISH` on a replica | Hold the connection's output, and forward in batches | Parking the request would allow one message per commit and connection |
 | Scripts that publish through a proxy | The node refuses one that the proxy has marked as unordered | Treating each script as a message would serialize pipelined scripts across shards. The Lua scanner was a second parser of Lua |
-| Rolling upgrade | Refuse or close | Keeping the old protocol would keep all the deleted code |
+| Rolling upgrade | Log messages, and refuse or close subscribers | Keeping the old protocol would keep all the deleted code. Refusing `PUBLISH` too was built first, but fails each checkout that publishes |
 
 ## What failed on the way
 

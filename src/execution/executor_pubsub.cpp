@@ -90,13 +90,17 @@ Admission Executor::admit_message(const PublishedMessage& message, const Request
   if (unit_bytes + message.channel.size() + message.payload.size() > kMaxUnitEffectBytes) {
     return {.refusal = make_effect_limit_error()};
   }
-  const bool is_forwarded = !writer_ && !attempt.session.is_proxied &&
-                            kCommittedFeedFeature.is_enabled(format_version_) &&
-                            admission_state_.remote_primary != nullptr &&
-                            is_listed_member(node_.cluster_map, admission_state_.shard_id,
-                                             node_.log.get_node_id(), node_.settings.address);
-  if (is_forwarded) {
-    return {};
+  if (const NodeAddress* primary = admission_state_.remote_primary;
+      !writer_ && !attempt.session.is_proxied && primary != nullptr &&
+      is_listed_member(node_.cluster_map, admission_state_.shard_id, node_.log.get_node_id(),
+                       node_.settings.address)) {
+    // A primary of the previous release takes no forwarded message.
+    const bool can_forward = kCommittedFeedFeature.is_enabled(std::max(
+        format_version_,
+        node_.peers.find_peer_version(primary->get_peer_endpoint()).value_or(format_version_)));
+    return can_forward ? Admission{}
+                       : Admission{.refusal = redirect_to_primary(admission_state_,
+                                                                  get_first_slot(request.keys))};
   }
   // A unit that has written could be waiting for memory that only its own commit frees.
   if (Admission admission = admit_publication(request.keys, attempt.progress);
@@ -124,9 +128,6 @@ Admission Executor::admit_publication(std::span<const SlotKey> shard_channels,
     return {.refusal = Error{
                 "CLUSTERDOWN This node is not a member of a shard, so it publishes no messages",
                 ErrorCode::kUnavailable}};
-  }
-  if (const Status status = kCommittedFeedFeature.check_enabled(format_version_); !status) {
-    return {.refusal = status.get_error()};
   }
   return admit_request(admission_state_, {.keys = shard_channels, .is_write = true}, progress);
 }

@@ -126,6 +126,9 @@ def test_proxy_of_either_release_serves_throughout_the_upgrade(
             assert client.execute("DBSIZE") == 0
             assert [client.execute("EVALSHA", digest, 1, key) for key in keys] == [1, 1]
             assert client.execute_pipeline([["DBSIZE"], ["FLUSHALL"]]) == [2, "OK"]
+            assert client.execute("PUBLISH", "news", "plain") == 0
+            for key in keys:
+                assert client.execute_transaction(["DEL", key], ["PUBLISH", "news", key]) == [0, 0]
 
         for shard in old_cluster.shards:
             check_requests()
@@ -165,11 +168,17 @@ def test_upgraded_programs_refuse_or_close_subscribers_beside_an_old_shard(
 
     node = mixed_shard.nodes[0]
     upgrade_node(mixed_shard, node)
-    for primary in mixed_shard.nodes[:2]:
-        make_primary(mixed_shard, primary)
-        for command in (["PUBLISH", "news", "a"], ["SUBSCRIBE", "news"]):
-            with pytest.raises(ReplyError, match=REFUSAL):
-                node.execute(*command)
+    old_node = mixed_shard.nodes[1]
+    make_primary(mixed_shard, old_node)
+    with pytest.raises(ReplyError, match=f"MOVED .* {old_node.address}"):
+        node.execute("PUBLISH", "news", "held")
+    make_primary(mixed_shard, node)
+    with pytest.raises(ReplyError, match=REFUSAL):
+        node.execute("SUBSCRIBE", "news")
+    with old_node.connect() as subscriber:
+        subscriber.execute("SUBSCRIBE", "news")
+        node.execute("PUBLISH", "news", "sold")
+        assert subscriber.read_reply() == ["message", "news", "sold"]
 
 
 def test_transfers_and_topology_changes_wait_for_the_upgrade(old_cluster):

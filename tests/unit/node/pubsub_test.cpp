@@ -466,11 +466,12 @@ class Version3PubSubTest : public PubSubTest {
   Version3PubSubTest() : PubSubTest({.replication = {.initial_format_version = kFormatVersion3}}) {}
 };
 
-TEST_F(Version3PubSubTest, MembersRefuseMessagesAndSubscriptionsBeforeTheUpgradeEnds) {
+TEST_F(Version3PubSubTest, MembersPublishButRefuseSubscriptionsBeforeTheUpgradeEnds) {
+  EXPECT_EQ(client.run_command({"PUBLISH", "news", "a"}), "0");
+  EXPECT_EQ(client.run_transaction({{"SET", key, "sold"}, {"PUBLISH", "news", "a"}}), "[OK, 0]");
   for (BlockingClient* member : {&client, &replica_client}) {
-    for (const Command& command : {Command{"PUBLISH", "news", "a"}, Command{"SUBSCRIBE", "news"}}) {
-      EXPECT_THAT(member->run_command(command), testing::EndsWith("finish the upgrade first"));
-    }
+    EXPECT_THAT(member->run_command({"SUBSCRIBE", "news"}),
+                testing::EndsWith("finish the upgrade first"));
   }
 }
 
