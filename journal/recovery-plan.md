@@ -45,4 +45,17 @@ ownership after a recovery is a selection among existing copies. One pure functi
 
 ## Measurements
 
-`python3 -m benchmarks.measure_recovery --shards N --loss hosts|disks`
+`python3 -m benchmarks.measure_recovery --shards N --loss hosts|disks --keys 20000`, with all processes on 4 cores of a busy machine.
+Every shard has lost two members. The times are in seconds from the start of the command, one for each run.
+
+| Shards | Loss | The command has ended | Every shard has served a read |
+|---|---|---|---|
+| 9 | Hosts | 1.00 | 1.12 |
+| 9 | Disks | 1.15 | 1.16 |
+| 120 | Hosts | 1.53, 1.81, 1.69 | 3.66, 4.59, 4.10 |
+| 120 | Disks | 7.36, 4.21, 4.02 | 7.42, 4.24, 4.05 |
+
+The shards were almost empty, so the times exclude the copy of real data to emptied members. Adding spares was not timed.
+
+The lagging-survivor test passed 1,000 seeds. It fails if the source deletes its keys at the handoff, or if a plan releases no slot.
+With its first message loss rates it missed the former bug, because decisions take all paths and nearly always arrived.
