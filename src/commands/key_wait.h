@@ -3,6 +3,7 @@
 #include <chrono>
 #include <cstdint>
 #include <functional>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -24,12 +25,15 @@ struct KeyWait {
   ValueType popped_type = ValueType::kList;
   // Returns whether the key with `key_index` is ready. `entry` is null if the key is absent. All
   // waiters for which it returns true run again. It outlives the request's arguments and keys.
-  std::function<bool(size_t key_index, const Entry* entry)> is_ready;
+  // `reserved_count` waiters with the same `group_name` have been woken and have not yet run.
+  std::function<bool(size_t key_index, const Entry* entry, size_t reserved_count)> is_ready;
+  // The waiters of one consumer group compete for its entries, and agree on `is_ready`.
+  std::optional<std::string> group_name;
   // These apply to every later run, also on another node if the client uses a proxy.
   std::vector<ArgumentReplacement> replacements;
 
-  bool is_key_ready(size_t key_index, const Entry* entry) const {
-    return is_ready ? is_ready(key_index, entry)
+  bool is_key_ready(size_t key_index, const Entry* entry, size_t reserved_count = 0) const {
+    return is_ready ? is_ready(key_index, entry, reserved_count)
                     : entry != nullptr && entry->get_type() == popped_type;
   }
 };

@@ -105,9 +105,9 @@ Status Executor::block_session(const Request& request, KeyWait wait, Session& se
   session.blocked = std::make_unique<BlockedRequest>(node_.now.monotonic, wait.timeout);
   BlockedRequest& blocked = *session.blocked;
   blocked.memory_charge.set_bytes(queued_bytes_, byte_count);
-  blocked.registration =
-      std::make_unique<KeyWaitQueues::Registration>(keyspace_.get_wait_queues(), session.id, keys,
-                                                    /*is_observer=*/wait.is_ready != nullptr);
+  blocked.registration = std::make_unique<KeyWaitQueues::Registration>(
+      keyspace_.get_wait_queues(), session.id, keys,
+      /*is_observer=*/wait.is_ready != nullptr, wait.group_name);
   blocked.wait = std::move(wait);
   return {};
 }

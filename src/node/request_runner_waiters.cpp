@@ -26,6 +26,7 @@ void RequestRunner::serve_waiters(bool honors_reservations) {
 void RequestRunner::serve_queue(KeyWaitQueues::Queue& queue, bool honors_reservations) {
   // The waiters of a slot that has left the shard run to get their redirects.
   const bool is_slot_lost = !can_hold_keys(node_.keyspace.get_slot_state(queue.key.get_slot()));
+  std::optional<std::string> exhausted_group;  // It has no entry for another waiter in this pass.
   for (auto next = queue.sleepers.begin(); next != queue.sleepers.end();) {
     const KeyWaitQueues::Position& position = *next++;
     const Entry* entry = executor_.make_key_reader().find_key(queue.key);
@@ -38,8 +39,14 @@ void RequestRunner::serve_queue(KeyWaitQueues::Queue& queue, bool honors_reserva
     const BlockedRequest& blocked = *connection.session.blocked;
     const bool is_observer = blocked.wait.is_ready != nullptr;
     if (connection.session.is_closing ||
-        !(is_slot_lost || ((is_observer || has_free_element) &&
-                           blocked.wait.is_key_ready(position.key_index, entry)))) {
+        (exhausted_group && exhausted_group == blocked.wait.group_name)) {
+      continue;
+    }
+    const size_t reserved_count =
+        honors_reservations ? blocked.registration->count_group_reservations(queue) : 0;
+    if (!is_slot_lost && !((is_observer || has_free_element) &&
+                           blocked.wait.is_key_ready(position.key_index, entry, reserved_count))) {
+      exhausted_group = blocked.wait.group_name;
       continue;
     }
     if (connection.session.is_proxied) {

@@ -6,8 +6,9 @@
 namespace slotkv {
 
 KeyWaitQueues::Registration::Registration(KeyWaitQueues& queues, ClientId client_id,
-                                          std::span<const SlotKey> keys, bool is_observer)
-    : queues_(queues), is_observer_(is_observer) {
+                                          std::span<const SlotKey> keys, bool is_observer,
+                                          std::optional<std::string> group_name)
+    : queues_(queues), is_observer_(is_observer), group_name_(std::move(group_name)) {
   ++queues_.registration_count_;
   const uint64_t sequence_number = ++queues_.last_sequence_number_;
   positions_.reserve(keys.size());  // A linked position must not move.
@@ -49,22 +50,44 @@ size_t KeyWaitQueues::Registration::measure_bytes(std::span<const SlotKey> keys)
 
 void KeyWaitQueues::Registration::set_state(State state) {
   const State old_state = std::exchange(state_, state);
+  const bool can_reserve = !is_observer_ || group_name_;
   for (Position& position : positions_) {
     Queue& queue = *position.queue;
     if (old_state == State::kSleeping) {
       queue.sleepers.erase(queue.sleepers.iterator_to(position));
       queue.observer_count -= is_observer_ ? 1 : 0;
-    } else if (old_state == State::kReserving && !is_observer_) {
-      --queue.reserved_count;
+    } else if (old_state == State::kReserving && can_reserve) {
+      change_reserved_count(queue, -1);
       queues_.signal_queue(queue);
     }
     if (state == State::kSleeping) {
       queue.sleepers.insert(queue.sleepers.end(), position);
       queue.observer_count += is_observer_ ? 1 : 0;
-    } else if (state == State::kReserving && !is_observer_) {
-      ++queue.reserved_count;
+    } else if (state == State::kReserving && can_reserve) {
+      change_reserved_count(queue, 1);
     }
   }
+}
+
+void KeyWaitQueues::Registration::change_reserved_count(Queue& queue, int change) {
+  if (!group_name_) {
+    queue.reserved_count += change;
+    return;
+  }
+  const auto count = queues_.group_reserved_counts_.try_emplace({&queue, *group_name_}).first;
+  count->second += change;
+  if (count->second == 0) {
+    queues_.group_reserved_counts_.erase(count);
+  }
+}
+
+size_t KeyWaitQueues::Registration::count_group_reservations(const Queue& queue) const {
+  if (!group_name_) {
+    return 0;
+  }
+  const auto& counts = queues_.group_reserved_counts_;
+  const auto count = counts.find(std::tuple(&queue, std::string_view(*group_name_)));
+  return count == counts.end() ? 0 : count->second;
 }
 
 void KeyWaitQueues::signal_slot(Slot slot) {

@@ -4,7 +4,9 @@
 #include <boost/intrusive/set.hpp>
 #include <boost/unordered/unordered_flat_set.hpp>
 #include <deque>
+#include <map>
 #include <memory>
+#include <optional>
 #include <span>
 #include <string>
 #include <vector>
@@ -48,16 +50,17 @@ class KeyWaitQueues {
   // regains its positions if it sleeps again.
   enum class State : uint8_t {
     kSleeping,
-    kReserving,  // Unless it is an observer, it reserves one element of each of its keys.
+    kReserving,  // It reserves one element of each of its keys, unless it only observes them.
     kAbsent,
   };
 
   // Keeps a client at the end of the queues of `keys` until it is destroyed. An observer may be
-  // interested in any state of a key. Any other client is interested only in its elements.
+  // interested in any state of a key. Any other client is interested only in its elements. An
+  // observer with a `group_name` reserves stream entries against the others of that consumer group.
   class Registration {
    public:
     Registration(KeyWaitQueues& queues, ClientId client_id, std::span<const SlotKey> keys,
-                 bool is_observer);
+                 bool is_observer, std::optional<std::string> group_name = {});
     Registration(const Registration&) = delete;
     Registration& operator=(const Registration&) = delete;
     ~Registration();
@@ -69,11 +72,16 @@ class KeyWaitQueues {
     State get_state() const { return state_; }
     // The end of a reservation signals the keys.
     void set_state(State state);
+    // Returns the number of reservations that the observer's group has in `queue`.
+    size_t count_group_reservations(const Queue& queue) const;
 
    private:
+    void change_reserved_count(Queue& queue, int change);
+
     KeyWaitQueues& queues_;
     std::vector<Position> positions_;
     bool is_observer_;
+    std::optional<std::string> group_name_;
     State state_ = State::kAbsent;
   };
 
@@ -130,6 +138,7 @@ class KeyWaitQueues {
   const KeyHasher& hasher_;
   size_t registration_count_ = 0;
   uint64_t last_sequence_number_ = 0;
+  std::map<std::tuple<const Queue*, std::string>, size_t, std::less<>> group_reserved_counts_;
   std::deque<Queue*> signaled_queues_;
   std::bitset<kSlotCount> signaled_slots_;
 };

@@ -130,7 +130,7 @@ void wait_for_entries(const CommandContext& context, const ReadRequest& request,
                                    std::string(StreamIdText(ids.back()).get_view())});
     }
   }
-  wait.is_ready = [ids = std::move(ids)](size_t index, const Entry* entry) {
+  wait.is_ready = [ids = std::move(ids)](size_t index, const Entry* entry, size_t) {
     return has_entries_after(entry, ids[index]);
   };
   context.block_on_keys(std::move(wait));
@@ -296,11 +296,14 @@ Result<size_t> read_one_stream(WriteContext& context, const ReadRequest& request
   return stream_count;
 }
 
-// Returns whether XREADGROUP would get new entries or an error from `entry`, which may be null.
-bool is_group_ready(const Entry* entry, std::string_view group_name) {
+// Returns whether XREADGROUP would get an error from `entry`, which may be null, or more new
+// entries than `reserved_count`.
+bool is_group_ready(const Entry* entry, std::string_view group_name, size_t reserved_count) {
   const bool is_stream = entry != nullptr && entry->get_type() == ValueType::kStream;
   const auto group = is_stream ? StreamView(*entry).find_group(group_name) : std::nullopt;
-  return !group || has_entries_after(entry, group->last_delivered_id);
+  return !group ||
+         find_entries_after(StreamView(*entry), group->last_delivered_id, SIZE_MAX).count >
+             reserved_count;
 }
 
 // XREADGROUP GROUP group consumer [COUNT count] [BLOCK milliseconds] [NOACK] STREAMS key ... id ...
@@ -311,11 +314,11 @@ void execute_xreadgroup(WriteContext& context, ReplyWriter& reply) {
   const auto read_streams = context.keys.size() == 1 ? read_one_stream : read_several_streams;
   SLOTKV_ASSIGN_OR_REPLY(const size_t stream_count, read_streams(context, request, reply), reply);
   if (stream_count == 0 && request.timeout) {
-    context.block_on_keys(
-        {.timeout = *request.timeout,
-         .is_ready = [name = std::string(*request.group_name)](size_t, const Entry* entry) {
-           return is_group_ready(entry, name);
-         }});
+    KeyWait wait{.timeout = *request.timeout, .group_name = std::string(*request.group_name)};
+    wait.is_ready = [name = *wait.group_name](size_t, const Entry* entry, size_t reserved_count) {
+      return is_group_ready(entry, name, reserved_count);
+    };
+    context.block_on_keys(std::move(wait));
   }
 }
 

@@ -9,6 +9,12 @@ class BlockingTest : public ProxyTest {
     waiter.send_command({"BLPOP", key, timeout});
     world.run_for(20ms);
   }
+  void start_consuming(BlockingClient& consumer, const std::string& group) {
+    client.run_command({"XGROUP", "CREATE", key, group, "0", "MKSTREAM"});
+    consumer.send_command(
+        {"XREADGROUP", "GROUP", group, "worker", "COUNT", "1", "BLOCK", "0", "STREAMS", key, ">"});
+    world.run_for(20ms);
+  }
   std::string format_pop(std::string_view job) const { return format_text("[{}, {}]", key, job); }
 };
 
@@ -113,6 +119,58 @@ TEST_F(BlockingTest, NotifiedWaiterThatDisconnectsPassesItsJobOn) {
 
   ASSERT_TRUE(other_application.has_reply());
   EXPECT_EQ(other_application.receive_text(), format_pop("a"));
+}
+
+TEST_F(BlockingTest, StreamEntryWakesOneConsumerOfEachGroup) {
+  constexpr size_t kConsumerCount = 40;
+  std::deque<BlockingClient> consumers;
+  for (size_t index = 0; index < kConsumerCount; ++index) {
+    start_consuming(consumers.emplace_back(world, proxy), index % 2 == 0 ? "payments" : "audit");
+  }
+  const uint64_t request_count = primary.get_services().statistics.request_count;
+  proxy.set_link_reading(primary, false);
+
+  ASSERT_EQ(client.run_command({"XADD", key, "1-1", "seat", "A1"}), "1-1");
+  ASSERT_EQ(client.run_command({"XADD", key, "2-1", "seat", "A2"}), "2-1");
+  proxy.set_link_reading(primary, true);
+  world.run_for(30ms);
+
+  for (size_t index = 0; index < kConsumerCount; ++index) {
+    EXPECT_EQ(consumers[index].has_reply(), index < 4) << index;
+  }
+  EXPECT_LT(primary.get_services().statistics.request_count - request_count, kConsumerCount / 2);
+}
+
+TEST_F(BlockingTest, StalledProxyKeepsAStreamEntryOnlyBrieflyAndOnlyFromItsGroup) {
+  start_consuming(application, "payments");
+  start_consuming(other_application, "payments");
+  BlockingClient consumer = cluster.connect_to(primary);
+  BlockingClient auditor = cluster.connect_to(primary);
+  start_consuming(consumer, "payments");
+  start_consuming(auditor, "audit");
+  proxy.set_link_reading(primary, false);
+
+  ASSERT_EQ(client.run_command({"XADD", key, "1-1", "seat", "A1"}), "1-1");
+  world.run_for(20ms);
+  EXPECT_TRUE(auditor.has_reply());
+  EXPECT_FALSE(consumer.has_reply());
+
+  world.run_for(130ms);
+  EXPECT_TRUE(consumer.has_reply());
+}
+
+TEST_F(BlockingTest, NotifiedConsumerThatDisconnectsPassesItsEntryOn) {
+  start_consuming(application, "payments");
+  start_consuming(other_application, "payments");
+  proxy.set_link_reading(primary, false);
+  ASSERT_EQ(client.run_command({"XADD", key, "1-1", "seat", "A1"}), "1-1");
+
+  application.get_socket().close_socket();
+  world.run_for(5ms);
+  proxy.set_link_reading(primary, true);
+  world.run_for(30ms);
+
+  EXPECT_TRUE(other_application.has_reply());
 }
 
 TEST_F(BlockingTest, ClientThatDisconnectsDuringAFailoverTakesNothing) {
