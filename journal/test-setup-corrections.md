@@ -33,3 +33,10 @@ That scenario now has the limit of the other long ones. Its faults, load, assert
 simulator's random draws. The proxy reacted in 0.2 ms. A trace showed that the new primary's disk drew one of its outliers of up to
 30 ms, 0.3 ms before the measured period, and the repeated read waits for that commit. The test now disables those outliers and
 keeps its bound.
+
+## Two simulated operators and programs that no real one resembles
+
+| Seed | Failure | Cause and correction |
+|---|---|---|
+| 1202 with `forced-recovery` | A node lost contact with its shard for good | A simulated program of format 3 was a sole voter, and raised its shard to format 4, which it could not read. A leader now takes its own version from its configuration |
+| 2112 with `pubsub` | `CLUSTER RECOVER` waited for ever | The simulated operator declared a learner to be running, whose spare had restarted before it could join. It now omits such a learner, as the CLI does |

@@ -549,7 +549,7 @@ void RaftLeader::append_empty_entry() {
 
 void RaftLeader::raise_format_version() {
   const Membership& membership = log_.get_latest_membership();
-  FormatVersion version = kLatestFormatVersion;
+  FormatVersion version = config_.initial_format_version;
   for (const Member& member : membership.members) {
     if (member.id != log_.get_node_id()) {
       version =

@@ -38,7 +38,8 @@ struct ReplicationConfig {
   uint64_t learner_snapshot_bytes_per_second = 0;
   // Files that were kept for reuse are removed after this long with hardly any writes.
   Duration unused_file_timeout = 300s;
-  // Of a shard that this node founds. Tests of upgrades lower it.
+  // Of a shard that this node founds, and the highest to which it raises one. Tests of upgrades
+  // lower it.
   FormatVersion initial_format_version = kLatestFormatVersion;
 
   Duration get_response_timeout() const { return std::max(election_timeout, kMinResponseTimeout); }

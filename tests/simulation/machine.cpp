@@ -138,7 +138,7 @@ void Machine::set_link_state(const Machine& peer, bool is_established) {
   }
   const Endpoint endpoint = peer.get_address().get_peer_endpoint();
   if (is_established) {
-    process_->link_versions[endpoint] = std::min(format_version_, peer.format_version_);
+    process_->link_versions[endpoint] = std::min(get_format_version(), peer.get_format_version());
   } else {
     process_->link_versions.erase(endpoint);
   }

@@ -104,8 +104,10 @@ class Machine final : public SocketServer,
   void set_clock_rates(ClockRates rates);
 
   // The latest version that the installed program reads. Change it only while no process runs.
-  FormatVersion get_format_version() const { return format_version_; }
-  void set_format_version(FormatVersion version) { format_version_ = version; }
+  FormatVersion get_format_version() const { return settings_.replication.initial_format_version; }
+  void set_format_version(FormatVersion version) {
+    settings_.replication.initial_format_version = version;
+  }
   // The process knows the version of `peer` while it has a link to it.
   void set_link_state(const Machine& peer, bool is_established);
 
@@ -181,7 +183,6 @@ class Machine final : public SocketServer,
   uint16_t highest_peer_port_ = 0;  // Of all calls of change_address.
   std::optional<uint16_t> former_peer_port_;
   bool has_stored_log_ = false;  // Since the last start without an identity.
-  FormatVersion format_version_ = settings_.replication.initial_format_version;
   MachineClock clock_{world_};
   MemoryFileSystem disk_;
   MemoryMarkerStore marker_store_;

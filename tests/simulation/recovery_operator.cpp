@@ -117,7 +117,12 @@ void RecoveryOperator::assist_node(Machine& machine) {
   const Membership& newest = find_newest_membership(machine);
   Command command{"CLUSTER", "RECOVER"};
   for (const Member& member : newest.members) {
-    command.push_back(format_identifier(member.id));  // So that none is discarded.
+    // No member is discarded, except a learner whose spare has restarted before it could join.
+    if (member.is_voter || std::ranges::any_of(cluster_.get_machines(), [&](const Machine& peer) {
+          return !peer.is_running() || peer.get_services().log.get_node_id() == member.id;
+        })) {
+      command.push_back(format_identifier(member.id));
+    }
   }
   const bool has_log = log.get_last_position().index != LogIndex{};
   const bool has_lost_data = damaged_shard_ids_.contains(shard.id);
