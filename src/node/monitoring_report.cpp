@@ -211,6 +211,7 @@ void add_connection_metrics(const NodeServices& node, PrometheusText& text) {
   text.add_counter("pubsub_delivered_messages_total",
                    "Messages and keyspace events written to subscribers.",
                    statistics.pubsub.delivered_message_count);
+  text.begin_counter("client_bytes_total", "Client traffic.");
   text.add_sample(R"(direction="input")", statistics.input_bytes);
   text.add_sample(R"(direction="output")", statistics.output_bytes);
 }
