@@ -242,11 +242,8 @@ bool MigrationControl::serves_all_slots(const SlotSet& slots) const {
 }
 
 Result<StepProgress> MigrationControl::await_activation(Slot slot, WaitTime waited) const {
-  const OutgoingMigration* job = context_.jobs.outgoing.find_record([&](const auto& candidate) {
-    return candidate.is_decided() && candidate.decision.is_handoff() &&
-           candidate.slots.contains(slot);
-  });
-  if (job == nullptr) {
+  const OutgoingMigration* job = find_unconfirmed_decision(slot);
+  if (job == nullptr || !job->decision.is_handoff()) {
     return StepProgress::kDone;
   }
   const Duration timeout = context_.config.migration_timeout;
@@ -271,8 +268,13 @@ Result<StepProgress> MigrationControl::await_source(const IncomingMigration& job
 }
 
 const OutgoingMigration* MigrationControl::find_unconfirmed_decision(Slot slot) const {
-  return context_.jobs.outgoing.find_record(
-      [&](const OutgoingMigration& job) { return job.is_decided() && job.slots.contains(slot); });
+  const SlotEpoch epoch = context_.keyspace.get_slot_status(slot).epoch;
+  for (const OutgoingMigration& job : context_.jobs.outgoing.get_records() | std::views::reverse) {
+    if (job.is_decided() && job.epoch >= epoch && job.slots.contains(slot)) {
+      return &job;
+    }
+  }
+  return nullptr;
 }
 
 std::optional<MigrationSummary> MigrationControl::find_latest_migration(Slot slot) const {

@@ -60,6 +60,7 @@ class MigrationControl {
   // These two wait for the other shard's part of a handoff, for at most the migration timeout.
   Result<StepProgress> await_activation(Slot slot, WaitTime waited) const;
   Result<StepProgress> await_source(const IncomingMigration& job, Slot slot, WaitTime waited) const;
+  // Returns the newest one, unless `slot` has changed its owner again since then.
   const OutgoingMigration* find_unconfirmed_decision(Slot slot) const;
   std::optional<MigrationSummary> find_latest_migration(Slot slot) const;
   // Explains why the latest migration of `slot` ended before a step was done.

@@ -83,6 +83,28 @@ TEST_F(SetslotTest, MigratingReportsAnUnconfirmedHandoff) {
   EXPECT_EQ(target.find_string(key), "sold");
 }
 
+TEST_F(SetslotTest, UnconfirmedHandoffIsIgnoredOnceTheSlotHasReturned) {
+  cluster.packet_filter = make_drop_filter<DecisionConfirmation>();
+  ASSERT_THAT(set_migrating(), HasSubstr("has not confirmed"));
+  ASSERT_EQ(TestCluster::start_migration(target, make_slots(0, 0), source), "OK");
+  cluster.run_for(1s);
+  ASSERT_EQ(source.find_string(key), "sold");
+
+  EXPECT_EQ(set_stable(source), "OK");
+  EXPECT_EQ(cluster.run_waiting_command([&](auto waited) {
+    return source.get_migrations().set_slot_owner(kSlot, source.get_id(), waited);
+  }),
+            "OK");
+
+  const MigrationId first_id = source.get_migrations().list_migrations().at(0).id;
+  cluster.packet_filter = [&](const Packet& packet) {
+    const TransferMessage message = packet.decode_message();
+    const auto* confirmation = std::get_if<DecisionConfirmation>(&message.body);
+    return confirmation == nullptr || confirmation->id != first_id;
+  };
+  EXPECT_EQ(set_migrating(), "OK");
+}
+
 TEST_F(SetslotTest, NodeAssignsNoSlot) {
   ASSERT_EQ(set_importing(), "OK");
   for (size_t index = 0; index < cluster.count_shards(); ++index) {
