@@ -259,8 +259,12 @@ void MigrationSource::run_decided_timers(const OutgoingMigration& job) {
   }
   if (session.retry_timer.poll_timer(context_)) {
     // No shard serves handed-off slots until this arrives.
-    context_.messenger.send_on_all_paths(job.peer_shard_id,
-                                         DecisionNotice{job.id, job.decision, job.slot_records});
+    DecisionNotice notice{job.id, job.decision, job.slot_records};
+    if (job.has_retained_keys) {
+      notice.slots = job.slots;
+      notice.epoch = job.epoch;
+    }
+    context_.messenger.send_on_all_paths(job.peer_shard_id, std::move(notice));
   }
 }
 

@@ -54,6 +54,17 @@ bool is_awaited_by_import_before(const JobTable& jobs, const IncomingMigration& 
   }) != nullptr;
 }
 
+// The history is bounded, but this shard's epochs reach that of a handoff only after its
+// activation. A slot plan raises them too, but only once the source has ended the job.
+bool has_activated_handoff(const TransferContext& context, const DecisionNotice& notice) {
+  if (const EndedMigration* ended = context.jobs.ended_migrations.find_by_id(notice.id)) {
+    return ended->decision.is_handoff();
+  }
+  return !notice.slots.is_empty() && std::ranges::all_of(notice.slots.list_slots(), [&](Slot slot) {
+    return context.keyspace.get_slot_status(slot).epoch >= notice.epoch;
+  });
+}
+
 }  // namespace
 
 template <typename Modifier>
@@ -399,9 +410,8 @@ void MigrationTarget::handle_message(const TransferSender& sender, const Decisio
     }
     end_job(*job, notice.decision);
   }
-  const EndedMigration* ended = context_.jobs.ended_migrations.find_by_id(notice.id);
   context_.messenger.send_to_primary(
-      sender.shard_id, DecisionConfirmation{notice.id, ended && ended->decision.is_handoff()});
+      sender.shard_id, DecisionConfirmation{notice.id, has_activated_handoff(context_, notice)});
 }
 
 void MigrationTarget::handle_message(const TransferSender&, const PullRefusal& refusal) {

@@ -54,10 +54,14 @@ struct MigrationData {
 // Source to target.
 struct DecisionNotice {
   static constexpr size_t kVersion1FieldCount = 2;
+  static constexpr size_t kVersion3FieldCount = 3;
 
   MigrationId id;
   MigrationDecision decision;
   SlotRecords slot_records;  // Of a handoff.
+  // Of a handoff with retained keys. They identify it to a target whose history no longer has `id`.
+  SlotSet slots;
+  SlotEpoch epoch;
 };
 
 // Target to source. Answers an offer or data, and asks for the decision if the source is silent.

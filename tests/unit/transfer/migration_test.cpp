@@ -306,6 +306,29 @@ TEST_F(MigrationTest, KeepsKeysUntilTheActivationIsConfirmed) {
   EXPECT_GT(source.get_keyspace().get_memory_usage().retained_bytes, 0);
 }
 
+TEST_F(MigrationTest, TargetConfirmsAnActivationThatItsHistoryHasEvicted) {
+  fill_slot(0, 10);
+  cluster.packet_filter = make_drop_filter<DecisionConfirmation>();
+  ASSERT_EQ(start_migration(0, 0), "OK");
+  cluster.run_for(1s);
+  for (size_t index = 0; index < kMaxEndedJobCount; ++index) {
+    ASSERT_EQ(
+        TestCluster::start_migration(target, make_slots(kSlotsPerShard, kSlotsPerShard), source),
+        "OK");
+    ASSERT_TRUE(target.get_migrations().cancel_migrations());
+  }
+  cluster.run_for(2 * cluster.config.migration_timeout);
+  ASSERT_TRUE(std::ranges::all_of(target.get_migrations().list_migrations(),
+                                  &MigrationSummary::is_outgoing));
+  ASSERT_GT(source.get_keyspace().get_memory_usage().retained_bytes, 0);
+
+  cluster.packet_filter = {};
+  ASSERT_TRUE(cluster.run_until_idle());
+
+  EXPECT_EQ(source.get_keyspace().get_memory_usage().retained_bytes, 0);
+  EXPECT_EQ(count_keys(target), 10);
+}
+
 TEST_F(MigrationTest, NewPrimaryCanRollBackAHandoffThatItsPredecessorHasNotCommitted) {
   fill_slot(0, 10);
   prepare_slot();
