@@ -221,9 +221,9 @@ bool needs_recovery_plan(const AdmissionState& state, const AdmissionRequirement
 
 bool needs_throttled_slot(const AdmissionState& state, const AdmissionRequirements& requirements) {
   const SlotSet& slots = state.transfers.get_throttled_slots();
-  return !slots.is_empty() && std::ranges::any_of(requirements.keys, [&](const SlotKey& key) {
-    return slots.contains(key.get_slot());
-  });
+  return !slots.is_empty() && !requirements.is_waiter &&
+         std::ranges::any_of(requirements.keys,
+                             [&](const SlotKey& key) { return slots.contains(key.get_slot()); });
 }
 
 Admission admit_write(const AdmissionState& state, const AdmissionRequirements& requirements) {
@@ -231,7 +231,8 @@ Admission admit_write(const AdmissionState& state, const AdmissionRequirements& 
     return refuse_request("NOREPLICAS Not enough good replicas to write.");
   }
   Admission admission = admit_write_memory(state, requirements);
-  if (!state.has_proposal_capacity && !admission.refusal) {
+  if (!(requirements.is_waiter ? state.has_waiter_capacity : state.has_proposal_capacity) &&
+      !admission.refusal) {
     admission.wait_reason = WaitReason::kLog;
   }
   return admission;

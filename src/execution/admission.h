@@ -29,6 +29,9 @@ struct AdmissionRequirements {
   bool is_transaction = false;  // Or a script.
   bool is_exec = false;
   bool has_watches = false;
+  // A blocked command that runs again. It completes the write that has woken it, so no flow control
+  // may let another request overtake it.
+  bool is_waiter = false;
   bool allows_replica_reads = false;
   std::optional<Slot>
       script_slot;  // For a command of a script, the slot of the script's first key.
@@ -71,6 +74,7 @@ struct AdmissionState {
   bool is_lag_unproven = false;                 // See ReplicatedLog::is_lag_proven.
   Duration primary_silence = Duration::max();   // See ReplicatedLog::get_primary_silence.
   bool has_proposal_capacity = false;
+  bool has_waiter_capacity = false;  // See ReplicatedLog::get_max_proposal_capacity.
   bool has_single_voter = false;
   MemoryBudget memory{keyspace, {}, 0};
   bool is_time_unconfirmed = false;  // See ReplicatedLog::is_time_confirmed.

@@ -137,7 +137,9 @@ void Executor::begin_batch() {
   if (admission_state_.role == ServingRole::kPrimary) {
     writer_.emplace(keyspace_, shard_time_).set_work_limiter(&work_limiter_);
     max_batch_effect_bytes_ = log.get_proposal_capacity();
+    max_waiter_effect_bytes_ = log.get_max_proposal_capacity();
     admission_state_.has_proposal_capacity = max_batch_effect_bytes_ > 0;
+    admission_state_.has_waiter_capacity = max_waiter_effect_bytes_ > 0;
     admission_state_.has_single_voter = log.has_single_voter();
     admission_state_.memory = {keyspace_, log.get_shard_memory_limits(),
                                node_.transfers.get_reserved_serving_bytes()};
@@ -415,7 +417,7 @@ ExecutionResult Executor::execute_unit(Unit& unit, Attempt& attempt) {
   } else if (may_write && exceeds_data_limit(admission_state_, *writer_) && outcome.is_granted()) {
     outcome = refuse_for_memory();
   } else if (keyspace_.is_copier_backlogged() && outcome.is_granted() && !reply.has_error() &&
-             !flags.requires_primary &&
+             !flags.requires_primary && !unit.requirements.is_waiter &&
              keyspace_.get_open_effects().size() + keyspace_.get_padding_bytes() >=
                  unit.savepoint.effect_bytes + old_padding_bytes + kMinHeavyWriteBytes) {
     outcome = {WaitReason::kCopiers};
@@ -457,6 +459,7 @@ ExecutionResult Executor::execute_unit(Unit& unit, Attempt& attempt) {
                         : attempt.progress.retry_term ? ReplyKind::kMultiBatchWrite
                                                       : ReplyKind::kWrite;
     admission_state_.has_proposal_capacity &= effect_bytes < max_batch_effect_bytes_;
+    admission_state_.has_waiter_capacity &= effect_bytes < max_waiter_effect_bytes_;
   }
   return result;
 }

@@ -183,7 +183,8 @@ class Executor {
   size_t& queued_bytes_;
   Random random_;
   AdmissionState admission_state_;
-  uint64_t max_batch_effect_bytes_ = 0;  // The log's proposal capacity at the start of the batch.
+  uint64_t max_batch_effect_bytes_ = 0;   // The log's proposal capacity at the start of the batch.
+  uint64_t max_waiter_effect_bytes_ = 0;  // The same for waiters.
   const CommandSpec* first_command_;
 
   FormatVersion format_version_ = kLatestFormatVersion;

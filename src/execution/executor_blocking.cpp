@@ -55,6 +55,7 @@ ExecutionResult Executor::execute_blocking_request(Request request, Attempt& att
   std::optional<KeyWait> wait;
   Unit unit{request, {.keys = request.keys, .allows_replica_reads = session.allows_replica_reads}};
   unit.requirements.add_command(*request.command);
+  unit.requirements.is_waiter = blocked != nullptr;
   unit.key_wait = &wait;
   ExecutionResult result = execute_unit(unit, attempt);
   if (blocked != nullptr) {

@@ -252,7 +252,7 @@ ExecutionResult RequestRunner::attempt_request(ClientConnection& connection, con
   if (!is_primary && !connection.held_replies.empty()) [[unlikely]] {
     return {WaitReason::kLog};
   }
-  if (node_.keyspace.is_copier_backlogged() && may_write(request) &&
+  if (node_.keyspace.is_copier_backlogged() && may_write(request) && !connection.session.blocked &&
       connection.write_meter.is_heavy(node_.now.monotonic)) [[unlikely]] {
     return {WaitReason::kCopiers};
   }

@@ -126,9 +126,8 @@ uint64_t RaftLeader::count_uncommitted_bytes() const {
   return log_.get_entries().count_bytes(log_.get_commit().index, log_.get_last().index);
 }
 
-uint64_t RaftLeader::get_proposal_capacity() const {
-  return subtract_saturating(std::min(commit_window_.get_limit(), config_.max_uncommitted_bytes),
-                             count_uncommitted_bytes());
+uint64_t RaftLeader::get_window_capacity() const {
+  return subtract_saturating(commit_window_.get_limit(), count_uncommitted_bytes());
 }
 
 bool RaftLeader::has_backlogged_member() const {

@@ -43,8 +43,9 @@ class RaftLeader {
   bool is_behind_quorum() const;
   bool has_lagging_member() const;
   bool has_backlogged_member() const;
-  // The bytes that may be proposed before further entries have to commit.
-  uint64_t get_proposal_capacity() const;
+  uint64_t count_uncommitted_bytes() const;
+  // The bytes that the CommitWindow admits before further entries have to commit.
+  uint64_t get_window_capacity() const;
   bool is_waiting_for_snapshot() const;
 
   QuorumRound request_round();
@@ -108,7 +109,6 @@ class RaftLeader {
   std::vector<SuccessorCandidate> list_successor_candidates() const;
   // Returns the last index that is durable on a quorum without this node.
   LogIndex compute_remote_quorum_index() const;
-  uint64_t count_uncommitted_bytes() const;
   void record_log_progress();
   bool has_failed_disk() const;
   bool must_leave_at_once() const;

@@ -146,12 +146,18 @@ void ReplicatedLog::collect_disk_problems(std::vector<HealthProblem>& problems) 
 bool ReplicatedLog::is_disk_healthy() const { return node_->get_disk_health().is_healthy(); }
 
 uint64_t ReplicatedLog::get_proposal_capacity() const {
+  const RaftLeader* leader = node_->find_leader();
+  return std::min(get_max_proposal_capacity(),
+                  leader != nullptr ? leader->get_window_capacity() : UINT64_MAX);
+}
+
+uint64_t ReplicatedLog::get_max_proposal_capacity() const {
   if (!is_time_confirmed() || are_proposals_paused_) {
     return 0;
   }
   const RaftLeader* leader = node_->find_leader();
-  return leader != nullptr ? leader->get_proposal_capacity()
-                           : node_->get_config().max_uncommitted_bytes;
+  return subtract_saturating(node_->get_config().max_uncommitted_bytes,
+                             leader != nullptr ? leader->count_uncommitted_bytes() : 0);
 }
 
 bool ReplicatedLog::has_backlogged_member() const {

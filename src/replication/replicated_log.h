@@ -88,6 +88,8 @@ class ReplicatedLog : public StoredStateLoader {
   bool has_proposal_capacity() const { return get_proposal_capacity() > 0; }
   // The size from which an entry exhausts that capacity.
   uint64_t get_proposal_capacity() const;
+  // The same under max_uncommitted_bytes alone, for work that the CommitWindow must not delay.
+  uint64_t get_max_proposal_capacity() const;
   bool are_proposals_paused() const { return are_proposals_paused_; }
   void set_proposals_paused(bool is_paused) { are_proposals_paused_ = is_paused; }
   // Whether a working member is far behind. Bulk writes should then slow down: if the faster

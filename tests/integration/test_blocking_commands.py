@@ -28,6 +28,22 @@ def test_waiters_are_served_in_order_and_their_later_requests_follow(node_or_pro
     wait_for_waiters(node_or_proxy, 1)
 
 
+def test_waiter_runs_first_after_a_push_that_fills_the_commit_window(shard, start_waiter):
+    primary = shard.wait_for_primary()
+    job = "x" * 4_000_000
+    waiter = start_waiter(primary, ["BLMOVE", "jobs", "taken", "LEFT", "LEFT", 0])
+    with primary.connect() as client:
+        client.execute("RPUSH", "source", job)
+        filling_write = ["SET", "padding", job]
+        push = ["LMOVE", "source", "jobs", "LEFT", "LEFT"]
+        replies = client.execute_pipeline(
+            [["MULTI"], filling_write, filling_write, push, ["EXEC"], ["LLEN", "jobs"]]
+        )
+
+    assert replies[-1] == 0
+    assert waiter.read_reply() == job
+
+
 def test_each_way_of_creating_a_key_wakes_a_waiter(node_or_proxy, start_waiter):
     with node_or_proxy.connect() as client:
         client.execute("RPUSH", "template", "x")

@@ -48,5 +48,28 @@ TEST_F(MigrationThrottleTest, OnlyWritesThatOutrunTheCopyWait) {
   EXPECT_EQ(cluster.connect_to(foreign_primary).run_command({"DBSIZE"}), "200");
 }
 
+// Two freezes time out on the target's syncs of 400 ms, which throttles the slot.
+TEST_F(MigrationThrottleTest, ThrottledPipelineDoesNotOvertakeAWaiter) {
+  for (Machine* machine : std::span(cluster.get_shards()[1].machines).first(3)) {
+    machine->set_extra_disk_latency(400ms);
+  }
+  primary.get_services().settings.transfer.freeze_timeout = 5ms;
+  ASSERT_EQ(client.run_command({"CLUSTER", "MIGRATESLOTS", "SLOTSRANGE", "1", "1", "NODE",
+                                format_node_id(foreign_primary)}),
+            "OK");
+  auto waiter = cluster.connect_to(primary);
+  waiter.send_command({"BLPOP", key, "0"});
+  while (primary.get_services().transfers.get_throttled_slots().is_empty()) {
+    ASSERT_LT(world.get_elapsed(), 30s);
+    world.run_for(10ms);
+  }
+
+  client.send_command({"RPUSH", key, "job"});
+  client.send_command({"LLEN", key});
+
+  EXPECT_EQ(client.receive_text(), "1");
+  EXPECT_EQ(client.receive_text(), "0");
+}
+
 }  // namespace
 }  // namespace slotkv::simulation
