@@ -341,3 +341,22 @@ def test_snapshot_of_version_2_loads_as_in_valkey(cluster, start_reference, tmp_
 
     assert sorted(expected) == ["hash", "key"]
     assert import_contents(cluster, path) == expected
+
+
+@pytest.mark.parametrize("option", ["BY {a}price:*", "get {a}price:*", "BY price:*"])
+def test_logged_sort_with_a_key_pattern_omits_only_its_destination(
+    cluster, start_reference, option
+):
+    source = start_reference("valkey", *AOF_FLAGS, "--appendfsync", "always")
+    source.execute_script("RPUSH {a}seats 2 1; MSET {a}price:1 30 {a}price:2 10")
+    rewrite_log(source)
+    source.execute_script(
+        f"SORT {{a}}seats {option} STORE {{a}}priced; SORT {{a}}seats GET # STORE {{a}}sorted"
+    )
+
+    error = run_failing_import(cluster, source.directory)
+
+    assert "key '{a}priced' has the result of a logged SORT" in error
+    expected_contents = read_contents(source)
+    del expected_contents["{a}priced"]
+    assert import_contents(cluster, source.directory, "--skip-unsupported") == expected_contents

@@ -10,10 +10,9 @@ namespace {
 
 // Returns the key that a command of Redis or Valkey writes, if slotkv has no such write.
 std::optional<std::string_view> find_foreign_output(std::string_view name, Arguments arguments) {
-  if (is_one_of(name, {"sort", "georadius", "georadiusbymember"})) {
-    const size_t option_index = name == "sort" ? 2 : 5;
-    const auto key = find_option_value(arguments, option_index, "store");
-    return key ? key : find_option_value(arguments, option_index, "storedist");
+  if (is_one_of(name, {"georadius", "georadiusbymember"})) {
+    const auto key = find_option_value(arguments, 5, "store");
+    return key ? key : find_option_value(arguments, 5, "storedist");
   }
   if (arguments.size() > 2 && is_one_of(name, {"xgroup", "pfdebug"})) {
     return arguments[2];
@@ -37,7 +36,7 @@ bool overwrites_outputs(std::string_view name, Arguments arguments) {
            (arguments.size() == 5 && equals_ignoring_case(arguments[3], "pxat"));
   }
   return name.ends_with("store") ||
-         is_one_of(name, {"del", "unlink", "mset", "copy", "bitop", "restore-asking"});
+         is_one_of(name, {"del", "unlink", "mset", "copy", "sort", "bitop", "restore-asking"});
 }
 
 bool has_unequal_scores(const Entry* entry) {
@@ -86,7 +85,8 @@ Result<CommandKeys> find_command_keys(std::string_view name, Arguments arguments
   const bool has_one_output = name.ends_with("store") || is_one_of(name, {"bitop", "pfmerge"});
   CommandKeys result;
   for (size_t index = 0; index < keys.size(); ++index) {
-    const bool is_output = name == "copy" ? index == 1 : index == 0 || !has_one_output;
+    const bool is_output =
+        is_one_of(name, {"copy", "sort"}) ? index == 1 : index == 0 || !has_one_output;
     if (is_output) {
       result.outputs.push_back(keys[index].get_name());
     }

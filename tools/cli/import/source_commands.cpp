@@ -33,6 +33,15 @@ bool has_relative_deadline(std::string_view name, Arguments arguments) {
          is_one_of(name, {"expire", "pexpire", "setex", "psetex", "hexpire", "hpexpire"});
 }
 
+// An asterisk in a BY or GET pattern of SORT stands for keys that the command does not name.
+bool has_key_pattern(Arguments options) {
+  const auto is_key_pattern = [](std::string_view keyword, std::string_view pattern) {
+    return is_one_of(to_lower_case(keyword), {"by", "get"}) &&
+           pattern.find('*') != std::string_view::npos;
+  };
+  return std::ranges::adjacent_find(options, is_key_pattern) != options.end();
+}
+
 }  // namespace
 
 bool is_one_of(std::string_view name, std::initializer_list<std::string_view> names) {
@@ -152,6 +161,9 @@ std::optional<std::string_view> find_name_range_key(std::string_view name, Argum
 Status check_reproducible(std::string_view name, Arguments arguments) {
   if (has_relative_deadline(name, arguments)) {
     return Error{"its expiry is relative to an unknown time"};
+  }
+  if (name == "sort" && has_key_pattern(arguments.subspan(2))) {
+    return Error{"its BY or GET pattern reads keys that it does not name"};
   }
   if (name == "spop") {
     return Error{"its result is random"};
