@@ -90,3 +90,12 @@ def test_replacing_the_selected_database_stops_the_import(
 
     assert f"the source ran {command.split()[0]}" in run.wait_for_exit(1)
     assert read_values(cluster) == {}
+
+
+def test_pattern_in_brackets_is_not_parsed_as_a_list(cluster, start_reference):
+    source = start_reference("valkey")
+    source.execute_script("MSET hold:1 a cart:2 b x c seat d user:3 e")
+
+    run_import(cluster, source.url, "--match", "[hc]*:[0-9]", "[xy]", "--match", "seat")
+
+    assert read_values(cluster) == {"hold:1": "a", "cart:2": "b", "x": "c", "seat": "d"}

@@ -495,6 +495,10 @@ class CommandLine {
     command
         .add_option("--match", import_.keys.patterns,
                     "Import only the keys that match one of these glob patterns")
+        // With an unlimited count, CLI11 parses a pattern such as "[ab]*[0-9]" as a list.
+        ->expected(1, UINT16_MAX)
+        ->allow_extra_args(false)
+        ->take_all()
         ->type_name("PATTERN");
     command
         .add_option("--to-shard", import_.target_shard_selector,
