@@ -185,3 +185,24 @@ def test_import_does_not_replace_a_required_replica(cluster, start_reference, st
 
     assert "counts this import as a replica" in run.wait_for_exit(1)
     wait_until(lambda: get_error_code(try_write(primary)) == "NOREPLICAS", "writes are refused")
+
+
+def test_sentinel_is_not_ignored_if_pubsub_is_refused(cluster, monitored_source):
+    primary, replica, _ = monitored_source
+    replica.execute("ACL", "SETUSER", "default", "-slaveof")
+    replica.execute("REPLICAOF", "NO", "ONE")
+    wait_until(lambda: "connected_slaves:0" in primary.execute("INFO"), "the replica has left")
+    primary.execute("ACL", "SETUSER", "default", "-pubsub")
+
+    error = run_failing_import(cluster, primary.url, "--follow")
+
+    assert "the source refused PUBSUB" in error and "--confirm-primary" in error
+
+
+def test_source_without_subscribers_need_not_allow_pubsub(cluster, start_reference):
+    source = start_reference("valkey")
+    source.execute_script("SET seat sold; ACL SETUSER default -@pubsub")
+
+    run_import(cluster, source.url, "--follow")
+
+    assert cluster.execute("GET", "seat") == "sold"

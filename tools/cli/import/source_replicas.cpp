@@ -97,8 +97,13 @@ bool is_replica_of(std::string_view info, const Endpoint& primary, std::string_v
 }
 
 Result<std::set<Endpoint>> fetch_sentinel_servers(SourceNode& node) {
+  // A user who may not run PUBSUB can rule out a Sentinel only if `node` has no channel.
+  SLOTKV_ASSIGN_OR_RETURN(const client::Reply info, node.run_checked_command({"INFO", "stats"}));
+  if (client::find_info_field(info.text, "pubsub_channels") == "0") {
+    return std::set<Endpoint>();
+  }
   SLOTKV_ASSIGN_OR_RETURN(const client::Reply counts,
-                          node.run_command({"PUBSUB", "NUMSUB", kSentinelChannel}));
+                          node.run_checked_command({"PUBSUB", "NUMSUB", kSentinelChannel}));
   if (counts.get_field(kSentinelChannel).integer == 0) {
     return std::set<Endpoint>();
   }
