@@ -6,6 +6,7 @@ from harness import get_error_code, has_reply, wait_until
 from harness.certificates import create_certificate
 from harness.imports import run_failing_import, run_import, unfence_source
 from harness.ports import HOST, reserve_port_range
+from harness.programs import run_program
 from harness.reference_servers import form_reference_cluster
 
 CLUSTER_FLAGS = ["--cluster-enabled", "yes"]
@@ -206,3 +207,12 @@ def test_source_without_subscribers_need_not_allow_pubsub(cluster, start_referen
     run_import(cluster, source.url, "--follow")
 
     assert cluster.execute("GET", "seat") == "sold"
+
+
+def test_address_of_a_sentinel_is_refused(cluster, monitored_source):
+    *_, sentinel = monitored_source
+
+    result = run_program("slotkv", "unfence", "--from", sentinel.url, check=False)
+
+    assert result.returncode == 1 and "the server is a Sentinel" in result.stderr
+    assert "the server is a Sentinel" in run_failing_import(cluster, sentinel.url)

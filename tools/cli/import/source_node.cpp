@@ -143,6 +143,9 @@ Result<SourceTopology> SourceNode::fetch_topology() {
 
 Result<SourceTopology> SourceNode::fetch_unchecked_topology() {
   SLOTKV_ASSIGN_OR_RETURN(const client::Reply info, run_checked_command({"INFO"}));
+  if (client::find_info_field(info.text, "sentinel_masters")) {
+    return Error{"the server is a Sentinel. Give --from the address of a server that it monitors"};
+  }
   SourceTopology topology{.info = info.text};
   if (client::find_info_field(info.text, "cluster_enabled") != "1") {
     topology.shards = {{endpoint_, {{kAllSlots}}}};
