@@ -136,8 +136,9 @@ def test_certificate_without_an_ip_address_is_verified_by_name(
     error = run_failing_import(cluster, f"rediss://{HOST}:{tls_ports[0]}", *flags)
     assert "certificate verification failed" in error
 
-    run_import(cluster, f"rediss://localhost:{tls_ports[0]}", *flags)
+    output = run_import(cluster, f"rediss://localhost:{tls_ports[0]}", *flags).stdout
 
+    assert f"slotkv unfence --from rediss://localhost:{tls_ports[0]}\n" in output
     assert [cluster.execute("GET", key) for key in "ab"] == ["2", "1"]
 
 

@@ -1,6 +1,7 @@
 #include "cli/import/cutover.h"
 
 #include "cli/console.h"
+#include "cli/import/source_url.h"
 #include "util/slot_filter.h"
 
 namespace slotkv::cli {
@@ -159,8 +160,9 @@ Status Cutover::finish_cutover() {
 
 std::string Cutover::format_unfence_command() const {
   const std::string& url = options_.sources.front();
+  // A certificate may have only the host name in `url`, which the import has already parsed.
   return format_text("slotkv unfence --from {}://{}", url.substr(0, url.find(':')),
-                     format_endpoint(readers_.front().get_shard().endpoint));
+                     format_endpoint(parse_source_url(url)->endpoint));
 }
 
 void Cutover::abandon_cutover(bool has_finished_slots) {
