@@ -233,3 +233,18 @@ def test_entries_that_redis_has_released_can_be_claimed(cluster, start_reference
     assert cluster.execute("XLEN", "orders") == 2
     claim = ["XAUTOCLAIM", "orders", "group", "other", 3_600_000, 0, "JUSTID"]
     assert cluster.execute(*claim) == ["0-0", ["1-1"], []]
+
+
+def test_last_id_below_a_deleted_entry_is_followed(
+    cluster, start_reference, start_following, cutover_path
+):
+    source = start_reference("debian-redis")
+    run = start_following(cluster, source)
+    source.execute_script(
+        "XADD orders 5-0 f v; XDEL orders 5-0; XSETID orders 2; XADD orders 3 f v"
+    )
+
+    cutover_path.touch()
+    run.wait_for_exit()
+
+    assert_equal_contents(read_cluster_contents(cluster), read_contents(source))

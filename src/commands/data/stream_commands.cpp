@@ -240,7 +240,9 @@ void execute_xsetid(WriteContext& context, ReplyWriter& reply) {
   }
   StreamEditor stream(context.writer, context.keys[0], entry);
   const StreamSummary summary = stream.get_summary();
-  if (update.last_id < std::max(summary.max_deleted_id, stream.get_top_id())) {
+  // Redis 6.2 and 7.0 accept and replicate an ID below that of a deleted entry.
+  if (update.last_id < stream.get_top_id() ||
+      (update.last_id < summary.max_deleted_id && !context.is_replay)) {
     return reply.write_error(make_error("ERR The ID specified in XSETID is smaller than {}",
                                         update.last_id < summary.max_deleted_id
                                             ? "current max_deleted_entry_id"
