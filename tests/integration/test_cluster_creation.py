@@ -362,6 +362,38 @@ def test_add_shard_can_be_repeated_after_the_founder_has_lost_its_disk(
     assert len(get_shard_values(cluster, "nodes")) == 2
 
 
+def test_repeated_add_shard_continues_a_plan_that_the_seed_learns_late(start_cluster):
+    cluster = start_cluster(1, fault_injection=True)
+    seed, new_nodes = cluster.get_seed(), cluster.start_spare_nodes(3)
+    command = ["cluster", "add-shard", "--seed", seed.address]
+    command += [node.address for node in new_nodes]
+    cluster.network.cut_links(cluster.nodes, new_nodes)
+    cluster.network.cut_links(new_nodes, cluster.nodes)
+    interrupt_command(*command, condition=lambda: any(map(is_founder, new_nodes)))
+    [founder] = filter(is_founder, new_nodes)
+    founder.kill()
+    founder.wipe_disk()
+    founder.start()
+
+    with ThreadPoolExecutor() as executor, founder.connect() as lock:
+        lock.execute("CLIENT", "SETNAME", "slotkv-lock-test")
+        client_count = founder.execute("CLIENT", "LIST").count("\n")
+        repetition = executor.submit(run_program, "slotkv", *command)
+        wait_until(
+            lambda: founder.execute("CLIENT", "LIST").count("\n") > client_count,
+            "the command has the seed's map and waits for the lock",
+        )
+        cluster.network.heal_links()
+        wait_until(
+            lambda: founder.address in seed.execute("CLUSTER", "NODES"), "the seed has the plan"
+        )
+        lock.execute("CLIENT", "SETNAME", "")
+        repetition.result()
+
+    assert len(get_shard_values(cluster, "nodes")) == 2
+    assert_healthy(cluster)
+
+
 @pytest.mark.parametrize("reaches_members", [False, True])
 def test_create_can_be_repeated_after_the_founder_has_lost_its_disk(start_cluster, reaches_members):
     cluster = start_cluster(0, fault_injection=True)
@@ -509,3 +541,17 @@ def test_whitespace_around_a_password_is_optional_or_named(start_cluster, tmp_pa
     path.write_text("secret\t")
     result = run_operation(cluster, "check", "--password-file", path, "--timeout", 600, check=False)
     assert "trailing whitespace" in result.stderr
+
+
+def test_restart_covers_a_shard_that_its_seed_has_missed(start_cluster):
+    cluster = start_cluster(2, fault_injection=True, host_count=0)
+    member, seed = (shard.nodes[0] for shard in cluster.shards)
+    run_operation(cluster, "remove-shard", seed.address)
+    new_nodes = cluster.start_spare_nodes(3)
+    cluster.network.isolate_nodes(seed)
+    addresses = [node.address for node in new_nodes]
+    run_program("slotkv", "cluster", "add-shard", "--seed", member.address, *addresses)
+    assert addresses[0] not in seed.execute("CLUSTER", "NODES")
+
+    flags = ["--seed", seed.address, "--client-timeout", 1]
+    assert "Restarted 6 nodes" in run_program("slotkv", "cluster", "restart", *flags).stdout

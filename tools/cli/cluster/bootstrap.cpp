@@ -38,6 +38,8 @@ Result<NodeLock> wait_for_node_lock(ClusterClient& cluster,
 }
 
 // Returns the nodes that an interrupted founding has left: their shard has never started.
+// Fetches their maps, because they may have gossiped the plan to other nodes than the seed. A
+// second plan for their addresses would leave the first one pending forever.
 Result<std::vector<NodeRecord>> find_abandoned_members(ClusterClient& cluster,
                                                        std::span<const Endpoint> endpoints) {
   SLOTKV_ASSIGN_OR_RETURN(const std::vector<NodeState> nodes, cluster.wait_for_nodes(endpoints));
@@ -60,6 +62,9 @@ Result<std::vector<NodeRecord>> find_abandoned_members(ClusterClient& cluster,
         !map.get_cluster_id() || (shard != nullptr && shard->term == 0 &&
                                   std::ranges::all_of(shard->nodes, has_not_started))) {
       members.push_back({.id = node.id, .address = node.address});
+      if (map.get_cluster_id() && map.get_cluster_id() == cluster.get_map().get_cluster_id()) {
+        SLOTKV_RETURN_IF_ERROR(cluster.fetch_map(node.address.get_client_endpoint()));
+      }
     }
   }
   return members;

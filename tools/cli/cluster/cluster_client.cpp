@@ -137,8 +137,11 @@ Status ClusterClient::wait_for_seed(const Endpoint& seed) {
         const bool is_unconfigured = state && state->role == NodeRole::kUnconfigured;
         return is_unconfigured && read_monotonic_clock() >= rejoin_deadline ? status : Status();
       }));
-  // A restarted node withholds the owners of migrated slots until its membership is confirmed.
-  if (!filter_all_slots([&](Slot slot) { return !map_.get_assignment(slot).owner; }).is_empty()) {
+  // The map of a node that is not serving can have any age, and a restarted node withholds the
+  // owners of migrated slots until its membership is confirmed.
+  const Result<NodeState> state = fetch_node_state(seed);
+  if (!state || !state->is_serving() ||
+      !filter_all_slots([&](Slot slot) { return !map_.get_assignment(slot).owner; }).is_empty()) {
     fetch_all_maps();
   }
   return {};
