@@ -330,6 +330,21 @@ def test_recover_works_during_the_upgrade(old_cluster, survivor_index, is_other_
     assert_healthy(old_cluster)
 
 
+def test_spare_of_the_previous_release_is_reported_as_outdated(start_cluster):
+    cluster = start_cluster(1, host_count=0)
+    [spare] = cluster.start_spare_nodes(1)
+    spare.program = find_previous_release() / "slotkv-server"
+    spare.terminate()
+    spare.wipe_disk()
+    spare.start()
+    seed = ["--seed", cluster.get_seed().address]
+
+    result = run_program("slotkv", "cluster", "add-spare", *seed, spare.address)
+
+    assert f"format_version={PREVIOUS_VERSION}" in result.stderr
+    assert "outdated" in run_program("slotkv", "cluster", "list-spares", *seed).stdout
+
+
 def test_upgrade_ends_once_a_dead_member_is_replaced(old_cluster):
     shard = old_cluster.shards[0]
     *nodes, dead_node = shard.nodes

@@ -22,6 +22,9 @@ Status check_new_spare(const ClusterMap& map, const NodeState& node) {
   return {};
 }
 
+// A shard cannot claim a spare that has an earlier format version than its own.
+bool is_outdated(const NodeState& node) { return node.format_version < kLatestFormatVersion; }
+
 // Any member spreads the removal. The primaries are tried because their maps are current.
 Status remove_record(ClusterClient& cluster, SpareId id) {
   return retry_until_success(cluster.get_timeout(), [&]() -> Status {
@@ -68,6 +71,9 @@ std::string describe_spare(const SpareRecord& spare, const Result<NodeState>& st
   if (spare.claimant_id) {
     return "claimed by shard " + abbreviate_id(spare.claimant_id);
   }
+  if (is_outdated(*state)) {
+    return "outdated";
+  }
   return spare.node.profile.is_draining ? "draining" : "available";
 }
 
@@ -86,6 +92,10 @@ Status run_add_spare(ClusterClient& cluster, std::span<const Endpoint> endpoints
     SLOTKV_RETURN_IF_ERROR(retry_until_success(
         cluster.get_timeout(), [&] { return check_published(cluster, node.address); }));
     print_line("{} is a spare.", format_address(node.address));
+    if (is_outdated(node)) {
+      print_warning("{} has format_version={}; no upgraded shard can use it until it is upgraded",
+                    format_address(node.address), node.format_version);
+    }
   }
   return {};
 }
