@@ -217,3 +217,15 @@ def test_address_of_a_sentinel_is_refused(cluster, monitored_source):
 
     assert result.returncode == 1 and "the server is a Sentinel" in result.stderr
     assert "the server is a Sentinel" in run_failing_import(cluster, sentinel.url)
+
+
+def test_sentinel_that_is_reconnecting_is_asked(cluster, monitored_source):
+    primary, replica, _ = monitored_source
+    replica.execute("ACL", "SETUSER", "default", "-slaveof")
+    replica.execute("REPLICAOF", "NO", "ONE")
+    wait_until(lambda: "connected_slaves:0" in primary.execute("INFO"), "the replica has left")
+    # Sentinel reconnects at most once a second, so the second disconnection lasts that long.
+    for _ in range(2):
+        wait_until(lambda: primary.execute("CLIENT", "KILL", "TYPE", "pubsub"), "it subscribes")
+
+    assert "the source has failed over" in run_failing_import(cluster, primary.url, "--follow")

@@ -1,6 +1,7 @@
 #include "cli/import/source_replicas.h"
 
 #include <sstream>
+#include <thread>
 
 #include "util/text.h"
 
@@ -9,6 +10,8 @@ namespace {
 
 constexpr const char* kSentinelChannel = "__sentinel__:hello";
 constexpr Duration kSentinelReplyTimeout = 5s;
+constexpr Duration kSentinelReconnectTimeout = 3s;
+constexpr Duration kSentinelPollInterval = 100ms;
 
 // Returns nothing for port 0, which is that of an import.
 std::optional<Endpoint> make_endpoint(std::string_view host, std::string_view port_text) {
@@ -23,6 +26,27 @@ std::vector<std::map<std::string, std::string>> parse_replication_links(std::str
     links.push_back(parse_named_values(*field, ','));
   }
   return links;
+}
+
+// Sentinel closes its subscription after a failover or a pause, and renews it within a second. So
+// a `node` that has ever had a subscriber is polled for kSentinelReconnectTimeout.
+Result<bool> detect_sentinel(SourceNode& node) {
+  const MonotonicTime deadline = read_monotonic_clock() + kSentinelReconnectTimeout;
+  for (;; std::this_thread::sleep_for(kSentinelPollInterval)) {
+    SLOTKV_ASSIGN_OR_RETURN(const client::Reply info, node.run_checked_command({"INFO", "all"}));
+    // A user who may not run PUBSUB can rule out a Sentinel only if `node` has no channel.
+    if (client::find_info_field(info.text, "pubsub_channels") != "0") {
+      SLOTKV_ASSIGN_OR_RETURN(const client::Reply counts,
+                              node.run_checked_command({"PUBSUB", "NUMSUB", kSentinelChannel}));
+      if (counts.get_field(kSentinelChannel).integer > 0) {
+        return true;
+      }
+    }
+    if (!client::find_info_field(info.text, "cmdstat_subscribe") ||
+        read_monotonic_clock() > deadline) {
+      return false;
+    }
+  }
 }
 
 struct SentinelAnnouncement {
@@ -97,14 +121,8 @@ bool is_replica_of(std::string_view info, const Endpoint& primary, std::string_v
 }
 
 Result<std::set<Endpoint>> fetch_sentinel_servers(SourceNode& node) {
-  // A user who may not run PUBSUB can rule out a Sentinel only if `node` has no channel.
-  SLOTKV_ASSIGN_OR_RETURN(const client::Reply info, node.run_checked_command({"INFO", "stats"}));
-  if (client::find_info_field(info.text, "pubsub_channels") == "0") {
-    return std::set<Endpoint>();
-  }
-  SLOTKV_ASSIGN_OR_RETURN(const client::Reply counts,
-                          node.run_checked_command({"PUBSUB", "NUMSUB", kSentinelChannel}));
-  if (counts.get_field(kSentinelChannel).integer == 0) {
+  SLOTKV_ASSIGN_OR_RETURN(const bool has_sentinel, detect_sentinel(node));
+  if (!has_sentinel) {
     return std::set<Endpoint>();
   }
   SLOTKV_ASSIGN_OR_RETURN(const SentinelAnnouncement announcement, receive_announcement(node));
