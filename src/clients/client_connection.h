@@ -55,6 +55,7 @@ struct TimeAccount {
 // Why a connection's next request has not run yet. Offsets count the connection's input bytes.
 struct RequestWait {
   WaitReason reason = WaitReason::kNone;
+  bool ends_at_hangup = false;  // The request must not run for a client that has left.
   WaitCondition condition;
   MonotonicTime retry_time;
   // A wait without a timeout of its own may also end by a timer of another module.

@@ -168,11 +168,7 @@ void ClientTable::resume_sending(ClientId id) {
 void ClientTable::record_hangup(ClientId id) {
   ClientConnection& connection = get_connection(id);
   connection.has_hung_up = true;
-  // A blocking or paused command must not run for a client that has left during its wait.
-  Session& session = connection.session;
-  session.is_closing |=
-      session.blocked || connection.wait.reason == WaitReason::kPause ||
-      (connection.wait.reason == WaitReason::kRouting && session.last_command->flags.is_blocking);
+  connection.session.is_closing |= connection.wait.ends_at_hangup;
   if (connection.wait.reason == WaitReason::kHandler) {
     wake_connection(connection);  // Its wait now has a limit.
   }

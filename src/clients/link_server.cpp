@@ -131,7 +131,8 @@ bool LinkServer::handle_frame(Link& link, const Frame& frame) {
     case FrameKind::kCredit:
       if (Circuit& circuit = address.get_circuit(); circuit.connection != nullptr) {
         circuit.send_credit += std::min(header.value, kCircuitWindowBytes - circuit.send_credit);
-        clients_.resume_sending(circuit.connection->session.id);
+        const ClientId id = circuit.connection->session.id;
+        header.value == kHangupCredit ? clients_.record_hangup(id) : clients_.resume_sending(id);
       }
       return true;
     case FrameKind::kClose:

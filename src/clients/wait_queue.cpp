@@ -49,8 +49,8 @@ void WaitQueue::park_connection(ClientConnection& connection, WaitReason reason,
   }
   if (reason == WaitReason::kKey || reason == WaitReason::kPause) {
     wait.timed_offset = 0;  // A later wait for a route gets a whole timeout.
-    connection.session.is_closing |= connection.has_hung_up;
   }
+  connection.session.is_closing |= connection.has_hung_up && wait.ends_at_hangup;
   wait.reason = reason;
   connection.leave_queues();
   wait.condition = select_condition(connection);

@@ -27,6 +27,7 @@ class WaitQueue {
   static void finish_request(ClientConnection& connection, uint64_t end_offset,
                              bool shares_timeout) {
     RequestWait& wait = connection.wait;
+    wait.ends_at_hangup = connection.session.blocked != nullptr;  // A proxy will repeat it.
     // The requests behind a refused or throttled one have waited too, and get no new timeout.
     if (shares_timeout && end_offset == wait.timed_offset && !wait.is_timeout_shared) {
       wait.timed_offset = connection.input_offset + connection.input.size();

@@ -185,6 +185,11 @@ Error describe_unknown_command(Arguments arguments) {
 
 }  // namespace
 
+bool Request::has_block_option() const {
+  return std::ranges::any_of(
+      arguments, [](std::string_view argument) { return equals_ignoring_case(argument, "block"); });
+}
+
 std::span<const CommandSpec> get_command_table() { return get_table().get_rows(); }
 
 const CommandSpec* find_command(std::string_view name) {

@@ -17,6 +17,13 @@ struct Request {
   const CommandSpec* command = nullptr;  // Null if the request is invalid.
   Arguments arguments;
   std::span<const SlotKey> keys;  // In argument order.
+
+  // Whether it can wait for keys outside a transaction.
+  bool may_block() const {
+    return command != nullptr && command->flags.is_blocking &&
+           (!command->flags.needs_block_option || has_block_option());
+  }
+  bool has_block_option() const;
 };
 
 // All commands and subcommands, sorted by name and contiguous, so that a row's offset can index

@@ -234,6 +234,10 @@ void RequestRunner::run_request(ClientConnection& connection, const Request& req
                                      ? ExecutionResult{}
                                      : attempt_request(connection, request, end_offset);
   if (result.wait_reason != WaitReason::kNone) [[unlikely]] {
+    // A client whose output is merely behind may have half-closed, and still read all replies.
+    connection.wait.ends_at_hangup =
+        connection.session.blocked || result.wait_reason == WaitReason::kPause ||
+        (request.may_block() && result.wait_reason != WaitReason::kOutput);
     wait_queue_.park_connection(connection, result.wait_reason, end_offset);
     return;
   }

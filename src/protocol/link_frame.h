@@ -32,6 +32,9 @@ inline constexpr char kRefusalMarker = '?';
 // key is ready, kReadyNotice follows, and the proxy sends the command again.
 inline constexpr char kNoticeMarker = '>';
 inline constexpr std::string_view kReadyNotice = ">0\r\n";
+// From a proxy, this kCredit says that the client of a blocking command has hung up. The node
+// closes the circuit if the command waits, and otherwise answers it. A node of 0.3.0 ignores it.
+inline constexpr uint64_t kHangupCredit = 0;
 
 // Replaces the ReadPosition of a script that may run before an earlier write of its client, or on
 // another shard than the client's messages. If it publishes, the node refuses it with this error.

@@ -60,6 +60,10 @@ void NodeLink::send_data(LinkCircuit& circuit, FrameHeader header, std::string_v
   send_unsent(circuit);
 }
 
+void NodeLink::send_hangup(const LinkCircuit& circuit) {
+  send_frame({.kind = FrameKind::kCredit, .circuit_index = circuit.index, .value = kHangupCredit});
+}
+
 void NodeLink::send_view(const ViewVersion& version, const ProxyView& view) {
   view_version_ = version;
   send_frame({.kind = FrameKind::kView}, encode_value(view));

@@ -135,6 +135,8 @@ class NodeLink {
   LinkCircuit& open_circuit(CircuitReceiver& owner);
   // `header` has the client's state and position.
   void send_data(LinkCircuit& circuit, FrameHeader header, std::string_view bytes);
+  // See kHangupCredit. The circuit must not be released afterwards.
+  void send_hangup(const LinkCircuit& circuit);
   // Without reading, at most a window of further data arrives.
   void set_circuit_reading(LinkCircuit& circuit, bool is_enabled);
   // For a circuit that has no unanswered request and no state at the node. Another owner reuses it.

@@ -52,6 +52,7 @@ void Proxy::handle_client_end_of_input(ClientId id) {
 void Proxy::handle_client_hangup(ClientId id) {
   if (ProxyClient& client = *clients_.at(id); !client.get_connection().has_hung_up) {
     connections_.record_hangup(id);
+    client.get_pipeline().handle_hangup();
     client.restart_operation_timer();
     ended_clients_.emplace_back(now_ + kEndedClientCheckInterval, id);
   }

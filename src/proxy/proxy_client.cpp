@@ -11,15 +11,6 @@ Error make_unsupported_error(const CommandSpec& command) {
                     command.name);
 }
 
-bool may_block(const Request& request) {
-  const CommandFlags flags = request.command->flags;
-  return flags.is_blocking &&
-         (!flags.needs_block_option ||
-          std::ranges::any_of(request.arguments, [](std::string_view argument) {
-            return equals_ignoring_case(argument, "block");
-          }));
-}
-
 }  // namespace
 
 bool ProxyClient::run_requests(RequestList& requests, ByteBuffer& scratch) {
@@ -157,7 +148,7 @@ bool ProxyClient::run_command(const Request& request, size_t request_bytes, Repl
   }
   switch (policy) {
     case CommandPolicy::kForward:
-      if (may_block(request)) [[unlikely]] {
+      if (request.may_block()) [[unlikely]] {
         return run_blocking_command(request, request_bytes);
       }
       [[fallthrough]];

@@ -54,6 +54,8 @@ class RequestPipeline {
 
   // Ends, moves or repeats the request of a session that is `blocked`, if one of those is due.
   void advance_waiter();
+  // Ends a blocking command of a client that has hung up, unless the command has already run.
+  void handle_hangup();
   // For a circuit in ProxyServices::blocked_circuits. Wakes the client if its request must move.
   void check_waiter_route();
 

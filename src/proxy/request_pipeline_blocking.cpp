@@ -69,6 +69,15 @@ void RequestPipeline::check_waiter_route() {
   }
 }
 
+// Only the node knows whether a request in flight has taken an element, which is then the client's.
+void RequestPipeline::handle_hangup() {
+  if (has_blocking_request() && first_request_->state == State::kSent) {
+    first_request_->circuit->send_hangup();
+  } else if (connection_.session.blocked) {
+    connection_.session.is_closing = true;
+  }
+}
+
 void RequestPipeline::advance_waiter() {
   Session& session = connection_.session;
   PendingRequest& request = *first_request_;

@@ -234,6 +234,9 @@ void RequestPipeline::send_request(PendingRequest& request, ShardCircuit& circui
   }
   circuit.send_bytes(header, get_request_bytes(request));
   circuit.await_reply(request);
+  if (request.may_block && connection_.has_hung_up) [[unlikely]] {
+    circuit.send_hangup();
+  }
 
   --waiting_count_;
   request.state = PendingRequest::State::kSent;

@@ -19,7 +19,8 @@ ShardCircuit::~ShardCircuit() {
   if (circuit_ == nullptr) {
     return;
   }
-  const bool has_state = first_request_ != nullptr || watch || has_stale_watch || is_refusing;
+  const bool has_state =
+      first_request_ != nullptr || watch || has_stale_watch || is_refusing || has_hung_up_;
   has_state ? link.close_circuit(*circuit_) : link.release_circuit(*circuit_);
 }
 

@@ -23,6 +23,10 @@ class ShardCircuit final : public AutoUnlinkHook, private CircuitReceiver {
   void send_bytes(const FrameHeader& header, std::string_view bytes) {
     link.send_data(*circuit_, header, bytes);
   }
+  void send_hangup() {
+    has_hung_up_ = true;
+    link.send_hangup(*circuit_);
+  }
   void await_reply(PendingRequest& request);
   void forget_requests() { first_request_ = nullptr; }
   // Returns the oldest unanswered request, or null.
@@ -56,6 +60,7 @@ class ShardCircuit final : public AutoUnlinkHook, private CircuitReceiver {
   PendingRequest* first_request_ = nullptr;
   PendingRequest* last_request_ = nullptr;
   ReplyScanner scanner_;
+  bool has_hung_up_ = false;
 };
 
 }  // namespace slotkv

@@ -190,6 +190,37 @@ TEST_F(BlockingTest, ClientThatDisconnectsDuringAFailoverTakesNothing) {
   EXPECT_EQ(other_application.run_command({"LLEN", key}), "1");
 }
 
+TEST_F(BlockingTest, ClientThatHalfClosesGetsThePopThatIsInFlight) {
+  start_waiting(application);
+  network.cut_link(primary, replica);
+  network.cut_link(primary, other_replica);
+  client.send_command({"RPUSH", key, "a"});
+  world.run_for(20ms);
+  ASSERT_EQ(count_calls(primary, "blpop"), 1);
+
+  application.get_socket().end_output();
+  world.run_for(20ms);
+  network.restore_link(primary, replica);
+
+  EXPECT_EQ(application.receive_text(), format_pop("a"));
+  // The node has recorded the hangup for the circuit, so no other client may get that circuit.
+  EXPECT_EQ(other_application.run_command({"BLPOP", key, "0.01"}), "nil");
+}
+
+TEST_F(BlockingTest, ClientThatDisconnectsWhileTheNodeDefersItsPopTakesNothing) {
+  ASSERT_EQ(client.run_command({"RPUSH", key, "a"}), "1");
+  for (const Duration delay : {0ms, 20ms}) {
+    ASSERT_EQ(client.run_command({"CLIENT", "PAUSE", "100", "WRITE"}), "OK");
+    BlockingClient waiter = proxy.connect();
+    waiter.send_command({"BLPOP", key, "0"});
+    world.run_for(delay);
+    waiter.get_socket().close_socket();
+    world.run_for(200ms);
+
+    EXPECT_EQ(client.run_command({"LLEN", key}), "1");
+  }
+}
+
 TEST_F(BlockingTest, IdleWaitersCauseNoRequestsAndLeaveNothingBehind) {
   std::deque<BlockingClient> waiters;
   for (int index = 0; index < 200; ++index) {
