@@ -40,6 +40,9 @@ void RequestRunner::run_requests() {
   if (awaits_shard_time_) [[unlikely]] {
     return;
   }
+  if (!deferred_waiter_ids_.empty()) [[unlikely]] {
+    retry_deferred_waiters();
+  }
   // A proxy that misses one notice may miss those for all its waiters, one after the other.
   if (const bool has_overdue_notice = wait_queue_.expire_notices(); key_queues_.has_signals())
       [[unlikely]] {

@@ -61,6 +61,8 @@ class RequestRunner {
   void serve_waiters(bool honors_reservations = true);
   void serve_queue(KeyWaitQueues::Queue& queue, bool honors_reservations);
   void run_waiter(ClientConnection& connection);
+  // Must precede the iteration's windows, so that no other request takes their elements.
+  void retry_deferred_waiters();
   void notify_proxy(ClientConnection& connection);
 
   NodeServices& node_;
@@ -78,6 +80,8 @@ class RequestRunner {
   const CommandSpec* import_begin_command_ = find_command("import|begin");
   KeyWaitQueues& key_queues_ = node_.keyspace.get_wait_queues();
   RequestList waiter_requests_;
+  // The waiters that run_waiter has left waiting for something other than a key, in that order.
+  std::vector<ClientId> deferred_waiter_ids_;
   KeyPrefetcher prefetcher_ = node_.keyspace.make_prefetcher();
   std::vector<SharedValue> shared_values_;  // Of the running request.
   RequestList window_requests_;

@@ -72,6 +72,29 @@ void RequestRunner::run_waiter(ClientConnection& connection) {
   if (connection.input.empty()) {
     connection.leave_queues();
   }
+  if (connection.session.blocked && connection.wait.reason != WaitReason::kKey) {
+    deferred_waiter_ids_.push_back(connection.session.id);
+  }
+}
+
+void RequestRunner::retry_deferred_waiters() {
+  executor_.start_timing();
+  // A wait for the log may be over before its wake-up. It is the same wait for all writers, so one
+  // attempt shows that.
+  bool is_log_available = true;
+  for (const ClientId id : std::exchange(deferred_waiter_ids_, {})) {
+    ClientConnection* connection = clients_.find_connection(id);
+    if (connection == nullptr || !connection->session.blocked || connection->session.is_closing) {
+      continue;
+    }
+    const WaitReason& reason = connection->wait.reason;
+    if (reason == WaitReason::kNone || (reason == WaitReason::kLog && is_log_available)) {
+      run_waiter(*connection);
+      is_log_available &= reason != WaitReason::kLog;
+    } else if (reason != WaitReason::kKey) {
+      deferred_waiter_ids_.push_back(id);
+    }
+  }
 }
 
 // A former primary stays silent. A request that it then held would have an unknown outcome, whereas

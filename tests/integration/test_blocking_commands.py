@@ -155,6 +155,21 @@ def test_import_commit_wakes_a_waiter(shard, start_waiter, cleanup):
     assert waiter.read_reply() == ["jobs", "a"]
 
 
+def test_deferred_waiter_precedes_other_deferred_writes(shard, start_waiter, cleanup):
+    primary = shard.wait_for_primary()
+    waiter = start_waiter(primary, ["BLPOP", "jobs", 0])
+    primary.execute("CLIENT", "PAUSE", 300_000, "WRITE")
+    newcomer = start_waiter(primary, ["LPOP", "jobs"])
+    source = ImportSource(cleanup.enter_context(primary.connect()), range(16384))
+    source.try_apply("RPUSH", "jobs", "a")
+    source.try_commit()
+
+    primary.execute("CLIENT", "UNPAUSE")
+
+    assert newcomer.read_reply() is None
+    assert waiter.read_reply() == ["jobs", "a"]
+
+
 def test_migration_and_failover_redirect_only_direct_waiters(cluster, start_proxy, start_waiter):
     slot = compute_slot("jobs")
     target, source = sorted(cluster.shards, key=lambda shard: slot in shard.get_slots())
