@@ -93,6 +93,14 @@ def test_moved_item_wakes_the_next_waiter(node_or_proxy, start_waiter):
     assert (mover.read_reply(), consumer.read_reply()) == ("a", ["second", ["a"]])
 
 
+def test_repeated_stream_is_awaited_from_each_of_its_ids(node_or_proxy, start_waiter):
+    waiter = start_waiter(node_or_proxy, ["XREAD", "BLOCK", 0, "STREAMS", "log", "log", 5, 0])
+    with node_or_proxy.connect() as client:
+        client.execute("XADD", "log", "1-1", "seat", "A12")
+
+    assert waiter.read_reply() == [["log", [["1-1", ["seat", "A12"]]]]]
+
+
 def test_timeout_and_transactions_return_null_and_keep_the_watch(node_or_proxy):
     with node_or_proxy.connect() as client:
         client.execute("WATCH", "seat")

@@ -1,5 +1,7 @@
 // XREAD and XREADGROUP.
 
+#include <map>
+
 #include "commands/data/stream_support.h"
 
 namespace slotkv {
@@ -129,6 +131,12 @@ void wait_for_entries(const CommandContext& context, const ReadRequest& request,
       wait.replacements.push_back({context.arguments.size() - positions.size() + index,
                                    std::string(StreamIdText(ids.back()).get_view())});
     }
+  }
+  // A repeated key is awaited only at its first index, so that gets the lowest of its IDs.
+  std::map<std::string_view, size_t> first_indexes;
+  for (size_t index = 0; index < ids.size(); ++index) {
+    StreamId& id = ids[first_indexes.emplace(context.keys[index].get_name(), index).first->second];
+    id = std::min(id, ids[index]);
   }
   wait.is_ready = [ids = std::move(ids)](size_t index, const Entry* entry, size_t) {
     return has_entries_after(entry, ids[index]);
