@@ -353,7 +353,7 @@ bool Executor::is_paused(const Unit& unit) const {
       return true;
     }
   }
-  return is_affected(*unit.request.command);
+  return !unit.is_premature && is_affected(*unit.request.command);
 }
 
 ExecutionResult Executor::execute_unit(Unit& unit, Attempt& attempt) {

@@ -110,6 +110,7 @@ class Executor {
     Admission outcome;  // Unless it is granted at the end, the unit is rolled back.
     Duration script_duration{};
     std::optional<KeyWait>* key_wait = nullptr;  // See CommandContext.
+    bool is_premature = false;  // It is a waiter without a ready key, so its result is discarded.
     bool needs_script_source = false;  // The proxy may have the script that this node lacks.
     bool has_computed_error_code = false;
   };

@@ -57,6 +57,7 @@ ExecutionResult Executor::execute_blocking_request(Request request, Attempt& att
   unit.requirements.add_command(*request.command);
   unit.requirements.is_waiter = blocked != nullptr;
   unit.key_wait = &wait;
+  unit.is_premature = is_premature;
   ExecutionResult result = execute_unit(unit, attempt);
   if (blocked != nullptr) {
     statistics.call_count = call_count;

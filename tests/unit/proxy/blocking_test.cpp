@@ -57,6 +57,19 @@ TEST_F(BlockingTest, WaiterKeepsItsDeadlineOverAMigrationAndAFailover) {
   EXPECT_NEAR((world.get_elapsed() - start_time) / 1ms, 4000, 10);
 }
 
+TEST_F(BlockingTest, WaiterTimesOutDuringAPause) {
+  BlockingClient waiter = cluster.connect_to(primary);
+  start_waiting(waiter, "0.1");
+  start_waiting(application, "0.1");
+  ASSERT_EQ(client.run_command({"CLIENT", "PAUSE", "5000"}), "OK");
+  world.run_for(200ms);
+
+  for (BlockingClient* next : {&waiter, &application}) {
+    EXPECT_TRUE(next->has_reply());
+    EXPECT_EQ(next->receive_text(), "nil");
+  }
+}
+
 TEST_F(BlockingTest, WaiterOutlastsAnOutageAndDelaysNoOtherClient) {
   start_waiting(application);
   EXPECT_EQ(other_application.run_command({"SET", other_key, "1"}), "OK");
