@@ -75,14 +75,14 @@ struct Session {
   }
   // Must follow each request once. Returns whether the reply to `command`, which may be null, is
   // discarded. The confirmations of subscriptions are pushes, which always arrive.
-  bool advance_reply_mode(const CommandSpec* command) {
+  bool advance_reply_mode(const CommandSpec* command, bool is_error) {
     if (reply_mode == ReplyMode::kOn) [[likely]] {
       return false;
     }
     if (reply_mode != ReplyMode::kOff) {
       reply_mode = reply_mode == ReplyMode::kSkipNext ? ReplyMode::kSkip : ReplyMode::kOn;
     }
-    return command == nullptr || !command->name.ends_with("subscribe");
+    return is_error || command == nullptr || !command->name.ends_with("subscribe");
   }
   bool is_permitted(const CommandSpec& command) const {
     return permissions.contains(command.permission);

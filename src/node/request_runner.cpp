@@ -288,7 +288,7 @@ ExecutionResult RequestRunner::attempt_request(ClientConnection& connection, con
                                          !result.has_computed_error_code);
   }
   if (connection.session.reply_mode != ReplyMode::kOn && result.wait_reason == WaitReason::kNone &&
-      connection.session.advance_reply_mode(request.command)) [[unlikely]] {
+      connection.session.advance_reply_mode(request.command, is_error)) [[unlikely]] {
     attempt.output.truncate_to(reply_offset);
     shared_values_.clear();
   } else {

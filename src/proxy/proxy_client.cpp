@@ -36,7 +36,8 @@ bool ProxyClient::run_requests(RequestList& requests, ByteBuffer& scratch) {
           .write_error(make_reply_limit_error(max_reply_bytes));
     }
     if (finished_request_count_ != old_request_count &&
-        session.advance_reply_mode(session.last_command)) [[unlikely]] {
+        session.advance_reply_mode(session.last_command, scratch.get_view().starts_with('-')))
+        [[unlikely]] {
       scratch.clear();
     }
     if (!scratch.empty()) {

@@ -34,6 +34,15 @@ def test_reply_modes_discard_exactly_their_replies(node_or_proxy):
         assert [client.read_reply() for _ in expected] == expected
 
 
+def test_client_reply_also_discards_reset_and_a_refused_subscription(node_or_proxy):
+    skip = ["CLIENT", "REPLY", "SKIP"]
+    with node_or_proxy.connect() as client:
+        client.send_commands([skip, ["RESET"], ["CLIENT", "REPLY", "OFF"]])
+        client.send_commands([["MULTI"], ["SUBSCRIBE", "news"], ["DISCARD"], ["RESET"]])
+        client.send_commands([["ECHO", "end"]])
+        assert [client.read_reply(), client.read_reply()] == ["RESET", "end"]
+
+
 def test_pause_holds_back_data_commands_until_it_ends(cluster, start_proxy, cleanup):
     proxy = start_proxy(cluster)
     operator = cleanup.enter_context(proxy.connect())

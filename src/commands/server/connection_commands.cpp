@@ -152,7 +152,9 @@ void execute_reset(ConnectionContext& context, ReplyWriter& reply) {
   session.resp_version = RespVersion::kResp2;
   session.reset_user(context.settings.credentials);
   session.allows_replica_reads = false;
-  session.reply_mode = ReplyMode::kOn;
+  if (session.reply_mode == ReplyMode::kOff) {  // CLIENT REPLY SKIP still applies to this reply.
+    session.reply_mode = ReplyMode::kOn;
+  }
   session.name.clear();
   reply.write_simple_string("RESET");
 }
