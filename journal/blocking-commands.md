@@ -29,6 +29,10 @@ The notice creates a window between "ready" and the pop.
 A blocking command is alone in its connection's pipeline, because later requests must not run before it ends, on any shard.
 It uses the internal circuit: closing the ordinary one at a timeout would end the client's `WATCH`.
 
+A proxy first closed a waiter at its hangup, even with the repeated request in flight. A half-close that raced with a push then lost 214
+of 400 elements, and none on a node. Merely awaiting the reply would let a request that the node defers run for a client that has
+left. So the proxy forwards the hangup, as a credit of zero, because a new frame kind would break its links to nodes of 0.3.0.
+
 ## Waking
 
 Scanning each unit's effects needs no hook in storage and ignores rollbacks for free, but decodes and hashes every write again while any
@@ -36,7 +40,8 @@ client is blocked. The hook beside that of `WATCH` has the hash already, and als
 is only a hint, so a rollback needs no undo record: the pass looks at the key.
 
 A direct waiter runs right after the request that filled its key, in the same batch. So a pipelined `RPUSH` and `LPOP` cannot overtake it, and
-the push and the pop share one commit.
+the push and the pop share one commit. If the push has filled the log, the waiter is deferred like any write, and is retried before
+the other requests of each iteration. Exempting it from the log's limit would let many `BLMOVE` waiters build an entry of any size.
 
 The signals and effects of an attempt that blocks again are discarded. Otherwise two `XREADGROUP` waiters on the same two
 streams could wake each other for ever by updating their consumers.
