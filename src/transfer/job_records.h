@@ -116,6 +116,7 @@ struct OutgoingMigration {
   MigrationDecision decision;
   SlotRecords slot_records;        // Their only copy, from the handoff until the target activates.
   bool has_retained_keys = false;  // Handed off, with the keys in get_retained_id(number).
+  SlotSet reserved_slots;          // Those of `slots` that only an import may start to serve.
 
   bool can_roll_back() const { return state < SourceState::kDecided; }
   bool is_decided() const { return state == SourceState::kDecided; }
@@ -132,6 +133,8 @@ enum class TargetState : uint8_t {
 };
 
 struct IncomingMigration {
+  static constexpr size_t kVersion3FieldCount = 16;
+
   JobNumber number;
   MigrationId id;  // In kRequested, the ID of the request.
   SlotSet slots;
@@ -148,6 +151,7 @@ struct IncomingMigration {
   uint64_t reserved_bytes = 0;  // Of the import budget.
   uint64_t chunk_count = 0;     // Staged in this attempt.
   uint64_t digest = 0;          // Of those chunks.
+  SlotSet reserved_slots;       // On the source.
 
   bool has_reservation() const { return state >= TargetState::kReceiving; }
   bool is_valid() const { return state <= TargetState::kPrepared; }
@@ -162,6 +166,7 @@ struct RetainedCopy {
   SlotEpoch epoch;
   CopyOrigin origin = CopyOrigin::kHandedOff;
   SlotRecords slot_records;
+  SlotSet reserved_slots;  // A plan that selects this copy makes them reserved again.
 
   bool is_valid() const { return origin <= CopyOrigin::kActivated; }
 };

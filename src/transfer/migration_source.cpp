@@ -52,10 +52,10 @@ Status MigrationSource::check_whole_groups(const SlotSet& slots) const {
 }
 
 Status MigrationSource::check_not_reserved(const SlotSet& slots) const {
-  for (const Slot slot : slots.list_slots()) {
-    if (context_.keyspace.get_slot_state(slot) == SlotState::kReserved) {
-      return make_error("Slot {} is reserved, and cannot migrate until it is imported", slot.value);
-    }
+  if (const SlotSet reserved_slots = context_.find_reserved_slots(slots);
+      !reserved_slots.is_empty()) {
+    return make_error("Slot {} is reserved, and cannot migrate until it is imported",
+                      reserved_slots.ranges.front().first.value);
   }
   return {};
 }
@@ -67,6 +67,7 @@ void MigrationSource::start_job(SlotSet slots, ShardId target, MigrationId reque
     SLOTKV_CHECK(status.state != SlotState::kAbsent);
     highest_epoch = std::max(highest_epoch, status.epoch);
   }
+  SlotSet reserved_slots = context_.find_reserved_slots(slots);
   start_attempt(context_.jobs.outgoing.store_record({.number = context_.jobs.allocate_number(),
                                                      .id = {context_.random() | 1},
                                                      .slots = std::move(slots),
@@ -74,7 +75,8 @@ void MigrationSource::start_job(SlotSet slots, ShardId target, MigrationId reque
                                                      .create_time = context_.environment.shard_time,
                                                      .update_time = context_.environment.shard_time,
                                                      .request_id = request_id,
-                                                     .epoch = highest_epoch + 1}));
+                                                     .epoch = highest_epoch + 1,
+                                                     .reserved_slots = std::move(reserved_slots)}));
 }
 
 void MigrationSource::restart_copy(const OutgoingMigration& job, const std::string& reason) {
@@ -237,7 +239,8 @@ void MigrationSource::run_undecided_timers(const OutgoingMigration& job) {
                        .epoch = job.epoch,
                        .attempt = job.attempt,
                        .memory_bytes = sum_slot_counters(context_.keyspace, job.slots).memory_bytes,
-                       .chunk_count = session.window.get_sent_count()});
+                       .chunk_count = session.window.get_sent_count(),
+                       .reserved_slots = job.reserved_slots});
   }
 }
 
@@ -272,8 +275,9 @@ void MigrationSource::end_job(const OutgoingMigration& job, bool is_activation_c
   if (job.has_retained_keys && is_activation_confirmed) {
     context_.keyspace.drop_staging(get_retained_id(job.number));
   } else if (job.has_retained_keys) {
-    context_.jobs.retained_copies.store_record(
-        {job.number, job.id, job.slots, job.epoch, CopyOrigin::kHandedOff, job.slot_records});
+    context_.jobs.retained_copies.store_record({job.number, job.id, job.slots, job.epoch,
+                                                CopyOrigin::kHandedOff, job.slot_records,
+                                                job.reserved_slots});
     log_warning("retaining the keys of slots {}: their target has confirmed no activation",
                 format_slot_set(job.slots));
   }

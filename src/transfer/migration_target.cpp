@@ -180,6 +180,7 @@ const IncomingMigration* MigrationTarget::accept_offer(ShardId source,
     record.id = offer.id;
     record.state = TargetState::kQueued;
     record.epoch = offer.epoch;
+    record.reserved_slots = offer.reserved_slots;
   });
   return job;
 }
@@ -535,7 +536,7 @@ void MigrationTarget::abandon_job(const IncomingMigration& job, const std::strin
       context_.keyspace.retain_slot(slot, get_staging_id(job.number), get_retained_id(job.number));
     }
     context_.jobs.retained_copies.store_record(
-        {job.number, job.id, job.slots, job.epoch, CopyOrigin::kPrepared});
+        {job.number, job.id, job.slots, job.epoch, CopyOrigin::kPrepared, {}, job.reserved_slots});
   }
   end_job(job, {MigrationOutcome::kFailed, reason, context_.environment.shard_time});
 }

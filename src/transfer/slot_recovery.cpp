@@ -127,6 +127,7 @@ void SlotRecovery::release_slots(const SlotDecision& decision) {
     log_warning("giving up slots {}, of which shard {} has a later copy", format_slot_set(slots),
                 format_identifier(decision.assignment.owner));
     const JobNumber number = context_.jobs.allocate_number();
+    const SlotSet reserved_slots = context_.find_reserved_slots(slots);
     for (const Slot slot : slots.list_slots()) {
       if (retains_keys) {
         keyspace.retain_slot(slot, {}, get_retained_id(number));
@@ -137,7 +138,7 @@ void SlotRecovery::release_slots(const SlotDecision& decision) {
     SlotRecords records = extract_slot_records(context_, slots);
     if (retains_keys) {
       context_.jobs.retained_copies.store_record(
-          {number, {}, slots, epoch, CopyOrigin::kActivated, std::move(records)});
+          {number, {}, slots, epoch, CopyOrigin::kActivated, std::move(records), reserved_slots});
     }
   }
 }
@@ -176,9 +177,13 @@ Status SlotRecovery::commit_plan(const RecoveryPlan& plan) {
 void SlotRecovery::activate_slots(const SlotDecision& decision) {
   Keyspace& keyspace = context_.keyspace;
   const JobNumber number{decision.copy_number};
+  const RetainedCopy* copy = context_.jobs.retained_copies.find_by_number(number);
   for (const Slot slot : decision.slots.list_slots()) {
     const SlotState state = keyspace.get_slot_state(slot);
-    keyspace.set_slot_status(slot, {state == SlotState::kAbsent ? SlotState::kStable : state,
+    const SlotState copied_state = copy != nullptr && copy->reserved_slots.contains(slot)
+                                       ? SlotState::kReserved
+                                       : SlotState::kStable;
+    keyspace.set_slot_status(slot, {state == SlotState::kAbsent ? copied_state : state,
                                     decision.assignment.epoch, decision.assignment.owner});
     if (decision.action == SlotAction::kActivateCopy && state == SlotState::kAbsent) {
       keyspace.publish_staged_slot(get_retained_id(number), slot, MergePolicy::kReplaceLiveKeys,
@@ -187,7 +192,7 @@ void SlotRecovery::activate_slots(const SlotDecision& decision) {
   }
   if (decision.action == SlotAction::kActivateEmpty) {
     log_warning("serving slots {} empty: no shard has a copy", format_slot_set(decision.slots));
-  } else if (const RetainedCopy* copy = context_.jobs.retained_copies.find_by_number(number)) {
+  } else if (copy != nullptr) {
     log_warning("serving the retained copy of slots {}", format_slot_set(decision.slots));
     restore_slot_records(*copy, decision.slots);
   }

@@ -1,6 +1,7 @@
 #include "transfer/transfer_context.h"
 
 #include "util/features.h"
+#include "util/slot_filter.h"
 
 namespace slotkv {
 
@@ -51,6 +52,11 @@ ShardId TransferContext::find_common_owner(const SlotSet& slots) const {
   const ShardId owner = find_owner(slots.ranges.front().first);
   const auto has_same_owner = [&](Slot slot) { return find_owner(slot) == owner; };
   return std::ranges::all_of(slots.list_slots(), has_same_owner) ? owner : ShardId{};
+}
+
+SlotSet TransferContext::find_reserved_slots(const SlotSet& slots) const {
+  return filter_slots(
+      slots, [this](Slot slot) { return keyspace.get_slot_state(slot) == SlotState::kReserved; });
 }
 
 Status TransferContext::check_transfers_enabled(FormatVersion peer_shard_version) const {

@@ -38,6 +38,7 @@ struct TransferContext {
   ShardId find_owner(Slot slot) const;
   // Zero unless all `slots` have the same owner.
   ShardId find_common_owner(const SlotSet& slots) const;
+  SlotSet find_reserved_slots(const SlotSet& slots) const;
   // Fails unless this shard and a shard of `peer_shard_version` have finished their upgrade. Until
   // then no job starts, and a migration only rolls back or completes an approved handoff.
   Status check_transfers_enabled(FormatVersion peer_shard_version = kLatestFormatVersion) const;

@@ -16,6 +16,8 @@ namespace slotkv {
 
 // Source to target. Opens a migration or a new attempt, and is repeated as the source's heartbeat.
 struct MigrationOffer {
+  static constexpr size_t kVersion3FieldCount = 8;
+
   MigrationId id;
   MigrationId request_id;
   SlotSet slots;
@@ -24,6 +26,7 @@ struct MigrationOffer {
   uint64_t attempt = 0;
   uint64_t memory_bytes = 0;
   uint64_t chunk_count = 0;  // Sent in this attempt.
+  SlotSet reserved_slots;
 
   bool is_valid() const { return id && !slots.is_empty() && attempt > 0; }
 };

@@ -4,9 +4,16 @@ from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
-from harness import Shard, make_key, run_program, wait_until
+from harness import Shard, get_error_code, make_key, run_program, wait_until
 from harness.operations import assert_healthy, get_node_state, interrupt_operation, run_operation
-from harness.transfers import migrate_slots, resume_handoffs, set_slot_migrating
+from harness.transfers import (
+    ImportSource,
+    get_migration_states,
+    migrate_slots,
+    resume_handoffs,
+    set_paused_slots,
+    set_slot_migrating,
+)
 
 
 def run_recover(seed, *arguments, check=True):
@@ -37,11 +44,26 @@ def kill_all_but_survivors(shards):
 def lose_two_disks(shard, survivor):
     """Restarts the stopped `survivor` with its disk, and the other members with empty ones."""
     for node in shard.nodes:
-        if node is not survivor:
+        if node.is_running():
             node.kill()
+        if node is not survivor:
             node.wipe_disk()
     for node in shard.nodes:
         node.start()
+
+
+def stop_survivor(shard):
+    """Kills a replica of `shard`, and returns it and a Shard of the other members."""
+    survivor = shard.get_replicas()[0]
+    survivor.kill()
+    return survivor, Shard([node for node in shard.nodes if node is not survivor])
+
+
+def hand_off_to_dead_target(source, target):
+    for node in target.nodes:
+        node.kill()
+    resume_handoffs(source)
+    wait_until(lambda: "failover-granted" in get_migration_states(source), "the handoff is decided")
 
 
 def get_retained_bytes(shard):
@@ -161,6 +183,43 @@ def test_recreate_serves_the_copy_of_an_unfinished_migration(cluster, lost_side)
 
     assert cluster.execute("GET", key) == "sold"
     assert_healthy(cluster)
+
+
+@pytest.mark.parametrize("surviving_copy", ["retained", "prepared"])
+def test_slot_stays_reserved_if_the_commit_of_its_import_is_lost(start_cluster, surviving_copy):
+    cluster = start_cluster(0)
+    addresses = [node.address for node in cluster.start_spare_nodes(6)]
+    run_program("slotkv", "cluster", "create", *addresses, "--reserve", 0)
+    cluster.discover_shards()
+    source, target = cluster.shards
+    key = make_key(0)
+    set_paused_slots(source, "0")
+    loader = ImportSource(target.wait_for_primary().connect(), range(2))
+    loader.apply_strings({key: "sold"})
+    with ThreadPoolExecutor() as executor:
+        commit = executor.submit(loader.try_commit)
+        wait_until(lambda: "failover-requested" in get_migration_states(target), "it is prepared")
+        target.wait_until_readable()
+        survivor, target_quorum = stop_survivor(target)
+        if surviving_copy == "retained":
+            hand_off_to_dead_target(source, target_quorum)
+        else:
+            resume_handoffs(source)
+            assert commit.result() == "OK"
+            wait_until(lambda: get_migration_states(source) == ["success"], "the source is done")
+    lose_two_disks(target, survivor)
+
+    run_recover(survivor, "--fenced")
+
+    assert cluster.execute("GET", make_key(1)) is None
+    owner = source if surviving_copy == "retained" else target
+    with owner.wait_for_primary().connect() as client:
+        assert get_error_code(client.try_execute("GET", key)) == "CLUSTERDOWN"
+    assert_healthy(cluster)
+    loader = ImportSource(target.wait_for_primary().connect(), range(2), job_id="retry")
+    loader.apply_strings({key: "sold"})
+    assert loader.try_commit() == "OK"
+    assert cluster.execute("GET", key) == "sold"
 
 
 def test_concurrent_commands_agree(start_cluster):
