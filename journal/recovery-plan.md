@@ -23,6 +23,9 @@ ownership after a recovery is a selection among existing copies. One pure functi
 | Rounds | Two. All shards give up slots and end jobs before any serves | One: a decision from the lost primary can still be in flight to a prepared target |
 | Epochs | Every slot of a recovered shard gets an epoch above any that a lost log can have issued | Raising only slots known to be in doubt: gossip can deliver a lost handoff later, which is why the verifier existed |
 | A retained and a prepared copy of one epoch | The retained one, which has the slot groups and import records | The prepared one |
+| A recovered shard's activated copy, and another shard's retained one of a later epoch | The retained one, which descends from the other | The activated one, as at first: it lost all writes since the slot had left that shard |
+| A recovered shard's activated copy, and a prepared one of a later epoch | The activated one, with a warning. A prepared copy is outdated if its source has resumed writes, and nothing orders its seal and the source's log | The prepared one if the source does not know its job: the history of jobs is bounded, and a survivor usually lacks only the last writes before the freeze |
+| A survivor's handoff that its lost members had rolled back | The current owner's epoch is raised, because the survivor publishes the handoff | No action, as at first: the map named a shard without the slot for good |
 | `--skip-other-shards` | Raises no epoch and activates no copy, so a skipped shard that has taken a slot still wins in the map | A full plan over the shards that answer: the outdated copy would win |
 | `FLUSHALL` | Leaves retained keys | Deleting them: after an interrupted plan they can be the only copy of another shard's slot |
 

@@ -37,6 +37,8 @@ struct SlotEvidence {
   SlotAssignment latest;
   ActivatedCopy activated;
   UnservedCopy unserved;
+  // The highest epoch of a copy that was served, and that no running migration will delete.
+  SlotEpoch released_epoch;
   size_t recovered_owner_count = 0;
 };
 
@@ -71,6 +73,9 @@ void add_copies(const SlotReport& report, std::span<const SlotReport> reports,
       SlotEvidence& slot = evidence[index.value];
       slot.unserved =
           std::max(slot.unserved, {copy.epoch, copy.origin, report.shard_id, copy.number});
+      if (!is_migrating && copy.origin != CopyOrigin::kPrepared) {
+        slot.released_epoch = std::max(slot.released_epoch, copy.epoch);
+      }
       if (is_migrating && slot.latest == handoff) {
         slot.activated = std::max(slot.activated, {handoff.epoch, true, handoff.owner});
       }
@@ -130,21 +135,29 @@ SlotEpoch compute_plan_epoch(std::span<const SlotEvidence> evidence,
 std::optional<SlotDecision> decide_slot(const SlotEvidence& slot, SlotEpoch plan_epoch,
                                         bool is_complete) {
   const ActivatedCopy& activated = slot.activated;
+  const SlotAssignment activation{activated.epoch, activated.owner};
+  // A survivor has committed and published a handoff that the lost members had rolled back.
+  if (is_complete && activated.is_current && activation < slot.latest &&
+      slot.latest.epoch <= slot.released_epoch) {
+    return SlotDecision{.assignment = {plan_epoch, activated.owner},
+                        .action = SlotAction::kRaiseEpoch};
+  }
   if (activated.is_current || !is_complete) {
     const bool has_loser = slot.recovered_owner_count > (activated.is_current ? 0 : 1);
-    return has_loser ? std::optional(SlotDecision{.assignment = {activated.epoch, activated.owner}})
-                     : std::nullopt;
+    return has_loser ? std::optional(SlotDecision{.assignment = activation}) : std::nullopt;
   }
-  if (activated.owner) {
-    return SlotDecision{.assignment = {plan_epoch, activated.owner},
-                        .action = SlotAction::kRaiseEpoch,
-                        .may_be_outdated = slot.latest.owner != activated.owner};
+  // A prepared copy does not count, because its source may have resumed writes after the seal.
+  if (activated.owner && activated.epoch >= slot.released_epoch) {
+    return SlotDecision{
+        .assignment = {plan_epoch, activated.owner},
+        .action = SlotAction::kRaiseEpoch,
+        .may_be_outdated = activation < slot.latest || activated.epoch < slot.unserved.epoch};
   }
   if (slot.unserved.holder) {
     return SlotDecision{.assignment = {plan_epoch, slot.unserved.holder},
                         .action = SlotAction::kActivateCopy,
                         .copy_number = slot.unserved.number,
-                        .may_be_outdated = slot.unserved.epoch < slot.latest.epoch};
+                        .may_be_outdated = true};
   }
   return SlotDecision{.assignment = {plan_epoch, slot.latest.owner},
                       .action = SlotAction::kActivateEmpty};

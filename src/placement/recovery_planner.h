@@ -55,7 +55,7 @@ struct SlotDecision {
   SlotAssignment assignment;
   SlotAction action = SlotAction::kNone;
   uint64_t copy_number = 0;
-  bool may_be_outdated = false;  // A handoff at a later epoch than the copy's is known.
+  bool may_be_outdated = false;  // A migration may have continued from this copy.
 
   bool is_valid() const { return action <= SlotAction::kActivateEmpty; }
 };
@@ -75,7 +75,8 @@ struct RecoveryPlan {
   SlotSet get_reassigned_slots() const;
 };
 
-// Selects for each slot the activated copy with the highest epoch, else the newest prepared or
+// Selects for each slot the activated copy with the highest epoch. If there is none, or another
+// shard has retained the successor of a recovered shard's copy, selects the newest prepared or
 // retained one. A slot without a copy is served empty only if `accepts_data_loss`.
 RecoveryPlan plan_recovery(const ClusterMap& map, std::span<const SlotReport> reports,
                            bool accepts_data_loss);

@@ -154,6 +154,14 @@ Status SlotRecovery::commit_plan(const RecoveryPlan& plan) {
         !context_.jobs.retained_copies.find_by_number(JobNumber{decision.copy_number})) {
       return make_error("TRYAGAIN the shard has no retained copy {}", decision.copy_number);
     }
+    // A shard that was not recovered can start a migration between the two rounds.
+    if (decision.assignment.owner == shard_id && decision.action == SlotAction::kRaiseEpoch &&
+        (context_.jobs.find_outgoing(decision.slots) != nullptr ||
+         std::ranges::any_of(decision.slots.list_slots(), [&](Slot slot) {
+           return keyspace.get_slot_state(slot) == SlotState::kAbsent;
+         }))) {
+      return Error{"TRYAGAIN the shard has started to migrate slots of this plan"};
+    }
   }
   for (const SlotDecision& decision : plan.decisions) {
     if (decision.assignment.owner == shard_id && decision.action != SlotAction::kNone) {

@@ -5,6 +5,7 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 
 from harness import Shard, get_error_code, make_key, run_program, wait_until
+from harness.imports import KnownIssueError, mark_known_issue
 from harness.operations import assert_healthy, get_node_state, interrupt_operation, run_operation
 from harness.transfers import (
     ImportSource,
@@ -13,6 +14,7 @@ from harness.transfers import (
     resume_handoffs,
     set_paused_slots,
     set_slot_migrating,
+    wait_for_migrations,
 )
 
 
@@ -185,6 +187,52 @@ def test_recreate_serves_the_copy_of_an_unfinished_migration(cluster, lost_side)
     assert_healthy(cluster)
 
 
+def test_handed_off_copy_wins_over_an_older_activated_one(cluster):
+    first, second = cluster.shards
+    key = write_keys(cluster)[0]
+    survivor, first_quorum = stop_survivor(first)
+    migrate_slots(first_quorum, second, [0])
+    cluster.execute("SET", key, "refunded")
+    set_slot_migrating(second, first_quorum, 0)
+    hand_off_to_dead_target(second, first_quorum)
+    lose_two_disks(first, survivor)
+
+    run_recover(survivor, "--fenced", "--drop-retained")
+
+    assert cluster.execute("GET", key) == "refunded"
+    assert_healthy(cluster)
+
+
+def test_plan_reports_a_copy_that_predates_a_migration_and_its_return(cluster):
+    first, second = cluster.shards
+    write_keys(cluster)
+    survivor, first_quorum = stop_survivor(first)
+    migrate_slots(first_quorum, second, [0])
+    migrate_slots(second, first_quorum, [0])
+    wait_until(lambda: 0 not in second.get_slots(), "the map has the second handoff")
+    lose_two_disks(first, survivor)
+
+    assert "keeps slots 0, and may lack writes" in run_recover(survivor, "--fenced").stdout
+
+
+@mark_known_issue("a plan cannot order a prepared copy and the log of its source")
+def test_prepared_copy_wins_over_a_log_that_predates_its_migration(cluster):
+    source, target = cluster.shards
+    key = write_keys(cluster)[0]
+    survivor, source_quorum = stop_survivor(source)
+    cluster.execute("SET", key, "refunded")
+    set_slot_migrating(source_quorum, target, 0)
+    lose_two_disks(source, survivor)
+
+    output = run_recover(survivor, "--fenced").stdout
+
+    if cluster.execute("GET", key) == "sold":
+        assert "keeps slots 0, and may lack writes" in output
+        assert get_retained_bytes(target) > 0
+        raise KnownIssueError
+    assert cluster.execute("GET", key) == "refunded"
+
+
 @pytest.mark.parametrize("surviving_copy", ["retained", "prepared"])
 def test_slot_stays_reserved_if_the_commit_of_its_import_is_lost(start_cluster, surviving_copy):
     cluster = start_cluster(0)
@@ -220,6 +268,33 @@ def test_slot_stays_reserved_if_the_commit_of_its_import_is_lost(start_cluster, 
     loader.apply_strings({key: "sold"})
     assert loader.try_commit() == "OK"
     assert cluster.execute("GET", key) == "sold"
+
+
+def test_uncommitted_handoff_of_a_survivor_does_not_override_the_owner(start_cluster):
+    cluster = start_cluster(3, fault_injection=True, host_count=0)
+    key = write_keys(cluster)[0]
+    source, *others = cluster.shards
+    # Of two assignments with one epoch, the map prefers the higher shard ID.
+    owner, target = sorted(others, key=lambda shard: get_node_state(shard.nodes[0])["shard_id"])
+    set_slot_migrating(source, target, 0)
+    survivor, source_quorum = source.wait_for_primary(), Shard(source.get_replicas())
+    source.wait_until_readable()
+    cluster.network.isolate_nodes(survivor)
+    resume_handoffs(Shard([survivor]))
+    source_quorum.wait_for_primary()
+    survivor.kill()
+    cluster.network.heal_links()
+    source_quorum.wait_for_primary().execute("CLUSTER", "CANCELSLOTMIGRATIONS")
+    resume_handoffs(source_quorum)
+    wait_for_migrations(source_quorum, target)
+    migrate_slots(source_quorum, owner, [0])
+    cluster.execute("SET", key, "refunded")
+    lose_two_disks(source, survivor)
+
+    run_recover(survivor, "--fenced")
+
+    assert_healthy(cluster)
+    assert cluster.execute("GET", key) == "refunded"
 
 
 def test_concurrent_commands_agree(start_cluster):

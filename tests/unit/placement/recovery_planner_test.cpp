@@ -65,6 +65,22 @@ TEST_F(RecoveryPlannerTest, PrefersAnActivatedCopyToALaterPreparedOne) {
   expect_decision(kSource, SlotAction::kRaiseEpoch);
 }
 
+TEST_F(RecoveryPlannerTest, PrefersALaterRetainedCopyToTheActivatedOneOfARecoveredShard) {
+  target.state = RecoveryState::kAwaitsPlan;
+  target.assignments = {{kFirstSlot, {{1}, kTarget}}};
+  source.copies = {retained_copy};
+
+  expect_decision(kSource, SlotAction::kActivateCopy);
+}
+
+TEST_F(RecoveryPlannerTest, RaisesTheEpochOfACurrentOwnerAboveAHandoffThatWasRolledBack) {
+  source.state = RecoveryState::kAwaitsPlan;
+  source.copies = {retained_copy};
+  third.assignments = {{kAllSlots, {{1}, third.shard_id}}};
+
+  expect_decision(third.shard_id, SlotAction::kRaiseEpoch);
+}
+
 TEST_F(RecoveryPlannerTest, PrefersTheNewestUnservedCopyAndThenTheRetainedOne) {
   target.state = RecoveryState::kAwaitsPlan;
   source.copies = {retained_copy};

@@ -1,5 +1,6 @@
 #include <gtest/gtest.h>
 
+#include "transfer/slot_recovery.h"
 #include "unit/transfer/test_cluster.h"
 
 namespace slotkv::transfer_test {
@@ -136,6 +137,23 @@ TEST_F(SourceRecoveryTest, NewAttemptDropsNoCopyThatAwaitsItsActivation) {
   ASSERT_TRUE(cluster.run_until_idle());
   ASSERT_EQ(target.get_slot_state(0), SlotState::kStable);
   EXPECT_EQ(count_target_keys("free"), kKeyCount);
+}
+
+TEST(SlotRecoveryTest, RaisesNoEpochOfASlotThatMigratesBetweenTheRounds) {
+  TestCluster cluster{2};
+  TestShard& owner = cluster.get_shard(0);
+  SlotRecovery& recovery = owner.get_transfers().get_recovery();
+  const SlotReport report = recovery.make_report();
+  const RecoveryPlan plan{
+      .decisions = {{make_slots(0, 0), {{100}, report.shard_id}, SlotAction::kRaiseEpoch}}};
+  ASSERT_TRUE(recovery.prepare_plan(plan, compute_report_digest(report, plan)));
+
+  ASSERT_EQ(TestCluster::start_migration(owner, make_slots(0, 0), cluster.get_shard(1)), "OK");
+  EXPECT_FALSE(recovery.commit_plan(plan));
+  ASSERT_TRUE(cluster.run_until_idle());
+  EXPECT_FALSE(recovery.commit_plan(plan));
+
+  EXPECT_EQ(owner.get_keyspace().get_slot_state(Slot{0}), SlotState::kAbsent);
 }
 
 }  // namespace

@@ -54,7 +54,9 @@ std::string describe_plan(const RecoveryPlan& plan) {
   for (const SlotDecision& decision : plan.decisions) {
     text += format_text("\n  Shard {} {} slots {}{}.", abbreviate_id(decision.assignment.owner),
                         describe_action(decision.action), format_slot_set(decision.slots),
-                        decision.may_be_outdated ? ", without any write after their handoff" : "");
+                        decision.may_be_outdated
+                            ? ", and may lack writes from during or after their migration"
+                            : "");
   }
   for (const ShardId id : plan.skipped_ids) {
     text += format_text("\n  Shard {} is skipped.", abbreviate_id(id));
