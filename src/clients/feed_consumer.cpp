@@ -1,6 +1,7 @@
 #include "clients/feed_consumer.h"
 
 #include <algorithm>
+#include <ranges>
 
 #include "util/log.h"
 
@@ -63,6 +64,12 @@ void FeedConsumer::handle_response(FeedResponse response) {
                       feed.dependencies.handoffs.end());
     }
     feed.dependencies = *std::move(response.dependencies);
+    for (const MessageDependency& handoff : feed.dependencies.handoffs) {
+      ensure_feed(handoff.source_id);
+    }
+    for (const ShardId removed_id : feed.dependencies.removed_shard_ids) {
+      ensure_feed(removed_id);
+    }
   }
   if (response.has_gap) {
     feed.deliveries.push_back({.cursor = response.header.cursor.value_or(FeedCursor{}),
@@ -175,21 +182,41 @@ void FeedConsumer::update_sources() {
     if (const auto entry = feeds_.find(key); entry != feeds_.end()) {
       entry->second.reader.set_members(std::move(source.members));
     } else {
-      const MonotonicTime time =
-          source.scope == FeedScope::kClusterMessages ? *cluster_open_time_ : *open_time_;
-      feeds_.emplace(
-          key, Feed{.reader = {context_, std::move(source), time}, .progress_time = context_.now});
+      add_feed(std::move(source));
     }
+  }
+  for (const ShardId removed_id : context_.transport.list_removed_shard_ids()) {
+    ensure_feed(removed_id);
+    removed_shard_ids_.insert(removed_id);
   }
   for (auto entry = feeds_.begin(); entry != feeds_.end();) {
     auto& [key, feed] = *entry;
     const bool is_draining = key.second != FeedScope::kRegistration &&
                              feed.delivered_cursor != kEndCursor &&
-                             context_.transport.is_shard_removed(key.first);
+                             removed_shard_ids_.contains(key.first);
     if (is_draining) {
       feed.removal_time = feed.removal_time.value_or(context_.now);
     }
-    entry = is_draining || listed_keys.contains(key) ? std::next(entry) : feeds_.erase(entry);
+    const bool awaits_record = !feed.has_members() && !feed.has_ended &&
+                               context_.transport.get_remote_scope(needs_cluster_messages);
+    entry = is_draining || awaits_record || listed_keys.contains(key) ? std::next(entry)
+                                                                      : feeds_.erase(entry);
+  }
+}
+
+void FeedConsumer::add_feed(FeedSource source) {
+  const FeedKey key{source.shard_id, source.scope};
+  const MonotonicTime time =
+      source.scope == FeedScope::kClusterMessages ? *cluster_open_time_ : *open_time_;
+  feeds_.emplace(
+      key, Feed{.reader = {context_, std::move(source), time}, .progress_time = context_.now});
+}
+
+void FeedConsumer::ensure_feed(ShardId shard_id) {
+  const std::optional<FeedScope> scope =
+      context_.transport.get_remote_scope(cluster_open_time_.has_value());
+  if (scope && !removed_shard_ids_.contains(shard_id) && find_feed(shard_id) == nullptr) {
+    add_feed({shard_id, *scope});
   }
 }
 
@@ -198,7 +225,8 @@ void FeedConsumer::poll_feed(Feed& feed) {
     return;
   }
   if (feed.removal_time &&
-      context_.now >= std::max(*feed.removal_time, feed.progress_time) + kRemovalTimeout) {
+      (!feed.has_members() ||
+       context_.now >= std::max(*feed.removal_time, feed.progress_time) + kRemovalTimeout)) {
     close_subscribers(feed, std::min(context_.confirmed_time, *feed.removal_time),
                       "was removed before its last messages arrived");
     feed.has_ended = has_map_changed_ = true;
@@ -206,8 +234,10 @@ void FeedConsumer::poll_feed(Feed& feed) {
     feed.deliveries.clear();
     return;
   }
-  poll_time_ =
-      std::min(poll_time_, std::max(feed.reader.poll_member(), context_.now + kMinPollInterval));
+  if (feed.has_members()) {
+    poll_time_ =
+        std::min(poll_time_, std::max(feed.reader.poll_member(), context_.now + kMinPollInterval));
+  }
 }
 
 void FeedConsumer::deliver_pending_feeds() {
@@ -325,10 +355,11 @@ bool FeedConsumer::confirm_subscriptions() {
   if (clients.empty()) [[likely]] {
     return false;
   }
-  // A proxy has no feeds until it has the map.
-  MonotonicTime confirmable_time = feeds_.empty() ? now - kBarrierTimeout : MonotonicTime::max();
+  // A proxy knows no members until it has the map.
+  const bool has_map = std::ranges::any_of(std::views::values(feeds_), &Feed::has_members);
+  MonotonicTime confirmable_time = has_map ? MonotonicTime::max() : now - kBarrierTimeout;
   for (auto& [key, feed] : feeds_) {
-    if (feed.has_ended || feed.reader.get_barrier_time() >= clients.back().subscribe_time) {
+    if (feed.has_ended || !feed.has_members() || feed.reader.get_barrier_time() >= clients.back().subscribe_time) {
       continue;
     }
     feed.barrier_wait_time = feed.barrier_wait_time.value_or(now);

@@ -16,6 +16,9 @@ namespace slotkv {
 // before it. It is confirmed once it has a barrier in each feed that responds. In any other feed it
 // starts at the first message that is evidently later than the subscription, and it is closed at
 // any other message for it. So a wrong clock can close a subscriber, but never cause a gap.
+//
+// Every shard that the map or a dependency names has a feed until that has ended, even if the
+// consumer has missed its record and so knows none of its members.
 class FeedConsumer {
  public:
   FeedConsumer(FeedTransport& transport, SubscriptionTable& subscriptions,
@@ -68,11 +71,16 @@ class FeedConsumer {
     FeedCursor reordered_cursor;  // Messages that depend on the feed through it were delivered.
     std::optional<MonotonicTime> removal_time;
     bool has_ended = false;  // `deliveries` has the last messages of a removed shard.
+
+    bool has_members() const { return !reader.get_source().members.empty(); }
   };
   using FeedKey = std::pair<ShardId, FeedScope>;
 
   void detect_clock_gap();
   void update_sources();
+  void add_feed(FeedSource source);
+  // Adds a feed without members, unless `shard_id` has a feed or needs none.
+  void ensure_feed(ShardId shard_id);
   void poll_feed(Feed& feed);
   void deliver_pending_feeds();
   void deliver_messages(Feed& feed, const Delivery& delivery);
@@ -86,6 +94,7 @@ class FeedConsumer {
   FeedReaderContext context_;
   MessageDispatcher& dispatcher_;
   std::map<FeedKey, Feed> feeds_;
+  std::set<ShardId> removed_shard_ids_;  // As of the last update_sources.
   std::set<FeedKey> pending_keys_;        // Of the feeds with deliveries or without a request.
   MonotonicTime untimed_subscribe_time_;  // The age of those through it is unknown.
   // Of the first subscription that needs the node's own shard, and that needs all shards.

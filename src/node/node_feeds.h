@@ -32,8 +32,11 @@ class NodeFeeds final : private FeedTransport {
 
  private:
   std::vector<FeedSource> list_sources(bool needs_cluster_messages) const override;
-  bool is_shard_removed(ShardId shard_id) const override {
-    return node_.cluster_map.is_shard_removed(shard_id);
+  std::optional<FeedScope> get_remote_scope(bool needs_cluster_messages) const override {
+    return needs_cluster_messages ? std::optional(FeedScope::kClusterMessages) : std::nullopt;
+  }
+  std::set<ShardId> list_removed_shard_ids() const override {
+    return node_.cluster_map.get_removed_shard_ids();
   }
   bool send_request(const Endpoint& member, const FeedRequest& request) override;
   void send_response(const ConsumerAddress& address, FeedResponse response);

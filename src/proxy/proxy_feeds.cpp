@@ -42,8 +42,14 @@ std::vector<FeedSource> ProxyFeeds::list_sources(bool /*needs_cluster_messages*/
   return sources;
 }
 
-bool ProxyFeeds::is_shard_removed(ShardId shard_id) const {
-  return proxy_.routes.get_shards().at(shard_id)->is_removed;
+std::set<ShardId> ProxyFeeds::list_removed_shard_ids() const {
+  std::set<ShardId> ids;
+  for (const auto& [id, shard] : proxy_.routes.get_shards()) {
+    if (shard->is_removed) {
+      ids.insert(id);
+    }
+  }
+  return ids;
 }
 
 bool ProxyFeeds::send_request(const Endpoint& member, const FeedRequest& request) {

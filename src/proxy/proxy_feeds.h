@@ -53,7 +53,10 @@ class ProxyFeeds final : private FeedTransport {
   };
 
   std::vector<FeedSource> list_sources(bool needs_cluster_messages) const override;
-  bool is_shard_removed(ShardId shard_id) const override;
+  std::optional<FeedScope> get_remote_scope(bool /*needs_cluster_messages*/) const override {
+    return FeedScope::kAllMessages;
+  }
+  std::set<ShardId> list_removed_shard_ids() const override;
   bool send_request(const Endpoint& member, const FeedRequest& request) override;
   void update_feeds();
 

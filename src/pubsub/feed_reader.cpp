@@ -17,7 +17,7 @@ constexpr Duration kPreferredMemberInterval = 2s;
 
 void FeedReader::set_members(std::vector<Endpoint> members) {
   const std::vector<Endpoint> old_members = std::exchange(source_.members, std::move(members));
-  if (old_members.front() != source_.members.front() ||
+  if (old_members.empty() || old_members.front() != source_.members.front() ||
       (member_index_ != 0 && (old_members != source_.members || is_first_member_disconnected_))) {
     select_member(0);
     retry_time_ = {};

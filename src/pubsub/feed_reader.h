@@ -1,5 +1,6 @@
 #pragma once
 
+#include <set>
 #include <vector>
 
 #include "pubsub/feed_protocol.h"
@@ -12,7 +13,7 @@ namespace slotkv {
 struct FeedSource {
   ShardId shard_id;
   FeedScope scope = FeedScope::kAllMessages;
-  std::vector<Endpoint> members;
+  std::vector<Endpoint> members;  // Empty if the consumer's map has never listed them.
 };
 
 // A consumer's view of the cluster, and its way to the members.
@@ -20,7 +21,9 @@ class FeedTransport {
  public:
   // Unless `needs_cluster_messages`, a node's consumer needs only its own shard.
   virtual std::vector<FeedSource> list_sources(bool needs_cluster_messages) const = 0;
-  virtual bool is_shard_removed(ShardId shard_id) const = 0;
+  // Returns the scope that list_sources gives to another shard, if it lists any.
+  virtual std::optional<FeedScope> get_remote_scope(bool needs_cluster_messages) const = 0;
+  virtual std::set<ShardId> list_removed_shard_ids() const = 0;
   // Returns false if `member` is known to be unreachable. Never calls back into the consumer.
   virtual bool send_request(const Endpoint& member, const FeedRequest& request) = 0;
 

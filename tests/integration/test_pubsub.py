@@ -371,3 +371,29 @@ def test_proxy_subscriber_outlasts_the_removal_of_a_shard(start_cluster, start_p
     kept_shard.wait_for_primary().execute(*command, "sold")
     assert read_payloads(subscriber, 2) == ["held", "sold"]
     assert read_until_pong(subscriber) == []
+
+
+@pytest.mark.parametrize("is_removed", [False, True])
+@pytest.mark.parametrize("server_kind", ["proxy", "node"])
+def test_shard_that_is_added_during_a_pause_causes_no_gap(
+    start_cluster, start_proxy, subscribe, server_kind, is_removed
+):
+    cluster = start_cluster(3)
+    source, target, other_shard = cluster.shards
+    server = start_proxy(cluster) if server_kind == "proxy" else other_shard.get_replicas()[0]
+    subscriber = subscribe(server, "SUBSCRIBE", "orders")
+    command = ["EVAL", "redis.call('PUBLISH', 'orders', ARGV[1])", 1, make_key(0, "order")]
+    server.pause()
+    new_shard = Shard(cluster.start_spare_nodes(3))
+    run_operation(cluster, "add-shard", *(node.address for node in new_shard.nodes))
+    migrate_slots(source, new_shard, [0])
+    cluster.execute(*command, "held")
+    migrate_slots(new_shard, target, [0])
+    cluster.execute(*command, "sold")
+    if is_removed:
+        run_operation(cluster, "remove-shard", new_shard.nodes[0].address)
+    server.resume()
+    # The server can still read a removed shard if it receives the shard's record first.
+    with contextlib.suppress(ConnectionError):
+        assert read_payloads(subscriber, 1) == ["held"]
+        assert read_payloads(subscriber, 1) == ["sold"]
