@@ -51,6 +51,10 @@ void FeedProducer::handle_request(const ConsumerAddress& address, FeedRequest re
   } else {
     apply_topic_changes(session, request.topics);
   }
+  if (const std::optional<FeedCursor>& cursor = request.header.cursor;
+      cursor && (cursor != previous.cursor || history_.count_bytes_after(cursor->index) == 0)) {
+    session.progress_time = now;
+  }
   request.topics = {};
   session.request = std::move(request);
   session.receive_time = next_wakeup_ = now;
@@ -130,10 +134,13 @@ void FeedProducer::serve_requests(const FeedEnvironment& environment,
     }
     if (is_reading) {
       evictable_index = std::min(evictable_index, read_index);
-      if (history_.count_bytes_after(read_index) >
-          std::min(kCongestionBytes, environment.max_history_bytes / 2)) {
-        congested_filters_.push_back(session.filter);
-      }
+    }
+    // A consumer whose responses are lost repeats its request, which must not delay publishers.
+    if (const MonotonicTime stall_time = session.progress_time + kProgressTimeout;
+        now < stall_time && history_.count_bytes_after(read_index) >
+                                std::min(kCongestionBytes, environment.max_history_bytes / 2)) {
+      congested_filters_.push_back(session.filter);
+      next_wakeup_ = std::min(next_wakeup_, stall_time);
     }
   }
   history_.evict_entries(environment.max_history_bytes, evictable_index);

@@ -65,6 +65,7 @@ class FeedProducer {
   struct Session {
     FeedRequest request;  // The latest, without its filter and topics.
     MonotonicTime receive_time;
+    MonotonicTime progress_time;  // Of the last request that had a new cursor or no backlog.
     std::optional<FeedResponse> response;  // Until it is sent.
     bool has_cursor = false;               // In `response`.
     size_t scanned_bytes = 0;              // For `response`.

@@ -285,6 +285,22 @@ TEST_F(PubSubTest, PublisherWaitsForASlowPeerInsteadOfDropping) {
   EXPECT_EQ(subscriber.take_texts(10s).size(), kMessageCount);
 }
 
+TEST_F(PubSubTest, PublisherDoesNotWaitForAPeerThatReceivesNoResponse) {
+  constexpr size_t kMessageCount = 10;
+  RecordingSubscriber subscriber(world, foreign_replica, "SUBSCRIBE news");
+  for (const Machine* machine : {&primary, &replica, &other_replica}) {
+    network.cut_link(*machine, foreign_replica);
+  }
+  world.run_for(3s);
+  const Duration start_time = world.get_elapsed();
+  for (size_t count = 0; count < kMessageCount; ++count) {
+    ASSERT_EQ(client.run_command({"PUBLISH", "news", std::string(kMiB, 'x')}), "0");
+  }
+  EXPECT_LT(world.get_elapsed() - start_time, 2s);
+  network.restore_all_links();
+  EXPECT_EQ(subscriber.take_texts(3s).size(), kMessageCount);
+}
+
 TEST_F(PubSubTest, SubscriptionsBeyondTheMemoryLimitAreRefused) {
   ASSERT_EQ(client.run_command({"CONFIG", "SET", "max-subscription-memory", "1kb"}), "OK");
   EXPECT_THAT(client.run_command({"SUBSCRIBE", "a", std::string(1000, 'x')}), StartsWith("-OOM "));
