@@ -88,7 +88,10 @@ Admission Executor::admit_proxied_command(const Request& request, const Unit& un
   if (command.is_publication() && attempt.session.proxy_view) {
     return admit_in_view({.is_write = true}, attempt.session);
   }
-  if (command.name.starts_with("wait") && !writer_) {
+  // Only a primary counts the subscribers of the other processes.
+  const bool counts_subscribers =
+      command.flags.is_pubsub && command.is_subcommand() && command.name != "pubsub|feed";
+  if (!writer_ && (counts_subscribers || command.name.starts_with("wait"))) {
     return {.refusal = redirect_to_primary(admission_state_, std::nullopt)};
   }
   const std::optional<Slot> slot =

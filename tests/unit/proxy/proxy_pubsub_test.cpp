@@ -195,6 +195,17 @@ TEST_F(ProxyPubSubTest, CountsCoverTheSubscribersOfAllProxiesAndNodes) {
   EXPECT_EQ(application.run_command({"PUBSUB", "NUMPAT"}), "0");
 }
 
+TEST_F(ProxyPubSubTest, ReadOnlyTransactionAndScriptCountAllSubscribers) {
+  RecordingSubscriber subscriber(world, proxy, "SUBSCRIBE news");
+  application.run_command({"READONLY"});
+  EXPECT_EQ(application.run_transaction({{"GET", key}, {"PUBSUB", "NUMSUB", "news"}}),
+            "[nil, [news, 1]]");
+  other_application.run_command({"READONLY"});
+  EXPECT_EQ(other_application.run_command(
+                {"EVAL_RO", "return redis.call('PUBSUB', 'CHANNELS')", "1", foreign_key}),
+            "[news]");
+}
+
 TEST_F(ProxyPubSubTest, CountsOfManyChannelsSurviveTheirTransferInParts) {
   const RecordingSubscriber remaining_subscriber(world, proxy, "SUBSCRIBE news");
   Command command{"SUBSCRIBE"};
