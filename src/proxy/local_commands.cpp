@@ -4,6 +4,7 @@
 
 #include "commands/compatible_version.h"
 #include "commands/reply_fields.h"
+#include "pubsub/info_fields.h"
 
 namespace slotkv {
 namespace {
@@ -101,6 +102,8 @@ void execute_info(ProxyServices& proxy, Arguments arguments, ReplyWriter& reply)
   info.add_field("total_net_output_bytes", statistics.output_bytes);
   info.add_field("rejected_connections", statistics.rejected_connection_count);
   info.add_field("evicted_clients", statistics.evicted_connection_count);
+  visit_pubsub_fields(proxy.clients.get_subscriptions(), statistics.pubsub,
+                      [&](std::string_view name, uint64_t value) { info.add_field(name, value); });
   info.begin_section("Replication");
   info.add_field("role", "master");
   info.add_field("connected_slaves", 0);

@@ -8,6 +8,7 @@
 #include "commands/server/node_role.h"
 #include "commands/server_context.h"
 #include "pubsub/feed_producer.h"
+#include "pubsub/info_fields.h"
 #include "storage/key_reader.h"
 #include "transfer/transfer_manager.h"
 
@@ -121,15 +122,9 @@ void add_stats_section(const NodeServices& node, InfoText& info) {
   info.add_number("keyspace_hits", statistics.keyspace_hit_count);
   info.add_number("keyspace_misses", statistics.keyspace_miss_count);
   info.add_number("evicted_clients", statistics.evicted_connection_count);
-  const SubscriptionTable& subscriptions = node.control.get_subscriptions();
-  info.add_number("pubsub_channels", subscriptions.count_topics(SubscriptionKind::kChannel));
-  info.add_number("pubsub_patterns", subscriptions.count_topics(SubscriptionKind::kPattern));
-  info.add_number("pubsubshard_channels",
-                  subscriptions.count_topics(SubscriptionKind::kShardChannel));
-  info.add_number("pubsub_delivered_messages", statistics.pubsub.delivered_message_count);
+  visit_pubsub_fields(node.control.get_subscriptions(), statistics.pubsub,
+                      [&](std::string_view name, uint64_t value) { info.add_number(name, value); });
   info.add_number("pubsub_feeds", node.feeds.count_sessions());
-  info.add_number("client_output_buffer_limit_disconnections",
-                  statistics.pubsub.evicted_subscriber_count);
   info.add_number("total_error_replies", statistics.errors.count_errors());
   info.add_number("eventloop_cycles", statistics.batch_count);
   info.add_number("total_redirects", statistics.redirect_count);

@@ -206,6 +206,17 @@ TEST_F(ProxyPubSubTest, ReadOnlyTransactionAndScriptCountAllSubscribers) {
             "[news]");
 }
 
+TEST_F(ProxyPubSubTest, InfoReportsTheSubscriptionsAndDeliveriesOfTheProxy) {
+  RecordingSubscriber subscriber(world, proxy, "SUBSCRIBE news seats");
+  RecordingSubscriber pattern_subscriber(world, proxy, "PSUBSCRIBE n*");
+  application.run_command({"PUBLISH", "news", "a"});
+  world.run_for(50ms);
+  EXPECT_THAT(application.run_command({"INFO", "stats"}),
+              HasSubstr("pubsub_channels:2\r\npubsub_patterns:1\r\npubsubshard_channels:0\r\n"
+                        "pubsub_delivered_messages:2\r\n"
+                        "client_output_buffer_limit_disconnections:0\r\n"));
+}
+
 TEST_F(ProxyPubSubTest, CountsOfManyChannelsSurviveTheirTransferInParts) {
   const RecordingSubscriber remaining_subscriber(world, proxy, "SUBSCRIBE news");
   Command command{"SUBSCRIBE"};
