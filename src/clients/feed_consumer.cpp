@@ -158,6 +158,7 @@ void FeedConsumer::detect_clock_gap() {
   for (auto& [key, feed] : feeds_) {
     feed.progress_time = context_.now;
     feed.barrier_wait_time.reset();
+    feed.reader.extend_deadline();
   }
 }
 

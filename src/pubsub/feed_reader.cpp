@@ -47,6 +47,13 @@ void FeedReader::handle_disconnect(const Endpoint& member) {
   }
 }
 
+// It applies once per request, so that an overloaded process still abandons a failed member.
+void FeedReader::extend_deadline() {
+  if (request_ && !std::exchange(request_->is_extended, true)) {
+    request_->deadline = std::max(request_->deadline, context_.now + kMinResponseTimeout);
+  }
+}
+
 bool FeedReader::has_news() const {
   SubscriptionTable& subscriptions = context_.subscriptions;
   return subscriptions.get_last_subscribe_time() > barrier_time_ ||

@@ -59,6 +59,8 @@ class FeedReader {
   bool accept_response(const FeedResponse& response);
   // The request to `member`, if any, has failed.
   void handle_disconnect(const Endpoint& member);
+  // The process was suspended, so the response to its request may be unread.
+  void extend_deadline();
   // The next responses are sent without delay once they reach `index`.
   void await_index(LogIndex index) { awaited_index_ = std::max(awaited_index_, index); }
 
@@ -75,6 +77,7 @@ class FeedReader {
     uint64_t topic_version = 0;
     bool is_prompt = false;  // The member answers it without waiting for a message.
     LogIndex awaited_index;
+    bool is_extended = false;
   };
 
   bool has_news() const;

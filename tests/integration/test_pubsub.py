@@ -312,6 +312,17 @@ def test_each_proxy_counts_the_subscribers_and_keys_of_the_cluster(
             assert client.get_info("keyspace")["db0"].startswith("keys=2,")
 
 
+def test_subscription_after_a_pause_of_its_proxy_is_counted(start_cluster, start_proxy, subscribe):
+    proxy = start_proxy(start_cluster(1))
+    subscribe(proxy, "SUBSCRIBE", "orders")
+    proxy.pause()
+    time.sleep(1.5)  # It exceeds the timeout of a feed request.
+    proxy.resume()
+    subscribe(proxy, "SUBSCRIBE", "requests")
+    with proxy.connect() as client:
+        assert client.execute("PUBLISH", "requests", "list") == 1
+
+
 def test_message_of_an_assembled_command_name_follows_a_write_on_another_shard(
     start_cluster, start_proxy, subscribe
 ):
