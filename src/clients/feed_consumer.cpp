@@ -360,7 +360,8 @@ bool FeedConsumer::confirm_subscriptions() {
   const bool has_map = std::ranges::any_of(std::views::values(feeds_), &Feed::has_members);
   MonotonicTime confirmable_time = has_map ? MonotonicTime::max() : now - kBarrierTimeout;
   for (auto& [key, feed] : feeds_) {
-    if (feed.has_ended || !feed.has_members() || feed.reader.get_barrier_time() >= clients.back().subscribe_time) {
+    if (feed.has_ended || !feed.has_members() ||
+        feed.reader.get_barrier_time() >= clients.back().subscribe_time) {
       continue;
     }
     feed.barrier_wait_time = feed.barrier_wait_time.value_or(now);

@@ -94,7 +94,7 @@ class FeedConsumer {
   FeedReaderContext context_;
   MessageDispatcher& dispatcher_;
   std::map<FeedKey, Feed> feeds_;
-  std::set<ShardId> removed_shard_ids_;  // As of the last update_sources.
+  std::set<ShardId> removed_shard_ids_;   // As of the last update_sources.
   std::set<FeedKey> pending_keys_;        // Of the feeds with deliveries or without a request.
   MonotonicTime untimed_subscribe_time_;  // The age of those through it is unknown.
   // Of the first subscription that needs the node's own shard, and that needs all shards.
