@@ -98,9 +98,14 @@ Admission Executor::admit_message(const PublishedMessage& message, const Request
     const bool can_forward = kCommittedFeedFeature.is_enabled(std::max(
         format_version_,
         node_.peers.find_peer_version(primary->get_peer_endpoint()).value_or(format_version_)));
-    return can_forward ? Admission{}
-                       : Admission{.refusal = redirect_to_primary(admission_state_,
-                                                                  get_first_slot(request.keys))};
+    // Forwarded messages share one queue, so one that must await a handoff would delay all others.
+    const bool awaits_handoff = std::ranges::any_of(request.keys, [this](const SlotKey& channel) {
+      return keyspace_.get_slot_state(channel.get_slot()) != SlotState::kStable;
+    });
+    return can_forward && !awaits_handoff
+               ? Admission{}
+               : Admission{.refusal =
+                               redirect_to_primary(admission_state_, get_first_slot(request.keys))};
   }
   // A unit that has written could be waiting for memory that only its own commit frees.
   if (Admission admission = admit_publication(request.keys, attempt.progress);

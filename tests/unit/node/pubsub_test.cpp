@@ -2,6 +2,7 @@
 #include "pubsub/feed_producer.h"
 #include "simulation/recording_subscriber.h"
 #include "simulation/recovery_coordinator.h"
+#include "unit/node/paused_handoff.h"
 #include "unit/node/shard_fixture.h"
 
 namespace slotkv::simulation {
@@ -186,6 +187,16 @@ TEST_F(PubSubTest, ShardSubscribersAreUnsubscribedWhenTheSlotLeaves) {
                {format_text("[smessage, {}, b]", key), format_text("[sunsubscribe, {}, 0]", key)});
   expect_texts(others, {});
   EXPECT_EQ(replica_client.run_command({"SSUBSCRIBE", key}), format_moved(1, foreign_primary));
+}
+
+TEST_F(PubSubTest, MessageForAFrozenSlotDelaysNoOtherPublisherOfAReplica) {
+  pause_at_handoff(cluster, Slot{1}, primary, foreign_primary);
+  replica_client.send_command({"SPUBLISH", key, "a"});
+  world.run_for(10ms);
+  const Duration start_time = world.get_elapsed();
+  EXPECT_EQ(cluster.connect_to(replica).run_command({"PUBLISH", "news", "a"}), "0");
+  EXPECT_LT(world.get_elapsed() - start_time, 100ms);
+  EXPECT_EQ(replica_client.receive_text(), format_moved(1, primary));
 }
 
 TEST_F(PubSubTest, RestartedNodesPublishAndReceiveAtOnce) {
