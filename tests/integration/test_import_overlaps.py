@@ -147,6 +147,26 @@ def test_merging_run_supersedes_only_that_of_its_source(
     assert_run_is_superseded(cluster, run)
 
 
+def test_resumption_under_another_path_supersedes_a_merging_run(
+    cluster, source, start_import, tmp_path
+):
+    path, pipe_path = source.save_snapshot(), tmp_path / "pipe"
+    os.mkfifo(pipe_path)
+    run = start_import(cluster, pipe_path, "--merge", "--slots", "0-8191")
+    pipe_path.write_bytes(path.read_bytes())
+    run.wait_for_exit()
+    run = start_import(cluster, pipe_path, "--merge", "--resume")
+
+    with pipe_path.open("wb") as pipe:
+        primary = cluster.shards[-1].wait_for_primary()
+        wait_until(lambda: "claimed" in str(primary.execute("IMPORT", "RECORDS")), "it claims")
+        run_import(cluster, path, "--merge", "--resume")
+        sell_seat(cluster)
+        pipe.write(path.read_bytes())
+
+    assert_run_is_superseded(cluster, run)
+
+
 def test_merging_run_resumes_after_another_has_finished_its_slots(
     cluster, source, start_reference, start_stopped_import
 ):

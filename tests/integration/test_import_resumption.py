@@ -229,6 +229,25 @@ def test_resumed_restart_does_not_skip_the_values_of_a_rehearsal(start_cluster, 
     assert read_cluster_contents(cluster) == read_contents(source)
 
 
+@pytest.mark.parametrize("policy", ["--replace", "--merge"])
+def test_interrupted_restart_of_another_source_does_not_reopen_finished_slots(
+    cluster, source, start_reference, start_stopped_import, policy
+):
+    path = source.save_snapshot()
+    run_import(cluster, source.url, policy, "--slots", "8192-16383")
+    sell_seat(cluster)
+    other_source = start_reference("valkey")
+    other_source.execute("SET", "other", 1)
+    start_stopped_import(cluster, other_source, "--restart", policy).kill()
+
+    # With --merge, the finished run stays in the record, where only its address identifies it.
+    location = path if policy == "--merge" else source.url
+    assert_repeat_copies_nothing(cluster, location, policy, "--resume")
+
+    run_import(cluster, other_source.url, policy, "--resume")
+    assert cluster.execute("GET", "other") == "1"
+
+
 def test_run_that_publishes_nothing_restores_the_records(cluster, source, tmp_path):
     damaged_path = tmp_path / "damaged.rdb"
     damaged_path.write_bytes(source.save_snapshot().read_bytes()[:-20])

@@ -99,7 +99,7 @@ TEST_F(RunPlannerTest, ResumptionNeedsOptionsThatTheFinishedSlotsSatisfy) {
   for (const KeySelection& keys :
        {KeySelection{.database_index = 1}, KeySelection{.patterns = {"hold:*"}}}) {
     EXPECT_THAT(claim_slots(make_request("old", {.keys = keys, .resumes_run = true})),
-                HasSubstr("--source-database or --match"));
+                HasSubstr("--database or --match"));
   }
   EXPECT_THAT(claim_slots(make_request("old", {.resumes_run = true, .follows_source = true})),
               AllOf(HasSubstr("had another --follow"), Not(HasSubstr("--slots"))));
@@ -139,6 +139,26 @@ TEST_F(RunPlannerTest, MergingRunsOfDifferentSourcesShareSlotsAndResumeSeparatel
 
   EXPECT_THAT(claim_slots(make_request("c", {.merges_imports = true})), HasSubstr("--restart"));
   EXPECT_EQ(claim_slots(make_request("a", {.merges_imports = true, .resumes_run = true})), "4-9");
+}
+
+TEST_F(RunPlannerTest, ClaimOfAnotherSourceDoesNotReopenPublishedSlots) {
+  run_import("a", {}, "0-3");
+  ASSERT_EQ(claim_slots(make_request("b", {.restarts_run = true})), "0-9");
+  ASSERT_EQ(claim_slots(make_request("b", {.merges_imports = true, .restarts_run = true})), "0-9");
+
+  for (const ImportOptions& options :
+       {ImportOptions{.resumes_run = true}, ImportOptions{.merges_imports = true}}) {
+    EXPECT_THAT(claim_slots(make_request("a", options)),
+                HasSubstr("published keys in slots 0-3, and the import of b"));
+  }
+  EXPECT_EQ(claim_slots(make_request("b", {.resumes_run = true})), "0-9");
+}
+
+TEST_F(RunPlannerTest, RestartResumesUnderAnotherAddress) {
+  run_import("rehearsal", {}, "0-9");
+  run_import("primary", {.restarts_run = true}, "0-3");
+
+  EXPECT_EQ(claim_slots(make_request("replica", {.resumes_run = true})), "4-9");
 }
 
 TEST_F(RunPlannerTest, FullRecordLosesOnlyFinishedRuns) {

@@ -117,6 +117,7 @@ Status RunClaims::claim_slots(const SlotSet& slots, bool is_dry_run) {
   SLOTKV_ASSIGN_OR_RETURN(const TargetRecords initial_records, fetch_records(slots));
   request_.description.sequence = compute_next_sequence(initial_records);
   SLOTKV_ASSIGN_OR_RETURN(plan_, plan_run(request_, initial_records));
+  add_resumed_sources(request_, plan_);
   plan_.stored_runs.clear();
   plan_.displaced_runs.clear();
   if (is_dry_run) {

@@ -25,9 +25,13 @@ struct KnownRun {
   bool has_source_of(const RunRequest& request) const {
     return description && description->source_digest == request.description.source_digest;
   }
+  bool is_continued_by(const RunRequest& request) const {
+    return has_source_of(request) ||
+           (description && request.resumed_source_digests.contains(description->source_digest));
+  }
   bool can_claim_beside(const RunRequest& request) const {
     return description && description->keeps_target_keys && request.description.keeps_target_keys &&
-           !has_source_of(request);
+           !is_continued_by(request);
   }
 };
 
@@ -172,11 +176,32 @@ Status skip_finished_slots(const RunRequest& request, std::vector<KnownRun> runs
       return refuse_resumption(known, "has left no source or options", request, plan);
     }
     if (known.description->options_digest != request.description.options_digest) {
-      return refuse_resumption(
-          known, "had another --follow, --to-shard, --source-database or --match", request, plan);
+      return refuse_resumption(known, "had another --follow, --to-shard, --database or --match",
+                               request, plan);
     }
     if (known.description->keeps_target_keys && !request.description.keeps_target_keys) {
       return refuse_resumption(known, "had --merge, and may have dropped values", request, plan);
+    }
+  }
+  return {};
+}
+
+// A claim can have displaced or hidden the finished run of this source. So only --restart, or the
+// continuation of the run that holds the claim, imports into a slot in which keys were published.
+Status check_no_repetition(const RunRequest& request, const TargetRecords& records,
+                           const std::vector<KnownRun>& runs, const RunPlan& plan) {
+  SlotSet published_slots = intersect_slots(plan.pending_slots, records.imports.imported_slots);
+  for (const KnownRun& known : runs) {
+    if (!known.run.is_done && known.is_continued_by(request)) {
+      published_slots.erase_set(known.run.slots);
+    }
+  }
+  for (const KnownRun& known : runs) {
+    if (known.run.slots.overlaps(published_slots)) {
+      return make_error(
+          "nothing was copied, because an earlier run has published keys in slots {}, and {} is "
+          "running or was interrupted there. --resume with that source finishes it. {}",
+          format_slots(published_slots), describe_run(known), kRestartAdvice);
     }
   }
   return {};
@@ -259,15 +284,25 @@ uint64_t compute_next_sequence(const TargetRecords& records) {
   return runs.empty() ? 1 : runs.front().get_priority().first + 1;
 }
 
-Result<RunPlan> plan_run(const RunRequest& request, const TargetRecords& records) {
+void add_resumed_sources(RunRequest& request, const RunPlan& plan) {
+  for (const SlotRun& run : plan.skipped_runs) {
+    request.resumed_source_digests.insert(decode_run(run).description->source_digest);
+  }
+}
+
+Result<RunPlan> plan_run(RunRequest request, const TargetRecords& records) {
   const SlotSet claimed_slots = find_claimed_slots(request.run_id, records);
   const std::vector<KnownRun> runs =
       list_runs(records, subtract_slots(records.slots, claimed_slots));
   RunPlan plan{.pending_slots = records.slots};
   if (request.resumes_run) {
     SLOTKV_RETURN_IF_ERROR(skip_finished_slots(request, runs, plan));
+    add_resumed_sources(request, plan);
   } else if (!request.restarts_run) {
     SLOTKV_RETURN_IF_ERROR(check_first_run(request, runs));
+  }
+  if (!request.restarts_run) {
+    SLOTKV_RETURN_IF_ERROR(check_no_repetition(request, records, runs, plan));
   }
   const SlotSet new_slots = subtract_slots(plan.pending_slots, claimed_slots);
   SLOTKV_RETURN_IF_ERROR(check_no_earlier_copy(request, records, new_slots));

@@ -6,6 +6,8 @@
 // A run claims its slots before it reads its source, and a slot's owner publishes only under that
 // claim. So no run publishes data that it has read before another run took the slot over.
 
+#include <set>
+
 #include "cli/import/import_options.h"
 #include "cli/import/replication_offsets.h"
 #include "transfer/job_records.h"
@@ -34,6 +36,9 @@ struct RunRequest {
   bool restarts_run = false;
   bool accepts_imported_keys = false;
   RunDescription description;
+  // Of the runs whose finished slots this one skips. It fails unless their content or replication
+  // offsets then prove them to be its own source, under another address or path.
+  std::set<uint64_t> resumed_source_digests;
 };
 
 // What the owners of `slots` report.
@@ -54,9 +59,11 @@ struct RunPlan {
 RunRequest make_run_request(const ImportOptions& options, std::string_view source_location,
                             ShardId destination_id, uint64_t run_id, UnixTime now);
 uint64_t compute_next_sequence(const TargetRecords& records);
+// Adds the sources of `plan.skipped_runs` to `request.resumed_source_digests`.
+void add_resumed_sources(RunRequest& request, const RunPlan& plan);
 
 // `records` may cover any part of the run's slots. Those that it has already claimed stay pending.
-Result<RunPlan> plan_run(const RunRequest& request, const TargetRecords& records);
+Result<RunPlan> plan_run(RunRequest request, const TargetRecords& records);
 // Returns the records without the claims of `run_id`, and with the runs that those have displaced.
 std::vector<SlotRun> plan_release(uint64_t run_id, const TargetRecords& records,
                                   const std::vector<SlotRun>& displaced_runs);
