@@ -145,6 +145,17 @@ def test_flush_during_a_run_fails_it(cluster, source, start_stopped_import, is_f
     assert read_cluster_contents(cluster) == read_contents(source)
 
 
+def test_later_run_does_not_hide_a_flush(cluster, source, start_reference, start_stopped_import):
+    run_import(cluster, source.url, "--slots", "0-8191")
+    run = start_stopped_import(cluster, source, "--resume")
+
+    cluster.shards[0].wait_for_primary().execute("FLUSHALL")
+    run_import(cluster, start_reference("valkey").url, "--slots", "0-8191")
+    run.resume()
+
+    assert "another run has taken over slots 0-8191" in run.wait_for_exit(1)
+
+
 def test_resumed_run_reports_emptied_slots_and_revives_no_key(cluster, source):
     run_import(cluster, source.url, "--slots", "0-5")
     cluster.execute("DEL", make_key(1))

@@ -3,6 +3,7 @@
 #include "cli/console.h"
 #include "cli/retry.h"
 #include "util/serialization.h"
+#include "util/slot_filter.h"
 
 namespace slotkv::cli {
 namespace {
@@ -164,7 +165,14 @@ Status RunClaims::verify_records(const SlotSet& slots) const {
   SLOTKV_ASSIGN_OR_RETURN(const TargetRecords records, fetch_records(slots));
   SlotSet lost_slots = slots;
   for (const SlotRun& run : records.imports.runs) {
-    lost_slots.erase_set(run.slots);
+    if (run.run_id == request_.run_id) {
+      lost_slots.erase_set(run.slots);
+    }
+    for (const SlotRun& skipped_run : plan_.skipped_runs) {
+      if (run.is_done && run.run_id == skipped_run.run_id) {
+        lost_slots.erase_set(intersect_slots(run.slots, skipped_run.slots));
+      }
+    }
   }
   return check_claims(request_.run_id, records, lost_slots);
 }

@@ -26,7 +26,8 @@ class RunClaims {
 
   Result<TargetRecords> fetch_records(const SlotSet& slots) const;
   Status verify_claims(const SlotSet& slots) const;
-  // Follows the last commit. Fails if one of `slots` has lost its record.
+  // Follows the last commit. Fails unless each of `slots` still has the record of this run, or of
+  // the skipped one. Another run's record proves nothing, since a FLUSHALL may have preceded it.
   Status verify_records(const SlotSet& slots) const;
 
   std::string make_job_id() const;
