@@ -202,6 +202,20 @@ def test_resumption_needs_the_same_source_or_content(cluster, source, start_refe
     assert read_cluster_contents(cluster) == read_contents(source)
 
 
+@pytest.mark.parametrize("finished_slots", ["0-9000", "0-16383"])
+def test_refused_resumption_of_a_backup_adds_no_group(cluster, source, tmp_path, finished_slots):
+    primary = cluster.shards[0].wait_for_primary()
+    primary.execute("CLUSTER", "ADDGROUP", "event", "SLOTSRANGE", 5, 6)
+    run_program("slotkv", "backup", "--seed", primary.address, "--dir", tmp_path / "backup")
+    primary.execute("CLUSTER", "REMOVEGROUP", "event")
+    run_import(cluster, source.url, "--slots", finished_slots)
+
+    error = run_failing_import(cluster, tmp_path / "backup", "--resume")
+
+    assert "event" not in run_operation(cluster, "group list").stdout
+    assert "had another source" in error
+
+
 def test_import_resumes_after_other_imports_and_many_interruptions(cluster, source):
     for slot in range(40):
         source.execute("FLUSHALL")

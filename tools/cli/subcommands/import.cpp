@@ -89,18 +89,9 @@ class Importer {
   Status plan_import() {
     SLOTKV_RETURN_IF_ERROR(claims_->claim_slots(options_.slots, options_.is_dry_run));
     const RunPlan& plan = claims_->get_plan();
-    // An earlier run may have stopped before adding the groups of the slots that it has finished.
-    if (!options_.is_dry_run) {
-      SLOTKV_RETURN_IF_ERROR(restore_groups(/*pinned_slots=*/plan.pending_slots));
-    }
-    // Only --follow can verify that the source has not changed since.
-    if (plan.pending_slots.is_empty() && !options_.follows_source) {
-      return make_error(
-          "nothing was copied, because an earlier run has finished all {} slots. --restart --merge "
-          "copies the keys that the target lacks, and --restart --replace also overwrites its "
-          "keys. "
-          "Neither deletes a key: for an exact copy, empty those slots first",
-          options_.slots.count_slots());
+    // Missing groups are added first, once the source has been verified.
+    if (missing_groups_.empty()) {
+      SLOTKV_RETURN_IF_ERROR(check_has_pending_slots());
     }
     create_readers();
     if (options_.follows_source) {
@@ -112,6 +103,18 @@ class Importer {
     }
     SLOTKV_RETURN_IF_ERROR(find_moving_groups());
     return inspect_target();
+  }
+
+  // Only --follow can verify that the source has not changed since its slots were finished.
+  Status check_has_pending_slots() const {
+    if (claims_->get_plan().pending_slots.is_empty() && !options_.follows_source) {
+      return make_error(
+          "nothing was copied, because an earlier run has finished all {} slots. --restart --merge "
+          "copies the keys that the target lacks, and --restart --replace also overwrites its "
+          "keys. Neither deletes a key: for an exact copy, empty those slots first",
+          options_.slots.count_slots());
+    }
+    return {};
   }
 
   Status open_files() {
@@ -225,6 +228,11 @@ class Importer {
             sanitize_text(format_slot_set(changed_slots)));
       }
     }
+    // An earlier run may have stopped before adding the groups of the slots that it has finished.
+    if (!options_.is_dry_run) {
+      SLOTKV_RETURN_IF_ERROR(restore_groups(/*pinned_slots=*/plan.pending_slots));
+    }
+    SLOTKV_RETURN_IF_ERROR(check_has_pending_slots());
     print_warning(
         "skipping {} slots ({}) that an earlier run has finished. Later writes to them on the "
         "source {}. --restart imports them again",
