@@ -33,6 +33,27 @@ A proxy first closed a waiter at its hangup, even with the repeated request in f
 of 400 elements, and none on a node. Merely awaiting the reply would let a request that the node defers run for a client that has
 left. So the proxy forwards the hangup, as a credit of zero, because a new frame kind would break its links to nodes of 0.3.0.
 
+## Pipelines of a client that has left
+
+The table shows whether the element survives. The results were the same on a node and through a proxy.
+
+| Pipeline | Valkey 9.1 | Before | Now |
+|---|---|---|---|
+| `WAIT`, `BLPOP`, close | Survives | Lost | Survives |
+| `WAIT`, `BLPOP`, half-close | Survives, without any reply | Delivered | Survives, with the reply to `WAIT` |
+| `SET`, `BLPOP`, close | Lost | Lost | Lost |
+| `SET`, `BLPOP`, half-close | Delivered | Delivered | Delivered |
+| `BLPOP`, 3 to 24 MB, close, and then a push | Survives | Lost | Survives |
+
+Refusing every pop after a FIN is simpler, but would break the fourth row, which the server cannot tell from the third. So
+`ClientTable::admit_request` refuses a pop only if a wait has outlasted the FIN, or the socket has failed. A proxy cannot see that a node defers
+a request, and infers it from a stall of 100 ms. That alone missed a `WAIT` of 50 ms, so `WAIT` always counts. The stall is measured for each
+request, since a limit on the time since the FIN would end a long pipeline that makes progress.
+
+In the last row, the FIN is still in the client's kernel, behind a zero window, so no poll flag can report it. Only a read or a send reveals it, and RESP2
+has nothing to send. Valkey reads up to its query buffer's limit. Doing so here would let one waiter cause input pressure for all clients, so
+the reading stops at an eighth of the limit.
+
 ## Waking
 
 Scanning each unit's effects needs no hook in storage and ignores rollbacks for free, but decodes and hashes every write again while any

@@ -54,6 +54,11 @@ struct TimeAccount {
 
 // Why a connection's next request has not run yet. Offsets count the connection's input bytes.
 struct RequestWait {
+  // A wait for kOutput is caused by the client, and its socket fails if the client has left.
+  bool is_waiting_for_server() const {
+    return reason != WaitReason::kNone && reason != WaitReason::kOutput;
+  }
+
   WaitReason reason = WaitReason::kNone;
   bool ends_at_hangup = false;  // The request must not run for a client that has left.
   WaitCondition condition;
@@ -114,10 +119,11 @@ struct ClientConnection {
   bool may_start_request = false;    // Is read once although the other sources are paused.
   bool is_reading = true;
   bool is_socket_full = false;
-  bool is_slow_reader = false;        // Its socket stayed full for long the last time.
-  bool is_postponed = false;          // Its next request has already yielded to others.
-  bool has_released_replies = false;  // Since the last send.
-  bool has_hung_up = false;           // Its input has an end, which may be unread.
+  bool is_slow_reader = false;         // Its socket stayed full for long the last time.
+  bool is_postponed = false;           // Its next request has already yielded to others.
+  bool has_released_replies = false;   // Since the last send.
+  bool has_hung_up = false;            // Its input has an end, which may be unread.
+  bool forbids_blocking_pops = false;  // See ClientTable::admit_request.
   bool has_ended_input = false;
   bool is_aborted = false;  // Its replies are discarded.
   bool is_closed = false;

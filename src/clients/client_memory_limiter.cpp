@@ -8,6 +8,9 @@ namespace {
 
 // A connection that waits for a barrier reads this far ahead, so that the next one covers more.
 constexpr size_t kMaxBarrierBacklogBytes = kMiB;
+// A FIN arrives only after the input before it. So blocked clients are read while all input takes
+// less than this fraction of its limit, which leaves a buffer room to double without pressure.
+constexpr size_t kBlockedInputDivisor = 8;
 constexpr Duration kMinIdleDuration = kPressureCheckInterval / 2;
 // Extra readers share this fraction of the input limit. Each is granted at least one full read.
 constexpr size_t kExtraInputDivisor = 16;
@@ -46,6 +49,9 @@ bool ClientMemoryLimiter::should_read(const ClientConnection& connection) {
   }
   if (is_barrier_wait(connection.wait.reason) &&
       connection.input.size() < kMaxBarrierBacklogBytes) {
+    return true;
+  }
+  if (connection.session.blocked && input_bytes_ < limits_.max_input_bytes / kBlockedInputDivisor) {
     return true;
   }
   // Many clients write a whole pipeline before they read, and would deadlock if both directions

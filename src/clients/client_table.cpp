@@ -168,6 +168,7 @@ void ClientTable::resume_sending(ClientId id) {
 void ClientTable::record_hangup(ClientId id) {
   ClientConnection& connection = get_connection(id);
   connection.has_hung_up = true;
+  connection.forbids_blocking_pops |= connection.wait.is_waiting_for_server();
   connection.session.is_closing |= connection.wait.ends_at_hangup;
   if (connection.wait.reason == WaitReason::kHandler) {
     wake_connection(connection);  // Its wait now has a limit.

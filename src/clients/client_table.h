@@ -6,6 +6,7 @@
 #include "clients/authentication_deadlines.h"
 #include "clients/client_memory_limiter.h"
 #include "clients/import_flow_controller.h"
+#include "commands/command_table.h"
 #include "commands/server_context.h"
 #include "util/client_io.h"
 
@@ -48,6 +49,18 @@ class ClientTable final : private ConnectionControl {
   void abort_connection(ClientId id);
   // See ClientDirectory::unblock_client.
   bool unblock_connection(ClientId id, UnblockReason reason);
+
+  // A client that hangs up before a wait has ended, or whose socket fails, counts as disconnected.
+  // Its next blocking pop then closes `connection` instead of taking an element. A half-closed
+  // client whose pipeline never waits gets all replies.
+  static bool admit_request(ClientConnection& connection, const Request& request) {
+    if (connection.forbids_blocking_pops && request.may_block() && request.command->is_write() &&
+        !connection.session.transaction.is_open()) [[unlikely]] {
+      connection.session.is_closing = true;
+      return false;
+    }
+    return true;
+  }
 
   // Sends `error` as the last reply. No reply may be held.
   void close_with_error(ClientConnection& connection, std::string_view error);

@@ -52,6 +52,7 @@ void WaitQueue::park_connection(ClientConnection& connection, WaitReason reason,
   }
   connection.session.is_closing |= connection.has_hung_up && wait.ends_at_hangup;
   wait.reason = reason;
+  connection.forbids_blocking_pops |= connection.has_hung_up && wait.is_waiting_for_server();
   connection.leave_queues();
   wait.condition = select_condition(connection);
   wait.retry_time = select_retry_time(connection);

@@ -232,6 +232,9 @@ void RequestRunner::run_bulk_request(ClientConnection& connection, const Request
 
 void RequestRunner::run_request(ClientConnection& connection, const Request& request,
                                 size_t request_bytes) {
+  if (!ClientTable::admit_request(connection, request)) [[unlikely]] {
+    return;
+  }
   const uint64_t end_offset = connection.input_offset + request_bytes;
   const ExecutionResult result = request.arguments.empty()
                                      ? ExecutionResult{}

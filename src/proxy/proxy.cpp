@@ -58,8 +58,14 @@ void Proxy::handle_client_hangup(ClientId id) {
   }
 }
 
-// The requests that have arrived still run, as on a node, and their replies are discarded.
+void Proxy::handle_client_writable(ClientId id) {
+  clients_.at(id)->reset_stall_timer();  // The full socket has caused the stall.
+  connections_.resume_sending(id);
+}
+
+// The requests that have arrived still run, up to a blocking pop, and their replies are discarded.
 void Proxy::handle_client_error(ClientId id) {
+  connections_.get_connection(id).forbids_blocking_pops = true;
   disconnected_client_ids_.insert(id);
   sockets_.close_client(id);
   connections_.resume_sending(id);

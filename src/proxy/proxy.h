@@ -26,7 +26,7 @@ class Proxy final : public ClientReceiver, private ClientIo, private ClientDirec
 
   void handle_client_connected(ClientId id, std::string remote_address) override;
   void handle_client_input(ClientId id, std::string_view bytes) override;
-  void handle_client_writable(ClientId id) override { connections_.resume_sending(id); }
+  void handle_client_writable(ClientId id) override;
   void handle_client_end_of_input(ClientId id) override;
   void handle_client_hangup(ClientId id) override;
   void handle_client_error(ClientId id) override;

@@ -6,6 +6,9 @@
 namespace slotkv {
 namespace {
 
+// A node does not report that it defers a request, so a proxy infers that from so long a stall.
+constexpr Duration kMinWaitDuration = 100ms;
+
 Error make_unsupported_error(const CommandSpec& command) {
   return make_error("ERR The command '{}' is not available through a proxy; send it to a node",
                     command.name);
@@ -21,6 +24,12 @@ bool ProxyClient::run_requests(RequestList& requests, ByteBuffer& scratch) {
       return false;
     }
   }
+  if (connection_.has_hung_up && stall_start_time_) [[unlikely]] {
+    connection_.forbids_blocking_pops |=
+        (operation_ && session.last_command->name.starts_with("wait")) ||
+        proxy_.now - *stall_start_time_ >= kMinWaitDuration;
+  }
+  const uint64_t initial_request_count = finished_request_count_;
   session.last_request_time = proxy_.now;
   connection_.parser.release_arguments();
   bool is_unblocked = true;
@@ -45,6 +54,11 @@ bool ProxyClient::run_requests(RequestList& requests, ByteBuffer& scratch) {
       scratch.clear();
     }
     pipeline_.release_input(transaction_ ? transaction_->input_offset : parse_offset_);
+  }
+  if (is_unblocked) {
+    reset_stall_timer();
+  } else if (!stall_start_time_ || finished_request_count_ != initial_request_count) {
+    stall_start_time_ = proxy_.now;
   }
   if (has_ended_input_ && is_unblocked) [[unlikely]] {
     is_unblocked = pipeline_.is_empty();
@@ -217,6 +231,10 @@ bool ProxyClient::run_command(const Request& request, size_t request_bytes, Repl
 bool ProxyClient::run_blocking_command(const Request& request, size_t request_bytes) {
   if (!pipeline_.is_empty()) {
     return false;
+  }
+  if (!ClientTable::admit_request(connection_, request)) {
+    proxy_.clients.schedule_update(connection_);
+    return true;
   }
   std::unique_ptr<PendingRequest> pending = create_request(request, request_bytes);
   pending->may_block = true;

@@ -24,6 +24,7 @@ class ProxyClient {
     return operation_ ? proxy_.now - operation_start_time_ : Duration{};
   }
   void restart_operation_timer() { operation_start_time_ = proxy_.now; }
+  void reset_stall_timer() { stall_start_time_.reset(); }
   void end_input() { has_ended_input_ = true; }
   bool has_ended_input() const { return has_ended_input_; }
 
@@ -63,6 +64,7 @@ class ProxyClient {
   std::shared_ptr<WatchState> watch_;
   std::unique_ptr<OperationRunner> operation_;
   MonotonicTime operation_start_time_;
+  std::optional<MonotonicTime> stall_start_time_;  // Since when its next request cannot start.
   std::unique_ptr<NodeBroadcast> broadcast_;
   RequestPipeline pipeline_;
 };

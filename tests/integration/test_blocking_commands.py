@@ -140,6 +140,31 @@ def test_disconnected_waiter_takes_nothing(node_or_proxy, start_waiter):
         assert client.execute("LRANGE", "jobs", 0, -1) == ["b"]
 
 
+def test_pop_behind_a_waiting_request_takes_nothing_after_a_half_close(node_or_proxy):
+    with node_or_proxy.connect() as client, node_or_proxy.connect() as waiter:
+        client.execute("RPUSH", "jobs", "a")
+        transaction = [["MULTI"], ["BLPOP", "other", 0], ["EXEC"]]
+        waiter.send_commands([["WAIT", 3, 1000], *transaction, ["BLPOP", "jobs", 0]])
+        waiter.socket.shutdown(socket.SHUT_WR)
+
+        assert isinstance(waiter.read_reply(), int)
+        assert [waiter.read_reply() for _ in transaction] == ["OK", "QUEUED", [None]]
+        with pytest.raises(ConnectionError):
+            waiter.read_reply()
+        assert client.execute("LLEN", "jobs") == 1
+
+
+@pytest.mark.parametrize("pipeline_bytes", [3_000_000, 12_000_000])
+def test_close_behind_a_long_pipeline_ends_the_wait(node_or_proxy, start_waiter, pipeline_bytes):
+    waiter = start_waiter(node_or_proxy, ["BLPOP", "jobs", 0])
+    waiter.send_commands([["SET", "padding", "x" * 100_000]] * (pipeline_bytes // 100_000))
+    waiter.close()
+
+    wait_for_waiters(node_or_proxy, 0)
+    with node_or_proxy.connect() as client:
+        assert client.execute_pipeline([["RPUSH", "jobs", "a"], ["LLEN", "jobs"]]) == [1, 1]
+
+
 def test_blocked_subscriber_gets_its_messages(node_or_proxy):
     with node_or_proxy.connect() as subscriber, node_or_proxy.connect() as client:
         subscriber.execute_pipeline([["HELLO", 3], ["SUBSCRIBE", "news"]])

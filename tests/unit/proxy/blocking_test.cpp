@@ -220,6 +220,56 @@ TEST_F(BlockingTest, ClientThatHalfClosesGetsThePopThatIsInFlight) {
   EXPECT_EQ(other_application.run_command({"BLPOP", key, "0.01"}), "nil");
 }
 
+TEST_F(BlockingTest, PopBehindAWaitingRequestTakesNothingAfterAHangup) {
+  ASSERT_EQ(client.run_command({"RPUSH", key, "a"}), "1");
+  for (const bool is_proxied : {false, true}) {
+    for (const Duration delay : {0ms, 20ms, 280ms}) {
+      for (const Command& request : {Command{"WAIT", "3", "300"}, Command{"DEL", key + "-other"}}) {
+        if (request.front() == "DEL") {
+          ASSERT_EQ(client.run_command({"CLIENT", "PAUSE", "300", "WRITE"}), "OK");
+        }
+        BlockingClient waiter = is_proxied ? proxy.connect() : cluster.connect_to(primary);
+        waiter.send_command(request);
+        waiter.send_command({"PING"});
+        waiter.send_command({"BLPOP", key, "0"});
+        world.run_for(delay);
+        waiter.get_socket().end_output();
+        world.run_for(1s);
+
+        EXPECT_FALSE(waiter.get_socket().is_open());
+        ASSERT_EQ(client.run_command({"LLEN", key}), "1") << is_proxied << request.front();
+      }
+    }
+  }
+}
+
+TEST_F(BlockingTest, ProxiedPopBehindAShortWaitTakesNothingAfterAHangup) {
+  ASSERT_EQ(client.run_command({"RPUSH", key, "a"}), "1");
+  application.send_command({"WAIT", "3", "20"});
+  application.send_command({"BLPOP", key, "0"});
+  application.get_socket().end_output();
+  world.run_for(100ms);
+
+  EXPECT_EQ(client.run_command({"LLEN", key}), "1");
+}
+
+TEST_F(BlockingTest, HalfClosedPipelineThatNeverWaitsGetsAllItsPops) {
+  for (const bool is_proxied : {false, true}) {
+    BlockingClient worker = is_proxied ? proxy.connect() : cluster.connect_to(primary);
+    constexpr int kJobCount = 500;
+    for (int index = 0; index < kJobCount; ++index) {
+      worker.send_command({"RPUSH", key, "a"});
+      worker.send_command({"BLPOP", key, "0"});
+    }
+    worker.get_socket().end_output();
+
+    for (int index = 0; index < kJobCount; ++index) {
+      ASSERT_EQ(worker.receive_text(), "1");
+      ASSERT_EQ(worker.receive_text(), format_pop("a"));
+    }
+  }
+}
+
 TEST_F(BlockingTest, ClientThatDisconnectsWhileTheNodeDefersItsPopTakesNothing) {
   ASSERT_EQ(client.run_command({"RPUSH", key, "a"}), "1");
   for (const Duration delay : {0ms, 20ms}) {
