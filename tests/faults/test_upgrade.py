@@ -1,6 +1,7 @@
 """A cluster of the previous release is upgraded node by node while it serves."""
 
 import shutil
+import socket
 import time
 
 import pytest
@@ -144,6 +145,27 @@ def test_proxy_of_either_release_serves_throughout_the_upgrade(
             subscriber.read_reply()
     else:
         check_delivery(proxy, keys)
+
+
+def test_hangup_frame_does_not_harm_an_old_node(start_cluster, start_proxy):
+    cluster = start_cluster(1, program_directory=find_previous_release(), host_count=0)
+    primary = cluster.shards[0].wait_for_primary()
+    proxy = start_proxy(cluster)
+    with proxy.connect() as client:
+        client.execute("WATCH", "seat")
+        for _ in range(3):
+            with proxy.connect() as waiter:
+                waiter.execute("PING")
+                # The proxy reads the FIN before GET's reply, so the frame follows the XREAD.
+                proxy.pause()
+                waiter.send_commands([["GET", "seat"], ["XREAD", "BLOCK", 0, "STREAMS", "log", 0]])
+                waiter.socket.shutdown(socket.SHUT_WR)
+                proxy.resume()
+                assert waiter.read_reply() is None
+                assert "unknown command" in str(waiter.read_reply())
+        # The loss of the link would have ended the watch, and aborted this transaction.
+        assert client.execute_transaction(["SET", "seat", "sold"]) == ["OK"]
+    assert primary.execute("GET", "seat") == "sold"
 
 
 def check_delivery(proxy, keys):
