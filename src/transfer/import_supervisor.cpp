@@ -76,6 +76,9 @@ void ImportSupervisor::advance_commit(const ImportJob& job) {
         !status) {
       return roll_back_job(job, status.get_error().message);
     }
+    if (const Status status = check_finished_runs_fit(context_.keyspace, job); !status) {
+      return roll_back_job(job, status.get_error().message);
+    }
   }
   if (foreign_slots.is_empty()) {
     // A publication that cannot isolate the backlog announces it at once, at any pace of the

@@ -107,6 +107,23 @@ void write_all_imports(Keyspace& keyspace, const SlotImports& imports) {
   keyspace.delete_record(kKeyOriginsRecordName);
 }
 
+// Handoffs can leave a shard beyond the limit, where its records may still shrink.
+Status check_record_growth(const SlotImports& imports, size_t previous_bytes) {
+  if (const size_t byte_count = encode_value(imports).size();
+      byte_count > std::max(previous_bytes, kMaxShardRecordBytes)) {
+    return make_error("the shard's import records would take {} bytes, but the limit is {}",
+                      byte_count, kMaxShardRecordBytes);
+  }
+  return {};
+}
+
+void replace_claims(SlotImports& imports, const ImportJob& job) {
+  erase_runs(imports, job.slots, job.get_run_id());
+  for (const SlotRun& run : job.finished_runs) {
+    insert_run(imports, run);
+  }
+}
+
 }  // namespace
 
 SlotImports read_slot_imports(const Keyspace& keyspace, const SlotSet& slots) {
@@ -133,11 +150,7 @@ Status replace_slot_runs(Keyspace& keyspace, const SlotSet& slots,
     }
     insert_run(imports, run);
   }
-  if (const size_t byte_count = encode_value(imports).size();
-      byte_count > std::max(previous_bytes, kMaxShardRecordBytes)) {
-    return make_error("the shard's import records would take {} bytes, but the limit is {}",
-                      byte_count, kMaxShardRecordBytes);
-  }
+  SLOTKV_RETURN_IF_ERROR(check_record_growth(imports, previous_bytes));
   write_all_imports(keyspace, imports);
   return {};
 }
@@ -156,6 +169,13 @@ Status check_slots_claimed(const Keyspace& keyspace, const SlotSet& slots, uint6
   return {};
 }
 
+Status check_finished_runs_fit(const Keyspace& keyspace, const ImportJob& job) {
+  SlotImports imports = read_all_imports(keyspace);
+  const size_t previous_bytes = encode_value(imports).size();
+  replace_claims(imports, job);
+  return check_record_growth(imports, previous_bytes);
+}
+
 void finish_slot_runs(Keyspace& keyspace, const ImportJob& job) {
   if (job.finished_runs.empty() && !job.legacy_origin) {
     return;
@@ -164,10 +184,7 @@ void finish_slot_runs(Keyspace& keyspace, const ImportJob& job) {
   if (job.legacy_origin) {
     add_legacy_run(imports, job.slots);
   } else {
-    erase_runs(imports, job.slots, job.get_run_id());
-  }
-  for (const SlotRun& run : job.finished_runs) {
-    insert_run(imports, run);
+    replace_claims(imports, job);
   }
   imports.imported_slots.insert_set(filter_slots(job.slots, [&](Slot slot) {
     return keyspace.get_slot_counters(slot, get_staging_id(job.number)).key_count > 0;

@@ -25,6 +25,8 @@ Status replace_slot_runs(Keyspace& keyspace, const SlotSet& slots,
 // The owner of `slots` calls this in the step in which it publishes them, or starts to hand them to
 // the job's shard. Fails, without an error code, unless `run_id` has claimed each of them.
 Status check_slots_claimed(const Keyspace& keyspace, const SlotSet& slots, uint64_t run_id);
+// Fails, without an error code, if finish_slot_runs would take the records beyond their size limit.
+Status check_finished_runs_fit(const Keyspace& keyspace, const ImportJob& job);
 // Precedes the publication of `job`, and replaces its run's claims by `job.finished_runs`.
 void finish_slot_runs(Keyspace& keyspace, const ImportJob& job);
 

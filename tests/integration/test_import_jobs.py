@@ -301,3 +301,22 @@ def test_job_does_not_pull_back_slots_that_left_before_it_began(cluster, source,
 
         run.wait_for_exit()
     assert owner.wait_for_primary().execute("GET", make_key(0)) == "1"
+
+
+def test_commit_respects_the_size_limit_of_the_import_records(shard):
+    def make_value(slot):
+        return str(slot).ljust(256)
+
+    with shard.wait_for_primary().connect() as client:
+        digest = convert_to_dict(client.execute("IMPORT", "RECORDS", "0-999"))["digest"]
+        claims = [field for run_id in range(32) for field in (run_id, "claimed", "0-999", "")]
+        client.execute("IMPORT", "SETRECORDS", "0-999", digest, *claims)
+        parts = [field for slot in range(1000) for field in (slot, make_value(slot))]
+
+        def commit_run(run_id):
+            client.execute("IMPORT", "BEGIN", run_id, "SLOTSRANGE", 0, 999)
+            return client.try_execute("IMPORT", "COMMIT", run_id, 0, "RUN", run_id, *parts)
+
+        replies = [commit_run(run_id) for run_id in range(32)]
+
+    assert replies[:31] == ["OK"] * 31 and "but the limit is 8388608" in str(replies[31])
