@@ -189,6 +189,12 @@ def test_resumed_run_reports_a_changed_source(start_cluster, source, mode, has_c
     assert cluster.execute("GET", SMALL_KEY) == "1" and cluster.execute("LLEN", LARGE_KEY) == 4000
 
 
+def test_resumption_does_not_report_another_source_as_finished(cluster, source, start_reference):
+    run_import(cluster, start_reference("valkey").url, "--merge")
+
+    assert "had another source" in run_failing_import(cluster, source.url, "--merge", "--resume")
+
+
 def test_resumption_needs_the_same_source_or_content(cluster, source, start_reference, tmp_path):
     path = source.save_snapshot()
     other_source = start_reference("valkey")

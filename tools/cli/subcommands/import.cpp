@@ -89,8 +89,11 @@ class Importer {
   Status plan_import() {
     SLOTKV_RETURN_IF_ERROR(claims_->claim_slots(options_.slots, options_.is_dry_run));
     const RunPlan& plan = claims_->get_plan();
-    // Missing groups are added first, once the source has been verified.
-    if (missing_groups_.empty()) {
+    // Only the source's content shows whether another address or path had the same data, and
+    // whether the missing groups belong to the finished slots.
+    const RunRequest& request = claims_->get_request();
+    if (missing_groups_.empty() &&
+        request.resumed_source_digests == std::set{request.description.source_digest}) {
       SLOTKV_RETURN_IF_ERROR(check_has_pending_slots());
     }
     create_readers();
