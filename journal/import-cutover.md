@@ -22,6 +22,23 @@ command. These count as expiry only while the fence was observed before and afte
 has no stored base for a resumed run, and a token inside the fence's value changes the settings that operators know. A failed run no
 longer fences an unfenced source again, because that would hide a client's deletion from the next run, and undo an operator's rollback.
 
+## An `include` after the saved fence
+
+If a configuration file sets `min-replicas-to-write` or `min-replicas-max-lag`, and then includes a file that sets it again, a restart ends
+the fence. `src/config.c` of Redis 8.12 and Valkey 9.2 shows that the import can neither prevent nor detect that.
+
+| Option | Result |
+|---|---|
+| Make `CONFIG REWRITE` append the fence | `rewriteConfigRewriteLine` appends only if the main file has no line for the setting. That case is safe, and has a test. Otherwise it overwrites the first such line and blanks the others. An alias counts as the same setting |
+| Remove that line first, by rewriting the default value | An existing line of a numeric setting is rewritten even with the default value |
+| Ask for the includes | `include` is a directive of the parser and not a setting, so `CONFIG GET` lacks it. `INFO` has only the main file's path, and no command reads a file |
+| Infer the include from the values | The running value is the same whichever file has set it. `CONFIG REWRITE` does not load the file again, and only `DEBUG RESTART` does, which would end the fence that it tests |
+| Redis 8.12's `config-rewrite-source-aware` | It appends after the include, but it is immutable and off by default, and other versions lack it |
+| Also save `replicaof` with an unreachable address, whose line a primary's rewrite does remove | Cluster nodes refuse it, and Sentinel reverts it. The rollback changes the replication ID. Rejected |
+| Also save another setting, such as `maxmemory 1` | The same include can override it, and it evicts keys or still accepts deletions. Rejected |
+
+The case therefore stays in the fault model, beside the command line, which no server reports either.
+
 ## Which server is the primary
 
 0.3.0 compared `sync_full` and `sync_partial_ok` with the known replicas, marked its own synchronizations with a rejected `PFSELFTEST`, and
@@ -42,6 +59,13 @@ Fetching a key after the target has refused its command would need a rewrite of 
 A collection has at most as many elements as its slot has spooled arguments, so the import decides before it spools the command. The limit
 is 8 MiB for commands that copy. It stays at 256 MiB for range removals: at 8 MiB, the rate limiters of a large source would all be
 fetched during the pause.
+
+## Claims of deleted stream entries
+
+Redis 6.2 keeps the pending entry and later versions remove it, but both log the same `XCLAIM ... FORCE JUSTID`. Fetching each claimed stream
+would move every consumer group's stream into the pause, since `XREADGROUP` is logged in that form too. The import instead precedes each
+claim of 6.2 with an `XACK`, after which `FORCE` creates the entry with the logged time and count. A file's version follows from its
+preamble or its name: later versions append only to incremental files.
 
 ## New versions
 

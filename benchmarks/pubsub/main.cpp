@@ -10,6 +10,7 @@
 
 #include "bench/report/latency_histogram.h"
 #include "client/connection.h"
+#include "util/command_line.h"
 
 namespace slotkv {
 namespace {
@@ -152,16 +153,25 @@ void run_benchmark(const Options& options) {
 int main(int argc, char** argv) {
   slotkv::Options options;
   CLI::App app("Measures the delay of messages and of expired events on loopback");
-  app.add_option("--publisher-port", options.publisher_port)->required();
-  app.add_option("--subscriber-port", options.subscriber_port)->required();
+  app.add_option("--publisher-port", options.publisher_port)
+      ->transform(slotkv::normalize_decimal)
+      ->required();
+  app.add_option("--subscriber-port", options.subscriber_port)
+      ->transform(slotkv::normalize_decimal)
+      ->required();
   app.add_option("--mode", options.mode)
       ->check(CLI::IsMember({"publish", "spublish", "script", "expire"}));
-  app.add_option("--subscribers", options.subscriber_count)->check(CLI::PositiveNumber);
-  app.add_option("--count", options.count, "Messages or holds");
-  app.add_option(
-      "--rate", options.rate,
-      "Per second. With 0, messages are sent as fast as they arrive, and holds share one deadline");
-  app.add_option("--lifetime-ms", options.lifetime_ms, "Of a hold");
+  app.add_option("--subscribers", options.subscriber_count)
+      ->transform(slotkv::normalize_decimal)
+      ->check(CLI::PositiveNumber);
+  app.add_option("--count", options.count, "Messages or holds")
+      ->transform(slotkv::normalize_decimal);
+  app.add_option("--rate", options.rate,
+                 "Per second. With 0, messages are sent as fast as they arrive, and holds share "
+                 "one deadline")
+      ->transform(slotkv::normalize_decimal);
+  app.add_option("--lifetime-ms", options.lifetime_ms, "Of a hold")
+      ->transform(slotkv::normalize_decimal);
   CLI11_PARSE(app, argc, argv);
   slotkv::run_benchmark(options);
 }

@@ -2,6 +2,7 @@
 
 #include "proxy_server/proxy_server.h"
 #include "server/server_main.h"
+#include "util/command_line.h"
 #include "util/log.h"
 
 int main(int argc, char** argv) {
@@ -9,7 +10,9 @@ int main(int argc, char** argv) {
   app.set_version_flag("--version", "slotkv-proxy " SLOTKV_VERSION);
   slotkv::ProxyOptions options;
   slotkv::define_proxy_flags(app, options);
-  CLI11_PARSE(app, argc, argv);
+  if (const auto exit_status = slotkv::parse_main_arguments(app, argc, argv)) {
+    return *exit_status;
+  }
   slotkv::initialize_server_process();
   slotkv::Status status = slotkv::resolve_proxy_options(options);
   if (status) {

@@ -5,6 +5,7 @@
 #include "config/settings_table.h"
 #include "runtime/socket/tcp_socket.h"
 #include "server/users_file.h"
+#include "util/command_line.h"
 
 namespace slotkv {
 namespace {
@@ -51,6 +52,7 @@ void define_duration_flag(CLI::App& app, const std::string& name, Duration& valu
                           const std::string& description) {
   app.add_option_function<int64_t>(
          name, [&value](int64_t count) { value = Milliseconds(count); }, description)
+      ->transform(normalize_decimal)
       ->check(CLI::Range(int64_t{0}, int64_t{24h / 1ms}).description(""))
       ->type_name("MS")
       ->default_str(std::to_string(value / 1ms));

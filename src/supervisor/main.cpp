@@ -8,6 +8,7 @@
 #include "server/credential_files.h"
 #include "server/server_main.h"
 #include "supervisor/host_startup.h"
+#include "util/command_line.h"
 #include "util/log.h"
 #include "util/text_file.h"
 
@@ -27,8 +28,10 @@ void define_flags(CLI::App& app, AgentOptions& options) {
       ->type_name("PATH")
       ->required();
   app.add_option("--nodes", options.node_count, "Number of nodes (required)")
+      ->transform(normalize_decimal)
       ->check(CLI::Range(size_t{1}, kMaxNodeCount));
   app.add_option("--base-port", options.base_port, "First of the nodes' consecutive ports")
+      ->transform(normalize_decimal)
       ->check(CLI::Range(1, UINT16_MAX))
       ->capture_default_str();
   app.add_option_function<std::string>(

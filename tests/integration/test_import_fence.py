@@ -46,6 +46,22 @@ def test_fence_survives_a_restart_and_unfence_restores_the_settings(
 
 
 @pytest.mark.parametrize("name", REFERENCE_NAMES)
+def test_fence_overrides_settings_that_only_an_included_file_has(
+    cluster, start_reference, tmp_path, name
+):
+    included_path = tmp_path / "included.conf"
+    included_path.write_text("min-replicas-to-write 0\nmin-replicas-max-lag 0\n")
+    config_path = tmp_path / "source.conf"
+    config_path.write_text(f"include {included_path}\n")
+    source = start_reference(name, config_path)
+
+    run_import(cluster, source.url, *FOLLOW_FLAGS)
+
+    source.restart()
+    assert_refuses_writes(source)
+
+
+@pytest.mark.parametrize("name", REFERENCE_NAMES)
 @pytest.mark.parametrize("command", [["SET", "late", 1], SCRIPTED_WRITE], ids=["set", "script"])
 def test_fence_refuses_a_writer_that_waits_in_the_pause(cluster, start_reference, name, command):
     source = start_reference(name)

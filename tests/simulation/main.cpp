@@ -7,6 +7,7 @@
 #include <thread>
 
 #include "simulation/scenario.h"
+#include "util/command_line.h"
 #include "util/text.h"
 
 namespace slotkv::simulation {
@@ -136,11 +137,14 @@ int main(int argc, char** argv) {
   CLI::App app("Simulates slotkv clusters under load and faults, and checks their guarantees.");
   app.set_version_flag("--version", SLOTKV_VERSION);
   app.option_defaults()->always_capture_default();
-  app.add_option("--seed", options.first_seed, "First seed");
-  app.add_option("--count", options.seed_count, "Number of consecutive seeds");
+  app.add_option("--seed", options.first_seed, "First seed")->transform(slotkv::normalize_decimal);
+  app.add_option("--count", options.seed_count, "Number of consecutive seeds")
+      ->transform(slotkv::normalize_decimal);
   app.add_option("--threads", options.thread_count, "Number of threads")
+      ->transform(slotkv::normalize_decimal)
       ->check(CLI::PositiveNumber);
-  app.add_option("--max-failures", options.max_failure_count, "Stop after this many failed seeds");
+  app.add_option("--max-failures", options.max_failure_count, "Stop after this many failed seeds")
+      ->transform(slotkv::normalize_decimal);
   app.add_flag("--log", options.prints_log, "Print the faults and the nodes' log lines");
   slotkv::simulation::add_feature_options(app, options.features);
   CLI11_PARSE(app, argc, argv);

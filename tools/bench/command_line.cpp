@@ -9,6 +9,7 @@
 #include "bench/workload/checkout_script.h"
 #include "client/credential_flags.h"
 #include "util/byte_size.h"
+#include "util/command_line.h"
 
 namespace slotkv::bench {
 namespace {
@@ -287,8 +288,7 @@ Result<CommandLine> parse_command_line(std::vector<std::string> arguments) {
   }
 
   try {
-    std::ranges::reverse(arguments);  // CLI11 consumes the vector from its end.
-    program.parse(arguments);
+    parse_arguments(program, std::move(arguments));
   } catch (const CLI::CallForHelp&) {
     return CommandLine{.help_text = program.help()};
   } catch (const CLI::CallForVersion&) {

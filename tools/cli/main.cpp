@@ -5,6 +5,7 @@
 #include "cli/import/source_url.h"
 #include "cli/subcommands/subcommands.h"
 #include "client/credential_flags.h"
+#include "util/command_line.h"
 
 namespace slotkv::cli {
 namespace {
@@ -92,7 +93,9 @@ class CommandLine {
   }
 
   int run_program(int argument_count, char** arguments) {
-    CLI11_PARSE(app_, argument_count, arguments);
+    if (const auto exit_status = parse_main_arguments(app_, argument_count, arguments)) {
+      return *exit_status;
+    }
     if (!status_) {
       std::fprintf(stderr, "slotkv: %s\n", status_.get_error().message.c_str());
     }
@@ -109,6 +112,7 @@ class CommandLine {
     CLI::App& command = add_command(parent, name, help);
     client::add_credential_flags(command, credential_options_);
     command.add_option("--timeout", timeout_seconds_, "Longest wait without progress")
+        ->transform(normalize_decimal)
         ->check(CLI::Range(int64_t{0}, kMaxSeconds).description(""))
         ->type_name("SECONDS")
         ->default_str(std::to_string(default_timeout / 1s));
@@ -194,19 +198,23 @@ class CommandLine {
         parent, "start", "Create or reopen a cluster, and wait until it serves", 120s, action);
     add_directory_option(command);
     command.add_option("--shards", local_.shard_count, "Number of shards, each with three nodes")
+        ->transform(normalize_decimal)
         ->check(CLI::Range(size_t{1}, kSlotCount))
         ->default_str(std::to_string(kDefaultLocalShardCount));
     command.add_option("--base-port", local_.base_port, "First of the nodes' consecutive ports")
+        ->transform(normalize_decimal)
         ->check(CLI::Range(1, UINT16_MAX))
         ->default_str(std::to_string(kDefaultBasePort));
     command
         .add_option("--hosts", local_.host_count,
                     "Number of simulated hosts, each with one agent; 0 runs no agents")
+        ->transform(normalize_decimal)
         ->check(CLI::Range(0, UINT16_MAX))
         ->default_str(std::to_string(kDefaultLocalHostCount));
     command
         .add_option("--zones", local_.zone_count,
                     "Number of zones, to which the hosts are assigned in turn. Default: none")
+        ->transform(normalize_decimal)
         ->check(CLI::Range(kNodesPerShard, size_t{UINT16_MAX}));
     command.add_option("server-flags", local_.server_flags,
                        "Flags for every slotkv-server, after --, such as: -- --maxmemory 8gb");
@@ -248,6 +256,7 @@ class CommandLine {
         ->type_name("SECONDS")
         ->capture_default_str();
     command.add_option("--count", top_.report_count, "Print this many reports instead, and exit")
+        ->transform(normalize_decimal)
         ->check(CLI::Range(1, INT32_MAX).description(""));
     command.add_flag("--json", top_.is_json, "Print each report as one line of JSON");
     command.add_flag("--nodes", top_.shows_nodes, "Show a row for each node");
@@ -339,6 +348,7 @@ class CommandLine {
         ->check(CLI::Range(0.0, 100.0).description(""))
         ->type_name("PERCENT");
     command.add_option("--sample-seconds", sample_seconds_, "How long --by load measures")
+        ->transform(normalize_decimal)
         ->check(CLI::Range(int64_t{1}, kMaxSeconds).description(""))
         ->capture_default_str();
     add_planning_options(command);
@@ -411,6 +421,7 @@ class CommandLine {
       command
           ->add_option("--client-timeout", maintenance_.client_timeout_seconds,
                        "Longest wait for clients to stop sending requests to a drained host")
+          ->transform(normalize_decimal)
           ->check(CLI::Range(int64_t{0}, kMaxSeconds).description(""))
           ->type_name("SECONDS")
           ->capture_default_str();
@@ -490,15 +501,12 @@ class CommandLine {
     command
         .add_option("--database", import_.keys.database_index,
                     "Import only this database of the source")
+        ->transform(normalize_decimal)
         ->check(CLI::Range(0, INT32_MAX).description(""))
         ->type_name("INDEX");
     command
         .add_option("--match", import_.keys.patterns,
                     "Import only the keys that match one of these glob patterns")
-        // With an unlimited count, CLI11 parses a pattern such as "[ab]*[0-9]" as a list.
-        ->expected(1, UINT16_MAX)
-        ->allow_extra_args(false)
-        ->take_all()
         ->type_name("PATTERN");
     command
         .add_option("--to-shard", import_.target_shard_selector,
@@ -539,6 +547,7 @@ class CommandLine {
     command
         .add_option("--pause-seconds", import_.pause_seconds,
                     "With --no-fence, how long the source's writers wait after the cut-over")
+        ->transform(normalize_decimal)
         ->check(CLI::Range(int64_t{1}, kMaxSeconds).description(""))
         ->capture_default_str()
         ->needs(follow);
@@ -587,11 +596,13 @@ class CommandLine {
     command
         .add_option("--parallel", backup_.parallel_shard_count,
                     "Number of shards that are copied at once")
+        ->transform(normalize_decimal)
         ->check(CLI::Range(1, 256))
         ->capture_default_str();
     command
         .add_option("--max-pause-ms", backup_.max_pause_ms,
                     "Longest pause of writes, if 15 ms is too short to reach all primaries")
+        ->transform(normalize_decimal)
         ->check(CLI::Range(1, 1000))
         ->capture_default_str();
   }

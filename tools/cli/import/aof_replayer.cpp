@@ -8,6 +8,7 @@
 #include "cli/import/rdb_handlers.h"
 #include "cli/import/replayed_server.h"
 #include "cli/import/source_commands.h"
+#include "cli/import/source_node.h"
 
 namespace slotkv::cli {
 namespace {
@@ -110,12 +111,25 @@ Status collect_named_keys(ImportContext& context, SourceFile& file, bool is_last
   return is_last_file ? context.report_incomplete(message) : Error{message};
 }
 
+// From kMinClaimCleanupVersion, a server appends only to incremental files. Its base file without a
+// preamble claims each pending entry once, so make_claim_reset has no effect there.
+bool may_claim_deleted_entries(const SourceFile& file) {
+  auto fields = file.read_auxiliary_fields();
+  return file.get_path().stem().extension() != ".incr" && !fields.contains("valkey-ver") &&
+         parse_source_version(fields["redis-ver"]) < kMinClaimCleanupVersion;
+}
+
 Status replay_file(ImportContext& context, SourceFile& file, const KeyHashSet& named_keys,
                    ReplayedServer& server) {
   NamedKeyLoader loader(named_keys, server);
   server.begin_file();
-  SLOTKV_RETURN_IF_ERROR(file.read_log(
-      context, loader, [&](Arguments arguments) { return server.replay_command(arguments); }));
+  const bool has_legacy_claims = may_claim_deleted_entries(file);
+  SLOTKV_RETURN_IF_ERROR(file.read_log(context, loader, [&](Arguments arguments) -> Status {
+    if (const auto reset = has_legacy_claims ? make_claim_reset(arguments) : std::nullopt) {
+      SLOTKV_RETURN_IF_ERROR(server.replay_command(*reset));
+    }
+    return server.replay_command(arguments);
+  }));
   return {};
 }
 

@@ -42,17 +42,19 @@ Status KeyFetcher::fetch_keys(std::span<const std::string> keys) {
     for (; !keys.empty() && batch.size() < kPipelinedKeyCount; keys = keys.subspan(1)) {
       batch.push_back(keys.front());
     }
+    const std::span<const char* const> names = get_transaction();
     for (const std::string& key : batch) {
-      for (const char* name : get_transaction()) {
+      for (const char* name : names) {
         const bool has_key = !is_one_of(name, {"MULTI", "TIME", "EXEC"});
         connection->queue_command(has_key ? client::Command{name, key} : client::Command{name});
       }
     }
     for (std::string& key : std::exchange(batch, {})) {
-      SLOTKV_ASSIGN_OR_RETURN(const client::Reply reply, read_transaction(*connection, key));
-      if (const auto deadline = compute_deadline(std::span(reply.elements).subspan(1))) {
-        SLOTKV_RETURN_IF_ERROR(spool_key(
-            {key, context_.options.keys.get_database_index(), *deadline}, reply.elements[0]));
+      SLOTKV_ASSIGN_OR_RETURN(const auto replies, read_transaction(*connection, names, key));
+      if (const auto deadline =
+              replies.empty() ? std::nullopt : compute_deadline(std::span(replies).subspan(1))) {
+        SLOTKV_RETURN_IF_ERROR(
+            spool_key({key, context_.options.keys.get_database_index(), *deadline}, replies[0]));
       } else {
         batch.push_back(std::move(key));
       }
@@ -61,29 +63,49 @@ Status KeyFetcher::fetch_keys(std::span<const std::string> keys) {
   return {};
 }
 
+// Above its maxmemory, a source before version 7.2 queues no command after MULTI. The reads then
+// precede an empty transaction, which WATCH aborts if the key has changed between them.
 std::span<const char* const> KeyFetcher::get_transaction() const {
   static constexpr std::array kAbsolute{"MULTI", "DUMP", "PEXPIRETIME", "EXEC"};
   static constexpr std::array kRelative{"MULTI", "DUMP", "TIME", "PTTL", "TIME", "EXEC"};
+  static constexpr std::array kWatchedAbsolute{"WATCH", "DUMP", "PEXPIRETIME", "MULTI", "EXEC"};
+  static constexpr std::array kWatchedRelative{"WATCH", "DUMP",  "TIME", "PTTL",
+                                               "TIME",  "MULTI", "EXEC"};
+  using Names = std::span<const char* const>;
   if (version_ < SourceVersion{7, 0}) {
-    return kRelative;
+    return uses_watch_ ? Names(kWatchedRelative) : Names(kRelative);
   }
-  return kAbsolute;
+  return uses_watch_ ? Names(kWatchedAbsolute) : Names(kAbsolute);
 }
 
-Result<client::Reply> KeyFetcher::read_transaction(client::Connection& connection,
-                                                   const std::string& key) const {
-  client::Reply reply;
-  for (const char* name : get_transaction()) {
-    SLOTKV_ASSIGN_OR_RETURN(reply, connection.read_reply());
-    if (reply.is_error()) {
+Result<std::vector<client::Reply>> KeyFetcher::read_transaction(client::Connection& connection,
+                                                                std::span<const char* const> names,
+                                                                const std::string& key) {
+  const bool is_watched = std::string_view(names.front()) == "WATCH";
+  bool is_out_of_memory = false;
+  std::vector<client::Reply> replies;
+  for (const char* name : names) {
+    SLOTKV_ASSIGN_OR_RETURN(client::Reply reply, connection.read_reply());
+    is_out_of_memory |= !is_watched && reply.has_error_code("OOM");
+    if (reply.is_error() && !is_out_of_memory) {
       return make_error("the source refused {} for {}: {}", name, describe_key(key),
                         sanitize_text(reply.text));
     }
+    replies.push_back(std::move(reply));
   }
-  if (reply.elements.size() != get_transaction().size() - 2) {
+  uses_watch_ |= is_out_of_memory;
+  if (is_out_of_memory || (is_watched && replies.back().is_null())) {
+    return std::vector<client::Reply>{};
+  }
+  if (is_watched) {
+    replies.resize(names.size() - 2);
+    replies.erase(replies.begin());
+    return replies;
+  }
+  if (replies.back().elements.size() != names.size() - 2) {
     return make_error("the reply to EXEC for {} is malformed", describe_key(key));
   }
-  return reply;
+  return std::move(replies.back().elements);
 }
 
 Status KeyFetcher::spool_key(const RdbKey& key, const client::Reply& payload) {

@@ -20,15 +20,17 @@ class KeyFetcher {
   Status check_unscanned_data();
   // The names of the commands that read one key.
   std::span<const char* const> get_transaction() const;
-  // Returns the reply to EXEC.
-  Result<client::Reply> read_transaction(client::Connection& connection,
-                                         const std::string& key) const;
+  // Returns the replies to the reads among `names`, or none if `key` must be read again.
+  Result<std::vector<client::Reply>> read_transaction(client::Connection& connection,
+                                                      std::span<const char* const> names,
+                                                      const std::string& key);
   Status spool_key(const RdbKey& key, const client::Reply& payload);
 
   ImportContext& context_;
   SourceNode& node_;
   ValueSpooler spooler_;
   SourceVersion version_;
+  bool uses_watch_ = false;  // The source has refused a queued read with OOM.
 };
 
 }  // namespace slotkv::cli

@@ -3,6 +3,7 @@
 #include "cli/import/source_commands.h"
 #include "commands/command_errors.h"
 #include "commands/data/field_list.h"
+#include "commands/data/stream_support.h"
 
 namespace slotkv::cli {
 namespace {
@@ -42,6 +43,12 @@ bool may_name_expired_field(std::string_view name, Arguments arguments) {
          find_fields_keyword(arguments, 2) != arguments.size() - 3;
 }
 
+// The handlers check the name of a group or consumer only after they have found the stream.
+bool has_oversized_stream_name(std::string_view name, Arguments arguments) {
+  return is_one_of(name, {"xgroup", "xclaim"}) &&
+         std::ranges::any_of(arguments, [](auto text) { return !check_stream_name(text); });
+}
+
 // If fields have expired, a source can keep a hash and its deadline although it replicates the
 // deletion of all fields. COPY omits expired fields silently.
 bool depends_on_expired_fields(std::string_view name) {
@@ -57,12 +64,18 @@ ValueSpooler::KeyHandlers ReplicationSpooler::make_snapshot_handlers() {
 }
 
 void ReplicationSpooler::set_source_version(const std::string& info) {
+  claims_deleted_entries_ =
+      parse_source_version(client::find_info_field(info, "redis_version").value_or("")) <
+      kMinClaimCleanupVersion;
   logs_increment_as_hset_ =
       logs_increment_as_hset(client::find_info_field(info, "redis_version").value_or(""),
                              client::find_info_field(info, "valkey_version").value_or(""));
 }
 
 Status ReplicationSpooler::handle_command(Arguments arguments) {
+  if (const auto reset = claims_deleted_entries_ ? make_claim_reset(arguments) : std::nullopt) {
+    SLOTKV_RETURN_IF_ERROR(handle_command(*reset));
+  }
   std::vector<std::string_view> translated_arguments;
   arguments = translate_bitmap_command(arguments, translated_arguments);
   const std::string name = to_lower_case(arguments[0]);
@@ -239,7 +252,7 @@ void ReplicationSpooler::track_field_deadlines(std::string_view name) {
 // their key or group exists.
 bool ReplicationSpooler::can_replay_arguments(const std::string& name, Arguments arguments) {
   if (!check_reproducible(name, arguments) || find_name_range_key(name, arguments) ||
-      may_name_expired_field(name, arguments)) {
+      may_name_expired_field(name, arguments) || has_oversized_stream_name(name, arguments)) {
     return false;
   }
   if (is_one_of(name, {"setbit", "bitfield", "setrange"})) {

@@ -57,6 +57,7 @@ class ReplicationSpooler {
   KeyFetcher fetcher_{context_, node_, shard_.slots};
 
   bool logs_increment_as_hset_ = true;
+  bool claims_deleted_entries_ = false;
   const KeySelection& selection_ = context_.options.keys;
   std::string imported_database_ = std::to_string(selection_.get_database_index());
   std::string database_index_ = "0";

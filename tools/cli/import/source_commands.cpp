@@ -78,6 +78,14 @@ Arguments translate_bitmap_command(Arguments arguments, std::vector<std::string_
   return storage;
 }
 
+// XCLAIM key group consumer 0 id TIME time RETRYCOUNT count FORCE JUSTID [LASTID id]
+std::optional<std::array<std::string_view, 4>> make_claim_reset(Arguments arguments) {
+  if (arguments.size() < 12 || arguments[0] != "XCLAIM" || arguments[10] != "FORCE") {
+    return std::nullopt;
+  }
+  return std::to_array<std::string_view>({"XACK", arguments[1], arguments[2], arguments[5]});
+}
+
 std::vector<std::string> list_omitted_key_candidates(std::string_view name, Arguments arguments) {
   if (name != "hsetex" || arguments.size() < 2 ||
       !is_one_of(to_lower_case(arguments[1]), {"pxat", "keepttl", "fields"})) {

@@ -3,6 +3,7 @@
 // Classifies the commands that a source writes to its replication stream and append-only file.
 // Each `name` is arguments[0] in lower case.
 
+#include <array>
 #include <optional>
 
 #include "commands/command_table.h"
@@ -25,6 +26,10 @@ bool may_pass_fence(std::string_view name);
 // Returns `arguments`, or the equivalent in `storage` of a command for the compressed bitmaps of
 // Redis 8.12, which slotkv stores as strings.
 Arguments translate_bitmap_command(Arguments arguments, std::vector<std::string_view>& storage);
+// Before version 7.0, a claim of a deleted entry keeps its pending entry. Later versions remove it,
+// as slotkv does, and log the same XCLAIM. Returns the XACK that must precede an XCLAIM of an
+// earlier version, whose FORCE option then creates the pending entry again.
+std::optional<std::array<std::string_view, 4>> make_claim_reset(Arguments arguments);
 // Valkey 9 omits the key of an HSETEX that it rewrites if the key is named like a condition.
 // Returns the keys that the command may then have written, or none if it certainly has its key.
 std::vector<std::string> list_omitted_key_candidates(std::string_view name, Arguments arguments);

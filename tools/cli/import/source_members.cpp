@@ -81,16 +81,24 @@ Status SourceMembers::add_sentinel_servers() {
   return {};
 }
 
-Status SourceMembers::verify_topology() {
-  // The followed primaries come first, and each round finds the members of the next.
-  for (std::set<Endpoint> visited_endpoints;;) {
-    std::vector<Endpoint> endpoints;
-    for (const auto& [endpoint, member] : members_) {
-      if (!member.is_ignored && !visited_endpoints.contains(endpoint) &&
-          (member.is_followed || !visited_endpoints.empty())) {
-        endpoints.push_back(endpoint);
-      }
+// The followed primaries come first, and each round finds the members of the next. A replica that
+// only INFO lists comes last, since its endpoint may be the other port of a cluster node.
+std::vector<Endpoint> SourceMembers::list_next_members(
+    const std::set<Endpoint>& visited_endpoints) const {
+  std::map<int, std::vector<Endpoint>> endpoints_by_rank;
+  for (const auto& [endpoint, member] : members_) {
+    const bool is_alias = member.id.empty() && listening_endpoints_.contains(endpoint);
+    if (!member.is_ignored && !is_alias && !visited_endpoints.contains(endpoint)) {
+      const int rank = member.id.empty() ? 2 : 1;
+      endpoints_by_rank[member.is_followed ? 0 : rank].push_back(endpoint);
     }
+  }
+  return endpoints_by_rank.empty() ? std::vector<Endpoint>{} : endpoints_by_rank.begin()->second;
+}
+
+Status SourceMembers::verify_topology() {
+  for (std::set<Endpoint> visited_endpoints;;) {
+    const std::vector<Endpoint> endpoints = list_next_members(visited_endpoints);
     if (endpoints.empty()) {
       return {};
     }
@@ -106,8 +114,12 @@ Status SourceMembers::verify_topology() {
 Result<SourceMembers::Inspection> SourceMembers::inspect_member(const Endpoint& endpoint) const {
   SourceNode node(endpoint, options_);
   SLOTKV_ASSIGN_OR_RETURN(SourceTopology topology, node.fetch_unchecked_topology());
-  const bool is_cluster_node = !topology.nodes.empty();
-  return Inspection{std::move(topology), is_cluster_node ? node.detect_atomic_migration() : false};
+  if (topology.nodes.empty()) {
+    return Inspection{std::move(topology), false, {}};
+  }
+  const Endpoint ip_endpoint = topology.nodes.front().ip_endpoint;
+  return Inspection{std::move(topology), node.detect_atomic_migration(),
+                    node.fetch_listening_endpoints(ip_endpoint)};
 }
 
 Status SourceMembers::verify_member(const Endpoint& endpoint,
@@ -142,6 +154,8 @@ Status SourceMembers::verify_member(const Endpoint& endpoint,
   if (is_cluster_) {
     member.id = topology.nodes.front().id;
     add_cluster_nodes(topology.nodes);
+    listening_endpoints_.insert(inspection->listening_endpoints.begin(),
+                                inspection->listening_endpoints.end());
   } else if (member.is_followed) {
     primary_info_ = topology.info;
   }

@@ -51,8 +51,11 @@ class SourceMembers {
   struct Inspection {
     SourceTopology topology;
     Result<bool> has_atomic_migration;
+    std::vector<Endpoint> listening_endpoints;  // Of a cluster node.
   };
 
+  // Returns the members that verify_topology inspects concurrently in its next round.
+  std::vector<Endpoint> list_next_members(const std::set<Endpoint>& visited_endpoints) const;
   Result<Inspection> inspect_member(const Endpoint& endpoint) const;
   Status verify_member(const Endpoint& endpoint, const Result<Inspection>& inspection);
   // Fails if the server at the member's address may be an unrelated one.
@@ -78,9 +81,10 @@ class SourceMembers {
   bool follows_all_shards_ = true;
   std::vector<SourceShard> followed_shards_;
   std::map<Endpoint, Member> members_;
-  std::set<std::string> node_ids_;     // Of the members, in a cluster.
-  bool has_sentinel_failure_ = false;  // It is reported.
-  std::string primary_info_;           // Of a standalone source.
+  std::set<std::string> node_ids_;          // Of the members, in a cluster.
+  std::set<Endpoint> listening_endpoints_;  // Plain and TLS, of the verified cluster nodes.
+  bool has_sentinel_failure_ = false;       // It is reported.
+  std::string primary_info_;                // Of a standalone source.
 };
 
 }  // namespace slotkv::cli

@@ -231,6 +231,19 @@ Result<SourceVersion> SourceNode::fetch_version() {
   return Error{"the reply to INFO has no valid redis_version"};
 }
 
+std::vector<Endpoint> SourceNode::fetch_listening_endpoints(const Endpoint& endpoint) {
+  const Result<client::Reply> settings = run_checked_command({"CONFIG", "GET", "*port"});
+  if (!settings) {
+    return {};
+  }
+  std::vector<Endpoint> endpoints;
+  for (const char* name : {"port", "tls-port"}) {
+    const int64_t port = parse_int64(settings->get_field(name).text).value_or(0);
+    endpoints.push_back({endpoint.host, static_cast<uint16_t>(port)});
+  }
+  return std::ranges::count(endpoints, endpoint) > 0 ? endpoints : std::vector<Endpoint>{};
+}
+
 Status SourceNode::pause_writes(std::chrono::milliseconds duration) {
   SLOTKV_RETURN_IF_ERROR(
       run_checked_command({"CLIENT", "PAUSE", std::to_string(duration.count()), "WRITE"}));

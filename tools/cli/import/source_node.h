@@ -42,6 +42,8 @@ struct SourceTopology {
 };
 
 using SourceVersion = std::pair<int, int>;  // Major and minor. Valkey reports 7.2.
+// From this version, a claim of a deleted stream entry removes its pending entry.
+inline constexpr SourceVersion kMinClaimCleanupVersion{7, 0};
 std::optional<SourceVersion> parse_source_version(std::string_view text);
 
 // A Redis or Valkey server. Opens a new connection after a failure. Not thread-safe.
@@ -75,6 +77,9 @@ class SourceNode {
   // Whether this cluster node sends or receives slots in a way that CLUSTER NODES does not show.
   Result<bool> detect_atomic_migration();
   Result<SourceVersion> fetch_version();
+  // Returns this node's plain and TLS endpoints if `endpoint` is one of them, which it is not
+  // behind a port mapping. Returns none if the node forbids CONFIG.
+  std::vector<Endpoint> fetch_listening_endpoints(const Endpoint& endpoint);
 
   // Starts or extends a pause. A server never shortens one.
   Status pause_writes(std::chrono::milliseconds duration);
