@@ -42,9 +42,10 @@ The case therefore stays in the fault model, beside the command line, which no s
 ## Which server is the primary
 
 0.3.0 compared `sync_full` and `sync_partial_ok` with the known replicas, marked its own synchronizations with a rejected `PFSELFTEST`, and
-stored replicas as aborted jobs. Each reconnection of a replica made it refuse, and each restart made it miss. All of that is deleted.
+stored replicas as aborted jobs. Each reconnection of a replica made it refuse, and each restart made it miss. All of that was deleted at first.
 Sentinel does remember disconnected replicas, so the import asks it, at the address that it announces on the source. That costs up to 2 s,
-twice, outside the pause. Without Sentinel, a replica that left before the run is in the fault model.
+twice, outside the pause. Without Sentinel, a former primary was then imported with status 0, so a [review](review-changed-tests-and-models.md)
+restored the comparison and the marker for that case. The stored replicas stay deleted.
 
 ## The import as a replica
 

@@ -2,7 +2,6 @@
 
 import signal
 import subprocess
-from collections.abc import Callable
 from pathlib import Path
 
 import pytest
@@ -14,7 +13,7 @@ from harness.waiting import wait_until
 
 
 class KnownIssueError(Exception):
-    """A test has observed the exact effect of a known issue in README.md."""
+    """A test has observed the exact effect of a known issue in docs/known-issues.md."""
 
 
 def mark_known_issue(reason: str, *, strict: bool = True) -> pytest.MarkDecorator:
@@ -32,19 +31,9 @@ def run_import(
     return run_program("slotkv", *_make_arguments(cluster, source, *flags), check=check)
 
 
-def run_failing_import(
-    cluster: Cluster,
-    source: object,
-    *flags: object,
-    has_known_effect: Callable[[], bool] | None = None,
-) -> str:
-    """Returns the standard error of an import, which must fail.
-
-    Raises KnownIssueError if its exit status is 0 and `has_known_effect` then returns True.
-    """
+def run_failing_import(cluster: Cluster, source: object, *flags: object) -> str:
+    """Returns the standard error of an import, which must fail."""
     result = run_import(cluster, source, *flags, check=False)
-    if result.returncode == 0 and has_known_effect and has_known_effect():
-        raise KnownIssueError(result)
     assert result.returncode == 1, result
     return result.stderr
 

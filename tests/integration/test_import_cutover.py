@@ -12,10 +12,11 @@ from harness.cluster import Cluster
 from harness.datasets import read_cluster_contents
 from harness.imports import run_failing_import, run_import, unfence_source
 from harness.ports import HOST
-from harness.reference_servers import ReferenceServer, form_reference_cluster
+from harness.reference_servers import REFERENCE_NAMES, ReferenceServer, form_reference_cluster
 
 CLUSTER_FLAGS = ["--cluster-enabled", "yes"]
 KEY = make_key(0, "sold")
+VOLATILE_FLAG = "--allow-volatile-fence"  # Redis 6.2 needs it.
 
 
 @pytest.fixture
@@ -107,7 +108,7 @@ def test_unreachable_replica_fails_the_cutover_unless_that_is_allowed(
 
     assert f"cannot verify the source's node {replica.address}" in run.wait_for_exit(1)
     assert read_cluster_contents(cluster) == {}
-    run_import(cluster, primary.url, "--follow", *(["--allow-incomplete"] if is_cluster else []))
+    run_import(cluster, primary.url, "--follow", "--allow-incomplete")
     assert cluster.execute("GET", KEY) == "10"
 
 
@@ -226,3 +227,138 @@ def test_promoted_replica_that_is_listed_without_its_primary_is_verified(cluster
     replica.execute("CLUSTER", "FAILOVER", "TAKEOVER")
 
     assert "has failed over" in run_failing_import(cluster, primary.url)
+
+
+@pytest.mark.parametrize("is_killed", [False, True], ids=["failed_run", "killed_run"])
+def test_repeated_run_refuses_the_former_primary(
+    cluster, start_reference, start_following, cutover_path, is_killed
+):
+    primary, replica = start_replicated_source(start_reference, is_cluster=False)
+    run = start_following(cluster, primary)
+    wait_until(lambda: replica.execute("GET", KEY) == "10", "the replica has the key")
+    promote_replica(primary, replica)
+    if is_killed:
+        run.kill()
+    else:
+        cutover_path.touch()
+        run.wait_for_exit(1)
+
+    flags = ["--follow", *(["--restart"] if is_killed else [])]
+    assert "--confirm-primary" in run_failing_import(cluster, primary.url, *flags)
+
+    assert read_cluster_contents(cluster) == {}
+    run_import(cluster, replica.url, *flags)
+    assert cluster.execute("GET", KEY) == "11"
+
+
+def test_failover_before_the_first_run_fails_it(cluster, start_reference):
+    primary, replica = start_replicated_source(start_reference, is_cluster=False)
+    wait_until(lambda: replica.execute("GET", KEY) == "10", "the replica has the key")
+    promote_replica(primary, replica)
+
+    assert "--confirm-primary" in run_failing_import(cluster, primary.url, "--follow")
+    assert read_cluster_contents(cluster) == {}
+
+
+@pytest.mark.parametrize("name", [*REFERENCE_NAMES, "redis6"])
+def test_only_a_former_replica_requires_confirming_the_primary(cluster, start_reference, name):
+    primary, replica = (start_reference(name) for _ in range(2))
+    replica.replicate_from(primary)
+    primary.execute("ACL", "SETUSER", "default", "-psync")
+    assert "SCAN" in run_import(cluster, primary.url, "--dry-run").stderr
+    primary.execute("ACL", "SETUSER", "default", "+psync")
+    with primary.connect() as backup_client:
+        backup_client.send_commands([["SYNC"]])
+        assert has_reply(backup_client, timeout=60)
+    for flags in ([], ["--follow", VOLATILE_FLAG], ["--follow", VOLATILE_FLAG]):
+        run_import(cluster, primary.url, "--dry-run", *flags)
+
+    promote_replica(primary, replica)
+
+    assert "--confirm-primary" in run_failing_import(
+        cluster, primary.url, "--follow", VOLATILE_FLAG
+    )
+    run_import(cluster, primary.url, "--follow", VOLATILE_FLAG, "--confirm-primary")
+
+
+def test_former_dual_channel_replica_requires_confirming_the_primary(cluster, start_reference):
+    flags = ["--dual-channel-replication-enabled", "yes"]
+    primary, replica = (start_reference("valkey", *flags) for _ in range(2))
+    replica.replicate_from(primary)
+    wait_until(lambda: "connected_slaves:1" in primary.execute("INFO"), "the RDB channel is closed")
+    run_import(cluster, primary.url, "--dry-run", "--follow")
+
+    promote_replica(primary, replica)
+
+    assert "--confirm-primary" in run_failing_import(cluster, primary.url, "--follow")
+
+
+def test_promotion_of_a_chained_replica_before_the_first_run_fails_it(cluster, start_reference):
+    primary, upstream = start_replicated_source(start_reference, is_cluster=False)
+    replica = start_reference("valkey")
+    replica.replicate_from(upstream)
+    run_import(cluster, primary.url, "--follow", "--dry-run")
+    promote_replica(upstream, replica)
+
+    error = run_failing_import(cluster, primary.url, "--follow")
+
+    assert f"{upstream.address} has served" in error and "--confirm-primary" in error
+    run_import(cluster, primary.url, "--follow", "--confirm-primary")
+
+
+@pytest.mark.parametrize("name", [*REFERENCE_NAMES, "redis6"])
+def test_promotion_of_a_partially_synchronized_replica_fails_the_first_run(
+    cluster: Cluster, start_reference: Callable[..., ReferenceServer], name: str
+) -> None:
+    primary, replica = (
+        start_reference(name, "--repl-ping-replica-period", 3600, "--repl-timeout", 7200)
+        for _ in range(2)
+    )
+    primary.replicate_from(replica)
+    replica.execute("SET", KEY, 10)
+    wait_until(lambda: primary.execute("GET", KEY) == "10", "the replication offsets are equal")
+    primary.execute("REPLICAOF", "NO", "ONE")
+    replica.replicate_from(primary)
+    assert "sync_full:0" in str(primary.execute("INFO"))
+    replica.execute("CONFIG", "RESETSTAT")  # It has counted the present primary as its replica.
+    run_import(cluster, primary.url, "--follow", VOLATILE_FLAG, "--dry-run")
+
+    promote_replica(primary, replica)
+
+    assert "--confirm-primary" in run_failing_import(
+        cluster, primary.url, "--follow", VOLATILE_FLAG
+    )
+
+
+@pytest.mark.parametrize("name", [*REFERENCE_NAMES, "redis6"])
+def test_partial_synchronization_of_another_replica_hides_no_promotion(
+    cluster: Cluster, start_reference: Callable[..., ReferenceServer], name: str
+) -> None:
+    primary, replica, chained_replica = (start_reference(name) for _ in range(3))
+    replica.replicate_from(primary)
+    chained_replica.replicate_from(replica)
+    chained_replica.replicate_from(primary)
+    assert "sync_partial_ok:1" in str(primary.execute("INFO"))
+
+    promote_replica(primary, replica)
+
+    assert "--confirm-primary" in run_failing_import(
+        cluster, primary.url, "--follow", VOLATILE_FLAG
+    )
+
+
+@pytest.mark.parametrize("name", [*REFERENCE_NAMES, "redis6"])
+def test_rejected_sync_of_another_client_hides_no_promotion(
+    cluster: Cluster, start_reference: Callable[..., ReferenceServer], name: str
+) -> None:
+    primary, replica = (start_reference(name) for _ in range(2))
+    replica.replicate_from(primary)
+    primary.execute("ACL", "SETUSER", "default", "-sync")
+    with primary.connect() as backup_client:
+        assert get_error_code(backup_client.try_execute("SYNC")) == "NOPERM"
+
+    promote_replica(primary, replica)
+
+    assert "--confirm-primary" in run_failing_import(
+        cluster, primary.url, "--follow", VOLATILE_FLAG
+    )

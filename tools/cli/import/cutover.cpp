@@ -21,7 +21,11 @@ Milliseconds get_short_pause(const ImportOptions& options) {
 
 Status Cutover::verify_source() {
   SLOTKV_RETURN_IF_ERROR(verify_finished_slots());
-  return members_.prepare_cutover();
+  SLOTKV_RETURN_IF_ERROR(members_.prepare_cutover());
+  // The run that has published slots has already chosen this primary.
+  const bool is_resumed = std::ranges::any_of(
+      finished_, [](const FinishedSlots& finished) { return !finished.slots.is_empty(); });
+  return is_resumed ? Status{} : members_.check_no_former_replica();
 }
 
 void Cutover::observe_source() {

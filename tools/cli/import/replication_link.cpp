@@ -5,6 +5,7 @@
 #include "cli/console.h"
 #include "cli/import/source_commands.h"
 #include "cli/import/source_fence.h"
+#include "cli/import/source_replicas.h"
 #include "cli/retry.h"
 
 namespace slotkv::cli {
@@ -28,11 +29,20 @@ Result<std::string> ReplicationLink::send_psync(const std::string& replication_i
   if (!context_.options.follows_source) {
     settings.push_back({"REPLCONF", "rdb-only", "1"});
   }
+  if (replication_id == "?") {
+    settings.push_back(make_sync_marker());
+  }
   SLOTKV_RETURN_IF_ERROR(connection_->run_pipeline(settings));
   connection_->queue_command({"PSYNC", replication_id, std::to_string(offset)});
   last_input_time_ = read_monotonic_clock();
   parser_.reset();
-  return read_line();
+  Result<std::string> line = read_line();
+  // This marker follows the reply, because one without a synchronization would hide a replica.
+  if (replication_id != "?" && line && line->starts_with('+')) {
+    std::ignore =
+        SourceNode(node_.get_endpoint(), node_.get_options()).run_command(make_sync_marker());
+  }
+  return line;
 }
 
 Result<std::optional<std::string>> ReplicationLink::request_snapshot() {

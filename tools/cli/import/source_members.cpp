@@ -74,9 +74,33 @@ Status SourceMembers::add_sentinel_servers() {
         format_text("cannot ask the source's Sentinel ({}), which may know a disconnected replica",
                     servers.get_error().message));
   }
+  has_sentinel_ |= !servers->empty();
   for (const Endpoint& endpoint : *servers) {
     members_.try_emplace(endpoint,
                          Member{.upstream = primary.get_endpoint(), .is_listed_by_sentinel = true});
+  }
+  return {};
+}
+
+Status SourceMembers::check_no_former_replica() const {
+  if (is_cluster_ || has_sentinel_) {
+    return {};
+  }
+  for (const auto& [endpoint, member] : members_) {
+    if (member.is_ignored) {
+      continue;
+    }
+    SLOTKV_ASSIGN_OR_RETURN(const client::Reply info,
+                            SourceNode(endpoint, options_).run_checked_command({"INFO", "ALL"}));
+    const int64_t synchronization_count = count_replica_synchronizations(info.text);
+    const int64_t replica_count = std::ranges::count_if(
+        members_, [&](const auto& entry) { return entry.second.upstream == endpoint; });
+    if (synchronization_count > replica_count) {
+      SLOTKV_RETURN_IF_ERROR(report_unverified_replica(format_text(
+          "{} has served {} synchronizations, but only {} replicas are known, so a former one may "
+          "have been promoted",
+          sanitize_text(format_endpoint(endpoint)), synchronization_count, replica_count)));
+    }
   }
   return {};
 }

@@ -21,6 +21,9 @@ class SourceMembers {
   // Adds the servers that Sentinel knows, and runs verify_topology. Also fails if a restart would
   // end the fence of a member, unless the options allow that. It can take seconds.
   Status prepare_cutover();
+  // Fails if a standalone source without Sentinel has served more synchronizations than it has
+  // replicas, unless the options allow that. Call it after prepare_cutover.
+  Status check_no_former_replica() const;
   // Finds new members. Fails if one reports another owner of a followed slot, a migration, or its
   // own promotion. Also fails if one cannot be asked, unless the options allow that.
   Status verify_topology();
@@ -83,6 +86,7 @@ class SourceMembers {
   std::map<Endpoint, Member> members_;
   std::set<std::string> node_ids_;          // Of the members, in a cluster.
   std::set<Endpoint> listening_endpoints_;  // Plain and TLS, of the verified cluster nodes.
+  bool has_sentinel_ = false;               // A Sentinel has listed its servers.
   bool has_sentinel_failure_ = false;       // It is reported.
   std::string primary_info_;                // Of a standalone source.
 };

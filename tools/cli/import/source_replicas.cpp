@@ -120,6 +120,26 @@ bool is_replica_of(std::string_view info, const Endpoint& primary, std::string_v
          (parse_upstream(info) == primary || equals_primary_field("master_replid"));
 }
 
+client::Command make_sync_marker() { return {"PFSELFTEST", "slotkv-import"}; }
+
+int64_t count_replica_synchronizations(std::string_view info) {
+  const auto get_field = [&](std::string_view name) {
+    return client::find_info_field(info, name).value_or("");
+  };
+  const auto count_calls = [&](std::string_view field_name, const std::string& counter) {
+    return parse_int64(parse_named_values(get_field(field_name), ',')[counter]).value_or(0);
+  };
+  const int64_t import_count = count_calls("cmdstat_pfselftest", "rejected_calls") -
+                               count_calls("cmdstat_psync", "rejected_calls") -
+                               count_calls("cmdstat_psync", "failed_calls");
+  // Tools such as `redis-cli --rdb` send SYNC. So does a dual-channel replica, which then counts
+  // through its partial synchronization.
+  const int64_t sync_count =
+      count_calls("cmdstat_sync", "calls") - count_calls("cmdstat_sync", "failed_calls");
+  return parse_int64(get_field("sync_full")).value_or(0) - sync_count +
+         parse_int64(get_field("sync_partial_ok")).value_or(0) - std::max<int64_t>(import_count, 0);
+}
+
 Result<std::set<Endpoint>> fetch_sentinel_servers(SourceNode& node) {
   SLOTKV_ASSIGN_OR_RETURN(const bool has_sentinel, detect_sentinel(node));
   if (!has_sentinel) {

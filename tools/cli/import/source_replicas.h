@@ -23,6 +23,14 @@ std::optional<Endpoint> parse_upstream(std::string_view info);
 // Behind address translation, a replica's announced address can be that of an unrelated server.
 bool is_replica_of(std::string_view info, const Endpoint& primary, std::string_view primary_info);
 
+// Returns a command that the source rejects for its arity, and counts for as long as it counts
+// `sync_full`. One accompanies each synchronization of this program. Other clients' rejected calls
+// count too, so it is an internal test command that they do not send.
+client::Command make_sync_marker();
+// Counts the synchronizations that a server has served to replicas other than imports, from its
+// reply to INFO ALL.
+int64_t count_replica_synchronizations(std::string_view info);
+
 // Returns the primary and the replicas, even disconnected ones, that a Sentinel of `node` knows.
 // Returns none if no Sentinel monitors `node`. Otherwise it waits about 2 s for an announcement.
 Result<std::set<Endpoint>> fetch_sentinel_servers(SourceNode& node);
