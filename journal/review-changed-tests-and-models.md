@@ -118,3 +118,46 @@ By an independent tester (a model).
 | e5aac43: the simulated operator gives a moved learner the seed | As strict: no checker changed, and the step is the manual's |
 | 0deaf93: `test_recover_refuses_an_old_disk_beside_a_survivor_with_a_handoff` waits for current maps | Narrower: it excludes a real window of key deletion, which is a known issue. The expected failure for an outdated map does not name the old disk |
 | 3f704b8: an expected failure gets a complete partition | As strict: it fails at its intended assertion |
+
+## The changes since 0.3.0
+
+A reviewer (a model) who wrote none of the changes compared them with 26bb964. The first four longer timeouts below were set back, and each test then failed.
+
+### Weaker without need, and restored
+
+| Change | Finding | Action |
+|---|---|---|
+| Twelve deleted tests of a source's promoted replica, and a wider fault-model entry | Without Sentinel, `--follow` imported a former primary with status 0 and lost the new primary's writes. Even repeating a run that had just reported the failover did. 0.3.0 refused both | The comparison of synchronization counts is back for sources without Sentinel, with eight tests. Always requiring `--confirm-primary` needs no inference, but every first import would need a new flag |
+| The simulator excused a subscriber that was closed at the end of a run with faults | 0.3.0 required the last message on every member and the proxy | Such a close is a violation |
+| `check_seeded_bugs.py` | Two of 46 patterns matched twice, as in 0.3.0, and it still ignored the message of a fixed bug | Each pattern must match once, and no message is ignored |
+| `SORT_RO` was exempt from the comparison of `COMMAND` | Only Valkey's `movablekeys` differs | Only that flag is exempt |
+
+### Weaker, and kept
+
+| Change | Reason |
+|---|---|
+| 40 MiB to a peer 200 ms away: 3 s to 10 s | A feed has one response in flight, so 15 of 40 messages arrive in 3 s. Nothing is lost, but distant subscribers have less throughput, and publishers wait for them |
+| Delivery over an 80 ms link: 50 to 100 ms | The subscriber's node must first send a request |
+| Delivery after a dropped response: 0.3 to 1.5 s | The old test injected the delayed message again. Now the reader's timeout must resend the request |
+| Close after a removed shard has stopped: 2 to 6 s | The reader tries the members for 5 s. The assertions are the same |
+| A new subscriber of a lagging replica is closed, where it got both messages | One of them may precede its subscription, and the promise allows the close |
+| A lagging survivor commits within 30 s, where an expected failure asked for 1 s | The outage is not fixed, and is now a documented limit. It takes over 28 s, so the bound is tight |
+| A repeated run forgets the replicas of an earlier one | It needs `--confirm-primary` instead, and misses a promotion if the former primary has restarted since |
+| A resumed import skips slots whose keys were deleted | A deletion carries no intent. It warns of an empty slot, where 0.3.0 refused by a sample |
+| No test shows that a pipeline of `PUBLISH` yields while it counts pattern subscribers | The counting moved from the proxy to the primary, whose code yields. The test was not moved |
+
+### As strict as before
+
+| Change | Reason |
+|---|---|
+| An overtaken message: 1 to 11 s | The order is now kept for 10 s, and the test still forces the overtaking and requires the close |
+| `OperatorsRaceWithAutomaticRepairs` searches seeds | Seeds 1 to 4 still run, and any violation fails. Only the coverage condition takes more seeds |
+| Migrations beside writers get 10 s | Both cases were expected failures, and must now finish. The passing case keeps 1.5 s. These tests imitate the node's throttling |
+| A frozen slot's wait: 100 ms to 1 s | 0.3.0 waited 1 s in an automatic handoff, and the manual one is gone. The tolerance is still 100 ms |
+| The differential tests | The exemptions cover only new commands, except for `RESTORE` with a TTL near the present, which depends on timing. `lag` may differ only if it equals the stream's length |
+| 69c785a2 | The bound of 10 ms stays. It measures the proxy, and the disk outlier is not part of that |
+| 3e96ee1f | Only tests lower `initial_format_version`. The simulated operator still names every voter |
+| The other deleted import tests | They test deleted inference. Their successors require a refusal without `--resume` or `--restart` |
+| The simulator's other checks | They gained gaps in plain messages, early messages and lost claims, and lost the exemptions for slow commands. A close before the end of an upgrade is documented |
+| `handoff.pml` | Retention replaces the approval, and every log must keep the keys until the activation. Forced recovery is new |
+| The other new fault-model entries | No server can detect a flag that overrides the fence, a discarded node, a stopped clock or a resent write. The deletion between an `unfence` and another import's fence is new, and needs both |

@@ -10,8 +10,6 @@ from pathlib import Path
 
 REPOSITORY = Path(__file__).resolve().parent.parent
 WORK_DIRECTORY = REPOSITORY / "build" / "seeded-bugs"
-# Some seeds fail with this message without a seeded bug, so it counts as no detection.
-KNOWN_ISSUE_MESSAGE = "a single fault has closed the proxy's subscriber"
 
 
 @dataclass(frozen=True)
@@ -144,8 +142,8 @@ SEEDED_BUGS = (
     SeededBug(
         "watch-survives-migration",
         "src/storage/effects/structural_mutation.cpp",
-        "state.watches.signal_slot(",
-        "if (false) state.watches.signal_slot(",
+        "state.watches.signal_slot(slot, nullptr);",
+        "",
     ),
     SeededBug(
         "waiter-survives-migration",
@@ -302,8 +300,8 @@ SEEDED_BUGS = (
     SeededBug(
         "proxy-retries-overtaken-read",
         "src/proxy/request_pipeline_order.cpp",
-        "later->shard != nullptr &&",
-        "false &&",
+        "later->shard != nullptr && must_precede(",
+        "false && must_precede(",
     ),
     SeededBug(
         "proxy-ignores-lost-watch",
@@ -362,8 +360,8 @@ def list_failures(
 def find_first_violation(bug: SeededBug, seed_count: int) -> str | None:
     source_path = WORK_DIRECTORY / bug.path
     source = source_path.read_text()
-    if bug.correct_code not in source:
-        sys.exit(f"{bug.name}: {bug.path} no longer contains {bug.correct_code!r}")
+    if (match_count := source.count(bug.correct_code)) != 1:
+        sys.exit(f"{bug.name}: {bug.path} has {match_count} matches of {bug.correct_code!r}, not 1")
     source_path.write_text(source.replace(bug.correct_code, bug.faulty_code))
     try:
         build_directory = build_checks()
@@ -372,16 +370,9 @@ def find_first_violation(bug: SeededBug, seed_count: int) -> str | None:
     simulator = ["bin/slotkv-simulate", "--count", str(seed_count)]
     if bug.features:
         simulator += ["--only", bug.features]
-    max_failure_count = 1
-    while True:
-        command = [*simulator, "--max-failures", str(max_failure_count)]
-        failures = list_failures(command, build_directory, ("seed ", "../"))
-        for failure in failures:
-            if KNOWN_ISSUE_MESSAGE not in failure:
-                return failure
-        if len(failures) < max_failure_count:
-            break
-        max_failure_count = len(failures) + 1
+    simulator += ["--max-failures", "1"]
+    if failures := list_failures(simulator, build_directory, ("seed ", "../")):
+        return failures[0]
     for name in ("agent_test", "node_test", "proxy_test", "replication_test"):
         if failures := list_failures([f"tests/bin/{name}"], build_directory, ("[  FAILED  ]",)):
             return failures[0]

@@ -154,7 +154,9 @@ def test_arity_and_key_positions_match_valkey(shard, start_oracle):
     with shard.nodes[0].connect() as slotkv, Client(start_oracle("valkey")) as valkey:
         actual, expected = fetch_command_rows(slotkv), fetch_command_rows(valkey)
 
-    for name in VALKEY_GRAMMAR.keys() - {"RANDOMKEY", "SORT_RO"}:
+    # Valkey also counts the keys that a pattern reaches, which here share the sorted key's slot.
+    expected["SORT_RO"][2].remove("movablekeys")
+    for name in VALKEY_GRAMMAR.keys() - {"RANDOMKEY"}:
         assert summarize_row(actual[name]) == summarize_row(expected[name]), name
 
 

@@ -164,7 +164,12 @@ void PubSubClient::check_deliveries(bool has_had_faults) {
   send_transaction(*owner, /*is_rolled_back=*/false);
   world_.run_for(600ms);
   const auto mark_if_open = [this](const Connection& connection) {
-    history_.subscribers[connection.history_index].is_current = connection.socket->is_open();
+    SubscriberHistory& subscriber = history_.subscribers[connection.history_index];
+    subscriber.is_current = connection.socket->is_open();
+    if (!subscriber.is_current && cluster_.is_upgraded()) {
+      world_.report_violation(
+          format_text("the healed cluster has closed a subscriber on {}", subscriber.machine_name));
+    }
   };
   for (const NodeRecord& node : owner->get_services().cluster_map.list_members()) {
     mark_if_open(connections_.at(cluster_.get_machine_at(node.address.host).get_index()));
