@@ -20,8 +20,22 @@ namespace {
 
 namespace fs = std::filesystem;
 
-constexpr std::string_view kDrainFileName = "drain-reason";
+// Release 0.3.0 stores the name of the drain reason in this file.
+constexpr std::string_view kLegacyDrainFileName = "drain-reason";
 constexpr std::string_view kEraseFileName = "erase-request";
+
+constexpr std::array kStoredDrainReasons{DrainReason::kRestart, DrainReason::kOperator};
+
+// The file is empty, so it needs no data block on a full disk.
+std::string format_drain_file_name(DrainReason reason) {
+  return format_text("drain-{}", get_drain_reason_name(reason));
+}
+
+Status delete_file_if_present(const std::string& path) {
+  return ::unlink(path.c_str()) == 0 || errno == ENOENT
+             ? Status()
+             : make_system_error("cannot delete " + path);
+}
 
 bool is_data_file_name(const std::string& name) {
   return std::ranges::any_of(
@@ -55,10 +69,15 @@ Status ServerControl::erase_data() const {
 
 Status ServerControl::load_requests() {
   // A power loss can keep the file's name without its text.
-  if (const Result<std::string> name = read_text_file(get_file_path(kDrainFileName));
+  if (const Result<std::string> name = read_text_file(get_file_path(kLegacyDrainFileName));
       name && !name->empty()) {
     drain_reason_ = *name == get_drain_reason_name(DrainReason::kRestart) ? DrainReason::kRestart
                                                                           : DrainReason::kOperator;
+  }
+  for (const DrainReason reason : kStoredDrainReasons) {
+    if (!is_absent(get_file_path(format_drain_file_name(reason)))) {
+      drain_reason_ = std::max(drain_reason_, reason);
+    }
   }
   return is_absent(get_file_path(kEraseFileName)) ? Status() : erase_data();
 }
@@ -76,12 +95,16 @@ bool ServerControl::is_data_directory_deleted() const {
 
 // The file is not synced, which would stall the event loop. A power loss can thus end a new drain.
 Status ServerControl::store_drain_reason(DrainReason reason) {
-  const std::string path = get_file_path(kDrainFileName);
   if (reason != DrainReason::kNone) {
-    SLOTKV_RETURN_IF_ERROR(
-        replace_text_file(path, get_drain_reason_name(reason), /*should_sync=*/false));
-  } else if (::unlink(path.c_str()) != 0 && errno != ENOENT) {
-    return make_system_error("cannot delete " + path);
+    SLOTKV_RETURN_IF_ERROR(replace_text_file(get_file_path(format_drain_file_name(reason)), {},
+                                             /*should_sync=*/false));
+  }
+  SLOTKV_RETURN_IF_ERROR(delete_file_if_present(get_file_path(kLegacyDrainFileName)));
+  for (const DrainReason other_reason : kStoredDrainReasons) {
+    if (other_reason != reason) {
+      SLOTKV_RETURN_IF_ERROR(
+          delete_file_if_present(get_file_path(format_drain_file_name(other_reason))));
+    }
   }
   drain_reason_ = reason;
   return {};

@@ -72,12 +72,37 @@ def test_drain_outlasts_a_restart_and_excludes_a_second_host(start_cluster):
 def test_drain_whose_text_a_power_loss_has_dropped_is_ended(start_cluster):
     cluster = start_cluster(1, SETTINGS)
     node = cluster.nodes[1]
-    node.execute("CLUSTER", "DRAIN", "RESTART")
     (node.data_directory / "drain-reason").write_text("")
     node.restart()
     assert_healthy(cluster)
     assert get_host_values(cluster, "state") == ["ok", "ok", "ok"]
     run_restart(cluster)
+
+
+@pytest.mark.parametrize("reason", ["restart", "operator"])
+def test_drain_file_of_the_previous_release_is_read_and_deleted(start_cluster, reason):
+    node = start_cluster(1, SETTINGS).nodes[1]
+    (node.data_directory / "drain-reason").write_text(reason)
+    node.restart()
+    assert get_process_state(node)["drain_reason"] == reason
+    node.execute("CLUSTER", "UNDRAIN")
+    node.restart()
+    assert get_process_state(node)["drain_reason"] == "none"
+
+
+def test_drain_is_stored_on_a_full_disk(start_cluster):
+    node = start_cluster(1, SETTINGS, fault_injection=True).nodes[1]
+    for command, expected_reason in (
+        (["DRAIN", "RESTART"], "restart"),
+        (["DRAIN"], "operator"),
+        (["UNDRAIN"], "none"),
+    ):
+        node.set_disk_fault("disk_full")
+        node.execute("CLUSTER", *command)
+        node.kill()
+        node.clear_disk_fault("disk_full")
+        node.start()
+        assert get_process_state(node)["drain_reason"] == expected_reason
 
 
 def test_nothing_stops_beside_a_dead_member(start_cluster):
