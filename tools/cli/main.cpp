@@ -2,6 +2,7 @@
 
 #include <CLI/CLI.hpp>
 
+#include "cli/cluster/selector.h"
 #include "cli/import/source_url.h"
 #include "cli/subcommands/subcommands.h"
 #include "client/credential_flags.h"
@@ -132,9 +133,11 @@ class CommandLine {
     return add_connecting_command(parent, name, help, default_timeout, action);
   }
 
-  CLI::App& add_seeded_command(CLI::App& parent, const std::string& name, const std::string& help,
-                               Duration default_timeout, const Operation& operation,
-                               const std::string& seed_flag = "--seed") {
+  // For an `operation` that must run while no node serves, and so with a map of any age.
+  CLI::App& add_stale_map_command(CLI::App& parent, const std::string& name,
+                                  const std::string& help, Duration default_timeout,
+                                  const Operation& operation,
+                                  const std::string& seed_flag = "--seed") {
     CLI::App& command = add_node_command(parent, name, help, default_timeout,
                                          [=, this](ClusterClient& cluster) -> Status {
                                            SLOTKV_RETURN_IF_ERROR(cluster.wait_for_seed(endpoint_));
@@ -142,6 +145,17 @@ class CommandLine {
                                          });
     add_endpoint_option(command, seed_flag, endpoint_, "Any node of the cluster");
     return command;
+  }
+
+  CLI::App& add_seeded_command(CLI::App& parent, const std::string& name, const std::string& help,
+                               Duration default_timeout, const Operation& operation,
+                               const std::string& seed_flag = "--seed") {
+    const auto run_with_current_map = [=](ClusterClient& cluster) -> Status {
+      SLOTKV_RETURN_IF_ERROR(wait_for_current_map(cluster));
+      return operation(cluster);
+    };
+    return add_stale_map_command(parent, name, help, default_timeout, run_with_current_map,
+                                 seed_flag);
   }
 
   void add_directory_option(CLI::App& command) {
@@ -238,7 +252,7 @@ class CommandLine {
   }
 
   void define_status(CLI::App& parent) {
-    CLI::App& command = add_seeded_command(
+    CLI::App& command = add_stale_map_command(
         parent, "status", "Show the zones, hosts, shards and problems", 0s,
         [this](auto& cluster) { return run_status(cluster, is_json_, is_verbose_); });
     add_verbose_flag(command);
@@ -248,8 +262,8 @@ class CommandLine {
 
   void define_top() {
     CLI::App& command =
-        add_seeded_command(app_, "top", "Show a live view of shards, hot slots and transfers", 0s,
-                           [this](auto& cluster) { return run_top(cluster, top_); });
+        add_stale_map_command(app_, "top", "Show a live view of shards, hot slots and transfers",
+                              0s, [this](auto& cluster) { return run_top(cluster, top_); });
     command.remove_option(command.get_option("--timeout"));
     command.add_option("--interval", top_.interval_seconds, "Time between refreshes")
         ->check(CLI::Range(0.1, double{kMaxSeconds}).description(""))
@@ -263,7 +277,7 @@ class CommandLine {
   }
 
   void define_check(CLI::App& parent) {
-    CLI::App& command = add_seeded_command(
+    CLI::App& command = add_stale_map_command(
         parent, "check", "Fail unless all nodes serve, agree on the map and are placed safely", 2s,
         [this](auto& cluster) { return run_check(cluster, placement_policy_, is_verbose_); });
     add_unsafe_placement_flag(command);
@@ -271,7 +285,7 @@ class CommandLine {
   }
 
   void define_add_shard(CLI::App& parent) {
-    CLI::App& command = add_seeded_command(
+    CLI::App& command = add_stale_map_command(
         parent, "add-shard", "Add shards that own no slots yet", 60s, [this](auto& cluster) {
           return run_add_shard(cluster, new_endpoints_, placement_policy_);
         });
@@ -438,7 +452,7 @@ class CommandLine {
   }
 
   void define_cluster_recover(CLI::App& parent) {
-    CLI::App& command = add_seeded_command(
+    CLI::App& command = add_stale_map_command(
         parent, "recover", "Restart all shards that have lost their quorum. This can lose writes",
         120s, [this](auto& cluster) {
           recovery_.is_fenced = is_fenced_;
@@ -464,7 +478,7 @@ class CommandLine {
   }
 
   void define_recreate(CLI::App& parent) {
-    CLI::App& command = add_seeded_command(
+    CLI::App& command = add_stale_map_command(
         parent, "recreate", "Replace a shard that has lost all its disks with an empty one", 60s,
         [this](auto& cluster) {
           return run_recreate(cluster, selector_, new_endpoints_, reserved_slots_, is_fenced_);

@@ -1,5 +1,7 @@
 #include "cli/cluster/selector.h"
 
+#include "cli/retry.h"
+
 namespace slotkv::cli {
 namespace {
 
@@ -52,6 +54,16 @@ Result<Match> require_one_match(const std::vector<Match>& matches, std::string_v
 }
 
 }  // namespace
+
+Status wait_for_current_map(ClusterClient& cluster) {
+  return retry_until_success(cluster.get_timeout(), [&] {
+    const Status status = cluster.refresh_map();
+    if (!status) {
+      cluster.fetch_all_maps();  // They may list further nodes, which serve.
+    }
+    return status;
+  });
+}
 
 Result<SelectedNode> select_node(ClusterClient& cluster, std::string_view selector) {
   std::vector<SelectedNode> matches = find_nodes(cluster.get_map(), selector);

@@ -391,6 +391,10 @@ Status run_recreate(ClusterClient& cluster, std::string_view shard_selector,
   if (endpoints.size() != kNodesPerShard) {
     return make_error("new_node_count={}, expected {}", endpoints.size(), kNodesPerShard);
   }
+  // The wait is conditional, because the other shards may serve only after this command.
+  if (!select_shard(cluster, shard_selector)) {
+    SLOTKV_RETURN_IF_ERROR(wait_for_current_map(cluster));
+  }
   SLOTKV_ASSIGN_OR_RETURN(const ShardId lost_id, select_shard(cluster, shard_selector));
   SLOTKV_ASSIGN_OR_RETURN(const NodeLock lock, lock_attempt(cluster, lost_id, endpoints));
   SLOTKV_ASSIGN_OR_RETURN(const std::vector<NodeState> nodes,

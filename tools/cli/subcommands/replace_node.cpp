@@ -83,8 +83,7 @@ Result<Replacement> plan_replacement(ClusterClient& cluster, const ReplaceNodeOp
   SLOTKV_ASSIGN_OR_RETURN(const std::vector<NodeState> nodes,
                           cluster.wait_for_nodes({&options.new_endpoint, 1}));
   plan.new_node = nodes.front();
-  SLOTKV_RETURN_IF_ERROR(
-      retry_until_success(cluster.get_timeout(), [&] { return cluster.refresh_map(); }));
+  SLOTKV_RETURN_IF_ERROR(wait_for_current_map(cluster));
   const Result<SelectedNode> new_member =
       select_node(cluster, format_address(plan.new_node.address));
   if (!options.shard_selector.empty()) {
