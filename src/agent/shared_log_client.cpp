@@ -225,19 +225,20 @@ void SharedLogClient::finish_directory_write(const DiskCompletion& completion) {
   const bool is_activation_blocked =
       request_ && !completion.status && std::holds_alternative<ActivateCheckpoint>(*request_);
   if ((request_ && request_state_ == RequestState::kInDirectory) || is_activation_blocked) {
-    complete_request(completion.status);
+    complete_request(completion);
   }
 }
 
-void SharedLogClient::complete_request(const Status& status) {
+void SharedLogClient::complete_request(DiskCompletion completion) {
   if (std::holds_alternative<WriteLog>(*request_)) {
-    has_failed_request_ = !status;
+    has_failed_request_ = !completion.status;
   }
-  if (!status) {
+  if (!completion.status) {
     last_position_.reset();
   }
   request_.reset();
-  completions_.push_back({DiskLane::kLog, status, std::exchange(needs_maintenance_, false)});
+  completion.needs_maintenance = std::exchange(needs_maintenance_, false);
+  completions_.push_back(std::move(completion));
 }
 
 }  // namespace slotkv

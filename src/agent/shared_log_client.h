@@ -69,7 +69,7 @@ class SharedLogClient final : public DiskQueue {
   void advance_requests();
   void start_directory_write(WriteLog write);
   void finish_directory_write(const DiskCompletion& completion);
-  void complete_request(const Status& status);
+  void complete_request(DiskCompletion completion);
 
   AgentChannel& channel_;
   DiskQueue& directory_;

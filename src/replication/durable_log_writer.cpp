@@ -23,10 +23,14 @@ void DurableLogWriter::request_activation(ActivateCheckpoint request, LogIndex r
   activation_ = Activation{request, required_index};
 }
 
-void DurableLogWriter::handle_completion(const Status& status, MonotonicTime now) {
+void DurableLogWriter::handle_completion(const Status& status, bool is_hard_state_stored,
+                                         MonotonicTime now) {
   SLOTKV_CHECK(inflight_);
   const InflightRequest request = *std::exchange(inflight_, std::nullopt);
   if (!request.is_activation) {
+    if (status || is_hard_state_stored) {
+      durable_version_ = request.hard_state_version;
+    }
     complete_write(request, status, now);
   } else if (status) {
     activation_.reset();
@@ -52,7 +56,6 @@ void DurableLogWriter::complete_write(const InflightRequest& write, const Status
     log_info("log writes succeed again");
   }
   write_durations_.add_sample(now - write.start_time);
-  durable_version_ = write.hard_state_version;
   durable_index_ = write.last_index.value_or(durable_index_);
 }
 

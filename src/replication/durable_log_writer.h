@@ -45,7 +45,8 @@ class DurableLogWriter {
 
   const DurationHistogram& get_write_durations() const { return write_durations_; }
 
-  void handle_completion(const Status& status, MonotonicTime now);
+  // `is_hard_state_stored` says that a failed write has made its hard state durable.
+  void handle_completion(const Status& status, bool is_hard_state_stored, MonotonicTime now);
   void submit_next_request(MonotonicTime now);
   // The same while an iteration still has input to handle. It leaves a modified hard state, which
   // may be incomplete, to the end of the iteration.

@@ -111,8 +111,11 @@ void LocalLog::append_self_committing_entry(LogEntry entry) {
   store_entry(std::move(entry));
 }
 
-void LocalLog::handle_write_completion(const Status& status, MonotonicTime now) {
-  writer_.handle_completion(status, now);
+void LocalLog::handle_write_completion(const DiskCompletion& completion, MonotonicTime now) {
+  // The hard state of a founding or a forced recovery counts only together with its membership.
+  const bool awaits_membership = self_committing_position_.index > writer_.get_durable_index();
+  writer_.handle_completion(completion.status,
+                            completion.is_hard_state_stored && !awaits_membership, now);
   if (self_committing_position_.index <= writer_.get_durable_index()) {
     adopt_commit(self_committing_position_);
   }

@@ -73,7 +73,7 @@ class LocalLog {
   // and later ones while the log occupies more than `max_bytes` besides its middle entry.
   void trim_entries(LogIndex trim_index, size_t max_bytes);
 
-  void handle_write_completion(const Status& status, MonotonicTime now);
+  void handle_write_completion(const DiskCompletion& completion, MonotonicTime now);
   void commit_through(LogIndex index);
   // Commits through a peer's commit position if this log contains it.
   void adopt_commit(LogPosition position);

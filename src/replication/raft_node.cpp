@@ -307,7 +307,7 @@ void RaftNode::handle_peer_busy(const Endpoint& peer) {
 void RaftNode::handle_disk_completion(const DiskCompletion& completion) {
   disk_.record_completion(completion);
   if (completion.lane == DiskLane::kLog) {
-    log_.handle_write_completion(completion.status, clock_.get_time());
+    log_.handle_write_completion(completion, clock_.get_time());
     if (leader_) {
       leader_->advance_commit();
     }

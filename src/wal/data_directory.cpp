@@ -100,6 +100,10 @@ DiskCompletion DataDirectory::execute_request(const DiskRequest& request) {
   if (completion.lane == DiskLane::kLog && completion.status) {
     completion.needs_maintenance =
         writer_->take_maintenance_request() || std::holds_alternative<ActivateCheckpoint>(request);
+  } else if (const auto* write = std::get_if<WriteLog>(&request);
+             write != nullptr && write->hard_state && !unwritten_hard_state_) {
+    // Without the marker, a copy from before this hard state could pass for the current directory.
+    completion.is_hard_state_stored = static_cast<bool>(update_marker());
   }
   return completion;
 }

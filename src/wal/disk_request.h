@@ -117,6 +117,9 @@ struct DiskCompletion {
   // checkpoint request, the rest of that checkpoint fails too.
   Status status;
   bool needs_maintenance = false;  // Asks for one MaintainFiles.
+  // The `hard_state` of a failed WriteLog is durable nevertheless. On a full disk only the entries
+  // fail, because the state files are overwritten in place.
+  bool is_hard_state_stored = false;
 };
 
 class DiskQueue {

@@ -1,3 +1,5 @@
+#include <gtest/gtest-spi.h>
+
 #include "unit/replication/shard_fixture.h"
 
 namespace slotkv {
@@ -84,6 +86,84 @@ TEST_F(RecoveryTest, MemberThatCannotCampaignStillAddressesAnEmptyNode) {
   restart_with_empty_disk(primary);
   shard.run_for(1s);
   EXPECT_THAT(primary.get_log().describe_unavailability(), HasSubstr("an answer from node:2"));
+}
+
+// Expected to fail: see docs/known-issues.md.
+TEST_F(RecoveryTest, RebootedPrimaryReportsTheLostDiskOfAnotherMember) {
+  std::string heartbeat;
+  shard.set_message_filter(
+      [&](const auto&, const auto& recipient, const auto& message, auto bytes) {
+        if (&recipient == &other_replica && has_message_body<AppendRequest>(message)) {
+          heartbeat = bytes;
+        }
+        return true;
+      });
+  shard.run_for(1s);
+  shard.set_message_filter({});
+  reboot_node(primary);
+  shard.run_for(30ms);
+  restart_with_empty_disk(replica);
+  for (int duplicate_count = 0; duplicate_count < 15; ++duplicate_count) {
+    shard.transmit_message(primary, other_replica, heartbeat);
+    shard.run_for(100ms);
+  }
+  shard.run_for(30s);
+  const std::string reason = primary.get_log().describe_unavailability();
+  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(reason, HasSubstr("lost data")), "an answer from node:2");
+}
+
+// `other_replica` has entries that do not fit on its disk, and is needed for each recovery.
+class FullDiskRecoveryTest : public ShardFixture {
+ protected:
+  FullDiskRecoveryTest() {
+    // The first epoch of a member extends the state files. A real disk has room for that in their
+    // block, but the simulated one allocates single bytes.
+    for (TestNode* node : {&primary, &replica}) {
+      reboot_node(*node);
+      EXPECT_TRUE(wait_until_converged());
+    }
+    other_replica.get_disk().get_faults().is_full = true;
+    while (other_replica.get_log().is_disk_healthy()) {
+      shard.find_primary()->propose_write(/*padding_bytes=*/64 * 1024);
+      shard.run_for(50ms);
+    }
+  }
+
+  bool resumes_service() {
+    return shard.run_until([&] { return primary.is_serving() && replica.is_serving(); });
+  }
+};
+
+TEST_F(FullDiskRecoveryTest, MemberWithFailedEntriesAnswersTheRebootedMembers) {
+  const Registers committed = primary.get_state().get_registers();
+  reboot_node(primary);
+  reboot_node(replica);
+  ASSERT_TRUE(resumes_service()) << shard.describe_nodes();
+  EXPECT_EQ(replica.get_state().get_registers(), committed);
+  shard.commit_writes(3);
+  EXPECT_FALSE(other_replica.get_log().is_disk_healthy());
+
+  other_replica.get_disk().get_faults().is_full = false;
+  EXPECT_TRUE(wait_until_converged());
+}
+
+TEST_F(FullDiskRecoveryTest, MemberThatCannotStoreTheEpochDoesNotAnswer) {
+  other_replica.get_disk().get_faults().error_probability = 1;
+  reboot_node(replica);
+  EXPECT_FALSE(resumes_service());
+  EXPECT_THAT(replica.get_log().describe_unavailability(), HasSubstr("an answer from node:2"));
+}
+
+TEST_F(FullDiskRecoveryTest, CopyFromBeforeTheStoredEpochIsDamaged) {
+  const MemoryFileSystem old_disk = other_replica.get_disk();
+  reboot_node(replica);
+  ASSERT_TRUE(resumes_service());
+  other_replica.kill_process();
+  other_replica.restore_disk(old_disk);
+  shard.isolate_node(other_replica);
+  other_replica.start_process();
+  shard.run_for(1s);
+  EXPECT_THAT(other_replica.get_log().describe_unavailability(), HasSubstr("recovering"));
 }
 
 // `spare` is a learner that has caught up.
