@@ -53,3 +53,10 @@ Every message is logged, and a consumer reads each shard's committed messages wi
 
 The publisher awaits each pipeline's replies, so it gets 64 messages per commit, and the spread is that of the shared disk. Messages that were
 already logged cost the same as before.
+
+## A dependency that times out
+
+One of 4,800 unused seeds (910001334) showed a subscriber that stayed open across a gap. Its node could not read its own shard for 14 s, a slot
+migrated away meanwhile, and after the timeout of 10 s the consumer delivered the target's messages. It would have closed the subscriber only when the
+source's message arrived, which may be never. The timeout now closes the subscribers at once. The cost is one reconnection for subscribers whose channels
+had no such message. The two tests of that timeout expected the later message before the close, and now expect none.

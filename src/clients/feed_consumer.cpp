@@ -332,14 +332,18 @@ bool FeedConsumer::awaits_source(const Feed& feed, ShardId source_id, FeedCursor
     return false;
   }
   // A source that has never responded owes no subscriber the messages before an old handoff.
-  if ((is_recent || source->reader.get_cursor()) &&
-      context_.now <
-          std::max(*feed.dependency_wait_time, source->progress_time) + kDependencyTimeout) {
+  const bool owes_messages = is_recent || source->reader.get_cursor();
+  if (owes_messages && context_.now < std::max(*feed.dependency_wait_time, source->progress_time) +
+                                          kDependencyTimeout) {
     if (cursor != kEndCursor) {
       source->reader.await_index(cursor.index);
       poll_feed(*source);
     }
     return true;
+  }
+  if (owes_messages) {
+    close_subscribers(*source, context_.confirmed_time,
+                      "has not delivered the messages that must precede another shard's");
   }
   source->reordered_cursor = std::max(source->reordered_cursor, cursor);
   return false;

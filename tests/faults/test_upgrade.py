@@ -429,3 +429,29 @@ def test_shard_that_the_previous_release_has_recovered_opens(old_cluster, other_
 
     assert survivor.execute("GET", make_key(0)) == "sold"
     assert not get_node_state(survivor)["problems"]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="see docs/known-issues.md")
+def test_first_import_needs_no_flag_after_a_migration_of_the_previous_release(
+    old_cluster, start_reference
+):
+    source, target = old_cluster.shards
+    migrate_slots(source, target, [0])
+    wait_until_transfers_released(old_cluster.nodes)
+    for shard in old_cluster.shards:
+        for node in shard.nodes:
+            upgrade_node(shard, node)
+        wait_for_latest_version(shard)
+    reference = start_reference("valkey")
+    reference.execute("SET", make_key(0), "value")
+
+    result = run_program(
+        "slotkv",
+        "import",
+        *("--from", f"127.0.0.1:{reference.port}", "--to", old_cluster.get_seed().address),
+        check=False,
+    )
+
+    if result.returncode != 0 and "an import by an earlier release" not in result.stderr:
+        pytest.fail(result.stderr)
+    assert result.returncode == 0

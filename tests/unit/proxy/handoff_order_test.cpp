@@ -55,9 +55,7 @@ TEST_F(HandoffOrderTest, SourceReplicaClosesItsSubscriberIfItsLogComesAfterTheTi
   RecordingSubscriber subscriber(world, replica, "SUBSCRIBE orders");
   network.cut_link(primary, replica);
   publish_around_migration();
-  EXPECT_THAT(subscriber.take_texts(11s), ElementsAre("[message, orders, sold]"));
-  network.restore_all_links();
-  EXPECT_THAT(subscriber.take_texts(2s), IsEmpty());
+  EXPECT_THAT(subscriber.take_texts(11s), IsEmpty());
   EXPECT_FALSE(subscriber.get_socket().is_open());
 }
 

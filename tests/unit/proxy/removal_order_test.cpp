@@ -93,13 +93,13 @@ TEST_F(RemovalOrderTest, NodeWithAnOutdatedMapAwaitsTheLastMessages) {
   EXPECT_TRUE(subscriber.get_socket().is_open());
 }
 
-TEST_F(RemovalOrderTest, OvertakenMessageClosesTheSubscribersOfANode) {
+TEST_F(RemovalOrderTest, OverdueMessageClosesTheSubscribersOfANode) {
   RecordingSubscriber subscriber(world, third_replica, "SUBSCRIBE orders");
   delay_first_message();
   publish_around_removal();
   world.run_for(11s);
   release_first_message();
-  EXPECT_THAT(subscriber.take_texts(2s), ElementsAre("[message, orders, sold]"));
+  EXPECT_THAT(subscriber.take_texts(2s), IsEmpty());
   EXPECT_FALSE(subscriber.get_socket().is_open());
 }
 
