@@ -437,7 +437,7 @@ def test_first_import_needs_no_flag_after_a_migration_of_the_previous_release(
 ):
     source, target = old_cluster.shards
     migrate_slots(source, target, [0])
-    wait_until_transfers_released(old_cluster.nodes)
+    wait_until_transfers_released(old_cluster)
     for shard in old_cluster.shards:
         for node in shard.nodes:
             upgrade_node(shard, node)

@@ -99,7 +99,7 @@ TEST_F(RemovalOrderTest, OverdueMessageClosesTheSubscribersOfANode) {
   publish_around_removal();
   world.run_for(11s);
   release_first_message();
-  EXPECT_THAT(subscriber.take_texts(2s), IsEmpty());
+  EXPECT_THAT(subscriber.take_texts(2s), testing::IsEmpty());
   EXPECT_FALSE(subscriber.get_socket().is_open());
 }
 
