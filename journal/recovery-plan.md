@@ -24,7 +24,9 @@ ownership after a recovery is a selection among existing copies. One pure functi
 | Epochs | Every slot of a recovered shard gets an epoch above any that a lost log can have issued | Raising only slots known to be in doubt: gossip can deliver a lost handoff later, which is why the verifier existed |
 | A retained and a prepared copy of one epoch | The retained one, which has the slot groups and import records | The prepared one |
 | A recovered shard's activated copy, and another shard's retained one of a later epoch | The retained one, which descends from the other | The activated one, as at first: it lost all writes since the slot had left that shard |
-| A recovered shard's activated copy, and a prepared one of a later epoch | The activated one, with a warning. A prepared copy is outdated if its source has resumed writes, and nothing orders its seal and the source's log | The prepared one if the source does not know its job: the history of jobs is bounded, and a survivor usually lacks only the last writes before the freeze |
+| A recovered shard's activated copy, and a prepared one of a later epoch | The prepared one if the source's log ends before the seal's position (recovery epoch, job number, attempt, freeze count). Otherwise the activated one, because the source may have resumed writes | Always the activated one, as at first: it lost writes that the prepared copy had. The job history: it is bounded, so one record holds the highest decided job number. A Raft position: no checkpoint records where the survivor's log ended before the recovery |
+| A seal whose freeze never commits | A new primary logs its new attempt in the same entry as its first writes | Leaving it to the next transfer entry: a survivor could have the writes without the attempt, and appear to precede the seal |
+| The slot groups and import records of a prepared copy | The seal carries them | The survivor's: they are as outdated as its keys |
 | A survivor's handoff that its lost members had rolled back | The current owner's epoch is raised, because the survivor publishes the handoff | No action, as at first: the map named a shard without the slot for good |
 | `--skip-other-shards` | Raises no epoch and activates no copy, so a skipped shard that has taken a slot still wins in the map | A full plan over the shards that answer: the outdated copy would win |
 | `FLUSHALL` | Leaves retained keys | Deleting them: after an interrupted plan they can be the only copy of another shard's slot |
@@ -32,6 +34,8 @@ ownership after a recovery is a selection among existing copies. One pure functi
 ## Costs
 
 - A recovered shard no longer resumes by itself when a missing shard returns. The operator repeats the command.
+- A migration sends its slots' records twice, with the seal and with the handoff.
+- A plan with skipped shards ends the source's jobs, so a prepared copy on a skipped shard loses afterwards.
 - Copies that lose stay in memory until `--drop-retained`.
 - The overflow of a term's election number, after a million elections, now needs `cluster recover` too.
 - If the source has deleted its copy after the confirmation, and the target then loses two disks before its survivor has the

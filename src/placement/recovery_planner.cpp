@@ -28,6 +28,7 @@ struct UnservedCopy {
   CopyOrigin origin = CopyOrigin::kPrepared;
   ShardId holder;
   uint64_t number = 0;
+  ShardId preceding_source_id;  // The source of a prepared copy, if its log ends before the seal.
 
   friend auto operator<=>(const UnservedCopy&, const UnservedCopy&) = default;
 };
@@ -60,6 +61,23 @@ void add_assignments(const SlotReport& report, std::span<SlotEvidence> evidence)
   }
 }
 
+// Returns the slots of `copy` of which no shard has a later seal from the same source. Epochs do
+// not order such seals, because a job's epoch depends on all of its slots.
+SlotSet find_unsuperseded_slots(const SlotCopy& copy, std::span<const SlotReport> reports) {
+  SlotSet slots = copy.slots;
+  if (copy.seal_position.job_number == 0) {
+    return slots;
+  }
+  for (const SlotReport& report : reports) {
+    for (const SlotCopy& other : report.copies) {
+      if (other.source_id == copy.source_id && other.seal_position > copy.seal_position) {
+        slots.erase_set(other.slots);
+      }
+    }
+  }
+  return slots;
+}
+
 // A handoff between two shards that have lost nothing ends by itself, so it counts as activated.
 void add_copies(const SlotReport& report, std::span<const SlotReport> reports,
                 std::span<SlotEvidence> evidence) {
@@ -69,10 +87,14 @@ void add_copies(const SlotReport& report, std::span<const SlotReport> reports,
                               peer->state == RecoveryState::kCurrent;
     const SlotAssignment handoff{
         copy.epoch, copy.origin == CopyOrigin::kPrepared ? report.shard_id : copy.peer_id};
-    for (const Slot index : copy.slots.list_slots()) {
+    const SlotReport* source = find_report(reports, copy.source_id);
+    const bool is_source_behind =
+        source != nullptr && source->source_progress.precedes_seal(copy.seal_position);
+    const UnservedCopy candidate{copy.epoch, copy.origin, report.shard_id, copy.number,
+                                 is_source_behind ? copy.source_id : ShardId{}};
+    for (const Slot index : find_unsuperseded_slots(copy, reports).list_slots()) {
       SlotEvidence& slot = evidence[index.value];
-      slot.unserved =
-          std::max(slot.unserved, {copy.epoch, copy.origin, report.shard_id, copy.number});
+      slot.unserved = std::max(slot.unserved, candidate);
       if (!is_migrating && copy.origin != CopyOrigin::kPrepared) {
         slot.released_epoch = std::max(slot.released_epoch, copy.epoch);
       }
@@ -146,8 +168,10 @@ std::optional<SlotDecision> decide_slot(const SlotEvidence& slot, SlotEpoch plan
     const bool has_loser = slot.recovered_owner_count > (activated.is_current ? 0 : 1);
     return has_loser ? std::optional(SlotDecision{.assignment = activation}) : std::nullopt;
   }
-  // A prepared copy does not count, because its source may have resumed writes after the seal.
-  if (activated.owner && activated.epoch >= slot.released_epoch) {
+  // A source whose log has reached the seal of a prepared copy may have resumed writes since.
+  const bool has_prepared_successor =
+      slot.unserved.preceding_source_id == activated.owner && slot.unserved.epoch > activated.epoch;
+  if (activated.owner && activated.epoch >= slot.released_epoch && !has_prepared_successor) {
     return SlotDecision{
         .assignment = {plan_epoch, activated.owner},
         .action = SlotAction::kRaiseEpoch,
@@ -164,6 +188,19 @@ std::optional<SlotDecision> decide_slot(const SlotEvidence& slot, SlotEpoch plan
 }
 
 }  // namespace
+
+bool SourceProgress::precedes_seal(const SealPosition& seal) const {
+  if (seal.job_number == 0) {
+    return false;
+  }
+  // After a later plan the shard has accepted writes, and may have reused job numbers.
+  if (served_epoch != seal.recovery_epoch) {
+    return served_epoch < seal.recovery_epoch;
+  }
+  // Jobs start in the order of their numbers, so an absent job is either decided or not started.
+  const auto job = std::ranges::find(undecided_jobs, seal.job_number, &SealPosition::job_number);
+  return job == undecided_jobs.end() ? max_decided_job_number < seal.job_number : *job < seal;
+}
 
 bool RecoveryPlan::is_recovered(ShardId id) const {
   return std::ranges::count(recovered_ids, id) > 0;
@@ -226,6 +263,9 @@ std::string compute_report_digest(const SlotReport& report, const RecoveryPlan& 
   const SlotSet reassigned_slots = plan.get_reassigned_slots();
   const bool is_recovered = report.state != RecoveryState::kCurrent;
   SlotReport relevant{report.shard_id, report.recovery_epoch, report.state};
+  if (is_recovered) {
+    relevant.source_progress = report.source_progress;
+  }
   for (const auto& [range, assignment] : report.assignments) {
     const SlotSet slots =
         is_recovered ? SlotSet{{range}} : intersect_slots({{range}}, reassigned_slots);

@@ -14,6 +14,7 @@
 #include <vector>
 
 #include "placement/copy_origin.h"
+#include "placement/seal_position.h"
 #include "topology/cluster_map.h"
 #include "topology/recovery_state.h"
 #include "util/recovery_epoch.h"
@@ -27,8 +28,22 @@ struct SlotCopy {
   SlotEpoch epoch;
   CopyOrigin origin = CopyOrigin::kPrepared;
   ShardId peer_id;  // The other shard of its migration, or zero once that has ended.
+  // Only for kPrepared.
+  ShardId source_id;
+  SealPosition seal_position;
 
   bool is_valid() const { return origin <= CopyOrigin::kActivated; }
+};
+
+// How far a shard's log has advanced in its outgoing migrations.
+struct SourceProgress {
+  RecoveryEpoch served_epoch;  // The latest one in which the shard has committed any plan.
+  uint64_t max_decided_job_number = 0;
+  std::vector<SealPosition> undecided_jobs;  // With their current attempt and freeze count.
+
+  // Whether the log ends before the freeze at `seal`, so that the sealed copy has every write to
+  // its slots that the log has committed.
+  bool precedes_seal(const SealPosition& seal) const;
 };
 
 struct SlotReport {
@@ -38,6 +53,7 @@ struct SlotReport {
   // From the shard's log. The shard has activated the slots whose assignment names it.
   std::vector<AssignedRange> assignments;
   std::vector<SlotCopy> copies;
+  SourceProgress source_progress;
 
   bool is_valid() const { return state <= RecoveryState::kAwaitsSkippedShards; }
 };
@@ -76,8 +92,8 @@ struct RecoveryPlan {
 };
 
 // Selects for each slot the activated copy with the highest epoch. If there is none, or another
-// shard has retained the successor of a recovered shard's copy, selects the newest prepared or
-// retained one. A slot without a copy is served empty only if `accepts_data_loss`.
+// shard has retained or prepared a successor of a recovered shard's copy, selects the newest
+// prepared or retained one. A slot without a copy is served empty only if `accepts_data_loss`.
 RecoveryPlan plan_recovery(const ClusterMap& map, std::span<const SlotReport> reports,
                            bool accepts_data_loss);
 

@@ -4,13 +4,13 @@
 
 namespace slotkv {
 
-void ChunkWindow::append_chunk(ByteBuffer effects, std::optional<uint64_t> sealed_key_count) {
+void ChunkWindow::append_chunk(ByteBuffer effects, std::optional<ChunkSeal> seal) {
   digest_ = extend_chunk_digest(digest_, effects.get_view());
   unacknowledged_bytes_ += effects.size();
-  chunks_.push_back({.effects = std::move(effects)});
-  if (sealed_key_count) {
-    chunks_.back().seal = ChunkSeal{*sealed_key_count, digest_};
+  if (seal) {
+    seal->digest = digest_;
   }
+  chunks_.push_back({std::move(effects), std::move(seal)});
 }
 
 void ChunkWindow::acknowledge_chunks(uint64_t chunk_count) {

@@ -15,8 +15,8 @@ class ChunkWindow {
   size_t get_unacknowledged_bytes() const { return unacknowledged_bytes_; }
   bool is_empty() const { return chunks_.empty(); }
 
-  // `sealed_key_count` is present if the slots are frozen and `effects` completes their copy.
-  void append_chunk(ByteBuffer effects, std::optional<uint64_t> sealed_key_count);
+  // `seal` is present if the slots are frozen and `effects` completes their copy. Sets its digest.
+  void append_chunk(ByteBuffer effects, std::optional<ChunkSeal> seal);
   // Drops the chunks before `chunk_count`, which must not exceed get_sent_count.
   void acknowledge_chunks(uint64_t chunk_count);
   // Returns views of the chunks from the unacknowledged `first_sequence` on.

@@ -281,25 +281,28 @@ Status check_fingerprints_fit_handoff(const Keyspace& keyspace) {
   return {};
 }
 
-std::vector<ImportFingerprintPage> extract_import_fingerprints(Keyspace& keyspace,
-                                                               const SlotSet& slots) {
-  const auto records = find_records_with_prefix(keyspace, kPagePrefix);
-  if (records.empty()) {
-    return {};
-  }
-  const SlotSet owned_slots = list_owned_slots(keyspace);
+std::vector<ImportFingerprintPage> read_import_fingerprints(const Keyspace& keyspace,
+                                                            const SlotSet& slots) {
   std::vector<ImportFingerprintPage> pages;
-  std::vector<std::string> names;
-  for (const auto& [name, page] : records) {
+  for (const auto& [name, page] : find_records_with_prefix(keyspace, kPagePrefix)) {
     if (SlotSet job_slots = parse_page_slots(name); slots.overlaps(job_slots)) {
-      if (!owned_slots.overlaps(job_slots)) {
-        names.push_back(name);
-      }
       pages.push_back({std::move(job_slots), page});
     }
   }
-  for (const std::string& name : names) {
-    keyspace.delete_record(name);
+  return pages;
+}
+
+std::vector<ImportFingerprintPage> extract_import_fingerprints(Keyspace& keyspace,
+                                                               const SlotSet& slots) {
+  std::vector<ImportFingerprintPage> pages = read_import_fingerprints(keyspace, slots);
+  if (pages.empty()) {
+    return {};
+  }
+  const SlotSet owned_slots = list_owned_slots(keyspace);
+  for (const ImportFingerprintPage& page : pages) {
+    if (!owned_slots.overlaps(page.slots)) {
+      delete_records_with_prefix(keyspace, format_page_prefix(page.slots));
+    }
   }
   return pages;
 }

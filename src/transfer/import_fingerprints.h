@@ -30,6 +30,9 @@ bool compact_import_fingerprints(Keyspace& keyspace, size_t max_bytes);
 // Fails, without an error code, if the fingerprints may not fit in the record of a handoff.
 Status check_fingerprints_fit_handoff(const Keyspace& keyspace);
 
+// Returns the pages of the jobs that have imported any of `slots`.
+std::vector<ImportFingerprintPage> read_import_fingerprints(const Keyspace& keyspace,
+                                                            const SlotSet& slots);
 // The source's and the target's part of a handoff. The source keeps the fingerprints of jobs of
 // which it still owns a slot, so the states of `slots` must already be kAbsent.
 std::vector<ImportFingerprintPage> extract_import_fingerprints(Keyspace& keyspace,

@@ -6,6 +6,7 @@
 #include <string>
 
 #include "placement/copy_origin.h"
+#include "placement/seal_position.h"
 #include "placement/slot_group.h"
 #include "storage/keyspace.h"
 #include "topology/message_dependency.h"
@@ -117,6 +118,7 @@ struct OutgoingMigration {
   SlotRecords slot_records;        // Their only copy, from the handoff until the target activates.
   bool has_retained_keys = false;  // Handed off, with the keys in get_retained_id(number).
   SlotSet reserved_slots;          // Those of `slots` that only an import may start to serve.
+  uint64_t freeze_count = 0;
 
   bool can_roll_back() const { return state < SourceState::kDecided; }
   bool is_decided() const { return state == SourceState::kDecided; }
@@ -152,6 +154,9 @@ struct IncomingMigration {
   uint64_t chunk_count = 0;     // Staged in this attempt.
   uint64_t digest = 0;          // Of those chunks.
   SlotSet reserved_slots;       // On the source.
+  // From the seal, and valid only in kPrepared.
+  SealPosition seal_position;
+  SlotRecords slot_records;
 
   bool has_reservation() const { return state >= TargetState::kReceiving; }
   bool is_valid() const { return state <= TargetState::kPrepared; }
@@ -167,6 +172,9 @@ struct RetainedCopy {
   CopyOrigin origin = CopyOrigin::kHandedOff;
   SlotRecords slot_records;
   SlotSet reserved_slots;  // A plan that selects this copy makes them reserved again.
+  // Only for kPrepared.
+  ShardId source_id;
+  SealPosition seal_position;
 
   bool is_valid() const { return origin <= CopyOrigin::kActivated; }
 };

@@ -1,5 +1,6 @@
 #include "transfer/migration_source.h"
 
+#include "transfer/control_records.h"
 #include "transfer/discoverable_shards.h"
 #include "transfer/group_records.h"
 #include "transfer/import_fingerprints.h"
@@ -140,6 +141,10 @@ void MigrationSource::decide_job(const OutgoingMigration& job, MigrationOutcome 
     record.slot_records = std::move(slot_records);
     record.has_retained_keys = retains_keys;
   });
+  if (kRetainedSlotsFeature.is_enabled(context_.environment.format_version) &&
+      job.number.value > read_number_record(context_.keyspace, kMaxDecidedJobRecord)) {
+    context_.keyspace.set_record(kMaxDecidedJobRecord, std::to_string(job.number.value));
+  }
   replace_session(job);
 }
 
@@ -148,6 +153,14 @@ void MigrationSource::abandon_job(const OutgoingMigration& job, const std::strin
     decide_job(job, MigrationOutcome::kFailed, reason);
   }
   end_job(job);
+}
+
+void MigrationSource::restart_inherited_copies() {
+  context_.jobs.outgoing.visit_records([this](const OutgoingMigration& job) {
+    if (job.state == SourceState::kCopying) {
+      get_session(job);
+    }
+  });
 }
 
 MigrationSource::Session& MigrationSource::get_session(const OutgoingMigration& job) {

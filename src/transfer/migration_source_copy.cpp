@@ -3,6 +3,7 @@
 #include "storage/table/entry.h"
 #include "transfer/import_fingerprints.h"
 #include "transfer/migration_source.h"
+#include "transfer/slot_records.h"
 
 namespace slotkv {
 namespace {
@@ -55,6 +56,19 @@ class HandoffLimiter {
 size_t count_unpaced_bytes(const SlotCopier& copier) {
   const CopyPacer& pacer = copier.get_pacer();
   return pacer.exceeds_debt_limit() ? pacer.get_debt_bytes() : copier.get_backlog_bytes();
+}
+
+// Describes the freeze that follows in this batch. If the fingerprints exceed the limit of a
+// record, the seal has no position, and the handoff fails.
+ChunkSeal make_seal(const TransferContext& context, const OutgoingMigration& job,
+                    uint64_t key_count) {
+  ChunkSeal seal{.key_count = key_count};
+  if (check_fingerprints_fit_handoff(context.keyspace)) {
+    seal.position = {get_recovery_epoch(context.environment.primary_term), job.number.value,
+                     job.attempt, job.freeze_count + 1};
+    seal.slot_records = read_slot_records(context.keyspace, job.slots);
+  }
+  return seal;
 }
 
 }  // namespace
@@ -202,7 +216,9 @@ void MigrationSource::send_new_chunk(const OutgoingMigration& job, Session& sess
   if (session.window.is_empty()) {
     session.retry_timer.restart_timer(context_.environment.now, kMinTransferRetryInterval);
   }
-  session.window.append_chunk(std::move(effects), sealed_key_count);
+  session.window.append_chunk(
+      std::move(effects),
+      sealed_key_count ? std::optional(make_seal(context_, job, *sealed_key_count)) : std::nullopt);
   if (!sealed_key_count) {
     return send_data(job, session, session.window.get_sent_count() - 1);
   }
@@ -224,7 +240,11 @@ void MigrationSource::send_data(const OutgoingMigration& job, const Session& ses
 
 void MigrationSource::freeze_slots(const OutgoingMigration& job) {
   change_slot_states(job.slots, SlotState::kStable, SlotState::kMigrating);
-  set_state(job, SourceState::kFrozen);
+  context_.jobs.outgoing.modify_record(job, [&](OutgoingMigration& record) {
+    record.state = SourceState::kFrozen;
+    record.update_time = context_.environment.shard_time;
+    ++record.freeze_count;
+  });
   Session& session = get_session(job);
   const int factor = 1 << std::min(session.freeze_timeout_count, kMaxFreezeTimeoutDoublings);
   session.freeze_deadline = context_.environment.now + factor * context_.config.freeze_timeout;

@@ -6,6 +6,12 @@
 
 namespace slotkv {
 
+SlotRecords read_slot_records(const Keyspace& keyspace, const SlotSet& slots) {
+  return {.groups = read_slot_groups(keyspace, slots),
+          .fingerprint_pages = read_import_fingerprints(keyspace, slots),
+          .imports = read_slot_imports(keyspace, slots)};
+}
+
 SlotRecords extract_slot_records(TransferContext& context, const SlotSet& slots) {
   SlotRecords records{extract_slot_groups(context.keyspace, slots),
                       extract_import_fingerprints(context.keyspace, slots)};

@@ -1,5 +1,6 @@
 #include "transfer/slot_recovery.h"
 
+#include "transfer/control_records.h"
 #include "transfer/slot_records.h"
 #include "util/features.h"
 #include "util/log.h"
@@ -52,7 +53,15 @@ SlotReport SlotRecovery::make_report() const {
       append_assignment(report.assignments, slot, {status.epoch, status.owner});
     }
   }
+  SourceProgress& progress = report.source_progress;
+  progress.served_epoch = {std::max(read_number_record(context_.keyspace, kCompleteEpochRecord),
+                                    read_number_record(context_.keyspace, kPartialEpochRecord))};
+  progress.max_decided_job_number = read_number_record(context_.keyspace, kMaxDecidedJobRecord);
   for (const OutgoingMigration& job : context_.jobs.outgoing.get_records()) {
+    if (!job.is_decided()) {
+      progress.undecided_jobs.push_back(
+          {progress.served_epoch, job.number.value, job.attempt, job.freeze_count});
+    }
     if (job.has_retained_keys) {
       report.copies.push_back(
           {job.number.value, job.slots, job.epoch, CopyOrigin::kHandedOff, job.peer_shard_id});
@@ -60,12 +69,13 @@ SlotReport SlotRecovery::make_report() const {
   }
   for (const IncomingMigration& job : context_.jobs.incoming.get_records()) {
     if (job.state == TargetState::kPrepared) {
-      report.copies.push_back(
-          {job.number.value, job.slots, job.epoch, CopyOrigin::kPrepared, job.peer_shard_id});
+      report.copies.push_back({job.number.value, job.slots, job.epoch, CopyOrigin::kPrepared,
+                               job.peer_shard_id, job.peer_shard_id, job.seal_position});
     }
   }
   for (const RetainedCopy& copy : context_.jobs.retained_copies.get_records()) {
-    report.copies.push_back({copy.number.value, copy.slots, copy.epoch, copy.origin});
+    report.copies.push_back({copy.number.value, copy.slots, copy.epoch, copy.origin, ShardId{},
+                             copy.source_id, copy.seal_position});
   }
   return report;
 }

@@ -102,7 +102,14 @@ void TransferManager::begin_batch(const TransferEnvironment& environment) {
   }
 }
 
-void TransferManager::finish_client_batch() { components_->import_sessions.record_progress(); }
+void TransferManager::finish_client_batch() {
+  components_->import_sessions.record_progress();
+  const TransferContext& context = components_->context;
+  if (!context.jobs.outgoing.is_empty() && context.environment.primary_term != 0 &&
+      !context.environment.needs_recovery_plan && !context.keyspace.get_open_effects().empty()) {
+    components_->source.restart_inherited_copies();
+  }
+}
 
 void TransferManager::run_jobs() {
   TransferContext& context = components_->context;

@@ -33,8 +33,13 @@ struct MigrationOffer {
 
 // Marks the chunk after which the target holds the exact contents of the frozen slots.
 struct ChunkSeal {
+  static constexpr size_t kVersion3FieldCount = 2;
+
   uint64_t key_count = 0;
   uint64_t digest = 0;
+  // A slot plan needs these to serve the prepared copy. A handoff sends `slot_records` again.
+  SealPosition position;
+  SlotRecords slot_records;
 };
 
 struct MigrationChunk {

@@ -4,8 +4,7 @@ from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
-from harness import Shard, get_error_code, make_key, run_program, wait_until
-from harness.imports import KnownIssueError, mark_known_issue
+from harness import Shard, convert_to_dict, get_error_code, make_key, run_program, wait_until
 from harness.operations import assert_healthy, get_node_state, interrupt_operation, run_operation
 from harness.transfers import (
     ImportSource,
@@ -215,22 +214,54 @@ def test_plan_reports_a_copy_that_predates_a_migration_and_its_return(cluster):
     assert "keeps slots 0, and may lack writes" in run_recover(survivor, "--fenced").stdout
 
 
-@mark_known_issue("a plan cannot order a prepared copy and the log of its source")
 def test_prepared_copy_wins_over_a_log_that_predates_its_migration(cluster):
     source, target = cluster.shards
     key = write_keys(cluster)[0]
     survivor, source_quorum = stop_survivor(source)
     cluster.execute("SET", key, "refunded")
+    primary = source_quorum.wait_for_primary()
+    primary.execute("CLUSTER", "ADDGROUP", "tour", "SLOTSRANGE", 0, 0)
+    digest = convert_to_dict(primary.execute("IMPORT", "RECORDS", "0"))["digest"]
+    primary.execute("IMPORT", "SETRECORDS", "0", digest, 7, "claimed", "0", "loader")
+    expected_records = primary.execute("IMPORT", "RECORDS", "0")
     set_slot_migrating(source_quorum, target, 0)
     lose_two_disks(source, survivor)
 
-    output = run_recover(survivor, "--fenced").stdout
+    run_recover(survivor, "--fenced")
 
-    if cluster.execute("GET", key) == "sold":
-        assert "keeps slots 0, and may lack writes" in output
-        assert get_retained_bytes(target) > 0
-        raise KnownIssueError
     assert cluster.execute("GET", key) == "refunded"
+    owner = target.wait_for_primary()
+    assert "tour" in str(owner.execute("CLUSTER", "GETGROUPS"))
+    assert owner.execute("IMPORT", "RECORDS", "0") == expected_records
+    assert_healthy(cluster)
+
+
+@pytest.mark.parametrize("rollback", ["cancellation", "partial_plan"])
+def test_prepared_copy_loses_to_writes_after_a_rollback(cluster, rollback):
+    source, target = cluster.shards
+    key = write_keys(cluster)[0]
+    survivor, source_quorum = stop_survivor(source)
+    set_slot_migrating(source_quorum, target, 0)
+    for node in target.nodes:
+        node.kill()
+    if rollback == "cancellation":
+        survivor.start()
+        source_quorum.wait_for_primary().execute("CLUSTER", "CANCELSLOTMIGRATIONS")
+    else:
+        lose_two_disks(source, survivor)
+        run_recover(survivor, "--fenced", "--skip-other-shards", check=False)
+    source.wait_for_primary().execute("SET", key, "refunded")
+    survivor.wait_until_stored(b"refunded")
+    survivor.kill()
+    lose_two_disks(source, survivor)
+    for node in target.nodes:
+        node.start()
+
+    run_recover(survivor, "--fenced")
+
+    assert cluster.execute("GET", key) == "refunded"
+    assert get_retained_bytes(target) > 0
+    assert_healthy(cluster)
 
 
 @pytest.mark.parametrize("surviving_copy", ["retained", "prepared"])

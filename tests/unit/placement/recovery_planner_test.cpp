@@ -57,12 +57,71 @@ TEST_F(RecoveryPlannerTest, PrefersTheActivatedCopyWithTheHighestEpoch) {
   expect_decision(kTarget, SlotAction::kRaiseEpoch);
 }
 
-TEST_F(RecoveryPlannerTest, PrefersAnActivatedCopyToALaterPreparedOne) {
+TEST_F(RecoveryPlannerTest, PrefersAnActivatedCopyToAPreparedOneWithoutASealPosition) {
   source.state = RecoveryState::kAwaitsPlan;
   source.assignments = {{kFirstSlot, {{1}, kSource}}};
   target.copies = {prepared_copy};
 
   expect_decision(kSource, SlotAction::kRaiseEpoch);
+}
+
+// The target has prepared the second freeze of the third attempt of the recovered source's job 5.
+class SealedCopyTest : public RecoveryPlannerTest {
+ protected:
+  SealedCopyTest() {
+    source.state = RecoveryState::kAwaitsPlan;
+    source.assignments = {{kFirstSlot, {{1}, kSource}}};
+    source.source_progress = {.served_epoch = {1}, .max_decided_job_number = 4};
+    target.copies = {prepared_copy};
+    target.copies.front().source_id = kSource;
+    target.copies.front().seal_position = {{1}, 5, 3, 2};
+  }
+};
+
+TEST_F(SealedCopyTest, WinsOverALogThatEndsBeforeTheJob) {
+  expect_decision(kTarget, SlotAction::kActivateCopy);
+
+  source.source_progress = {.served_epoch = {0}, .max_decided_job_number = 9};
+  expect_decision(kTarget, SlotAction::kActivateCopy);
+}
+
+TEST_F(SealedCopyTest, WinsOverALogThatEndsBeforeTheFreeze) {
+  source.source_progress.max_decided_job_number = 6;
+  for (const SealPosition job : {SealPosition{{1}, 5, 3, 1}, SealPosition{{1}, 5, 2, 2}}) {
+    source.source_progress.undecided_jobs = {job};
+    expect_decision(kTarget, SlotAction::kActivateCopy);
+  }
+}
+
+TEST_F(SealedCopyTest, LosesToALogThatHasTheFreezeOrALaterAttempt) {
+  for (const SealPosition job : {SealPosition{{1}, 5, 3, 2}, SealPosition{{1}, 5, 4, 1}}) {
+    source.source_progress.undecided_jobs = {job};
+    expect_decision(kSource, SlotAction::kRaiseEpoch);
+  }
+}
+
+TEST_F(SealedCopyTest, LosesToALogThatHasRolledTheJobBack) {
+  source.source_progress.max_decided_job_number = 5;
+
+  expect_decision(kSource, SlotAction::kRaiseEpoch);
+}
+
+TEST_F(SealedCopyTest, LosesToASourceThatHasServedAfterAnEarlierRecovery) {
+  source.source_progress.served_epoch = {2};
+
+  expect_decision(kSource, SlotAction::kRaiseEpoch);
+}
+
+TEST_F(SealedCopyTest, LosesToALaterSealWithALowerEpoch) {
+  third.copies = target.copies;
+  third.copies.front().epoch = {3};
+  third.copies.front().seal_position.job_number = 4;
+  expect_decision(kTarget, SlotAction::kActivateCopy);
+
+  // An interrupted plan has made the source release the slot.
+  source.assignments = {{kFirstSlot, {{100}, kTarget}}};
+  source.copies = {{9, {{kFirstSlot}}, {1}, CopyOrigin::kActivated}};
+  expect_decision(kTarget, SlotAction::kActivateCopy);
 }
 
 TEST_F(RecoveryPlannerTest, PrefersALaterRetainedCopyToTheActivatedOneOfARecoveredShard) {

@@ -139,6 +139,46 @@ TEST_F(SourceRecoveryTest, NewAttemptDropsNoCopyThatAwaitsItsActivation) {
   EXPECT_EQ(count_target_keys("free"), kKeyCount);
 }
 
+TEST_F(SourceRecoveryTest, ProgressPrecedesASealOnlyUntilItsFreeze) {
+  const auto get_progress = [this] {
+    return source.get_transfers().get_recovery().make_report().source_progress;
+  };
+  const SourceProgress initial_progress = get_progress();
+  cluster.packet_filter = [](const Packet& packet) {
+    const TransferMessage message = packet.decode_message();
+    const auto* progress = std::get_if<MigrationProgress>(&message.body);
+    return progress == nullptr || progress->state != TargetState::kPrepared;
+  };
+  ASSERT_TRUE(cluster.run_until([&] { return is_target_prepared(); }));
+  const SealPosition seal =
+      target.get_transfers().get_recovery().make_report().copies.at(0).seal_position;
+
+  EXPECT_TRUE(initial_progress.precedes_seal(seal));
+  EXPECT_FALSE(get_progress().precedes_seal(seal));
+
+  // The freeze times out, and then the job fails and is erased.
+  cluster.packet_filter = [](const Packet&) { return false; };
+  ASSERT_TRUE(cluster.run_until([&] { return source.get_slot_state(0) == SlotState::kStable; }));
+  EXPECT_FALSE(get_progress().precedes_seal(seal));
+  cluster.run_for(21s);
+  ASSERT_FALSE(source.get_transfers().has_unfinished_jobs());
+  EXPECT_FALSE(get_progress().precedes_seal(seal));
+}
+
+TEST_F(SourceRecoveryTest, WriteOfANewPrimaryCommitsWithANewAttempt) {
+  const auto get_attempt = [this] {
+    const SlotReport report = source.get_transfers().get_recovery().make_report();
+    return report.source_progress.undecided_jobs.at(0).attempt;
+  };
+  const uint64_t previous_attempt = get_attempt();
+  source.fail_over();
+
+  source.set_string(make_key(0, "0"), "sold");
+  source.get_transfers().finish_client_batch();
+
+  EXPECT_GT(get_attempt(), previous_attempt);
+}
+
 TEST(SlotRecoveryTest, RaisesNoEpochOfASlotThatMigratesBetweenTheRounds) {
   TestCluster cluster{2};
   TestShard& owner = cluster.get_shard(0);
