@@ -8,6 +8,7 @@ import pytest
 
 from faults.conftest import LOG_SETTINGS
 from harness import Node, ReplyError, Shard, make_key, run_program, wait_until
+from harness.imports import KnownIssueError, mark_known_issue, run_import
 from harness.operations import assert_healthy, get_node_state, run_restart
 from harness.programs import get_program
 from harness.transfers import (
@@ -431,7 +432,7 @@ def test_shard_that_the_previous_release_has_recovered_opens(old_cluster, other_
     assert not get_node_state(survivor)["problems"]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="see docs/known-issues.md")
+@mark_known_issue("the records of 0.3.0 cannot rule out an earlier import")
 def test_first_import_needs_no_flag_after_a_migration_of_the_previous_release(
     old_cluster, start_reference
 ):
@@ -445,13 +446,8 @@ def test_first_import_needs_no_flag_after_a_migration_of_the_previous_release(
     reference = start_reference("valkey")
     reference.execute("SET", make_key(0), "value")
 
-    result = run_program(
-        "slotkv",
-        "import",
-        *("--from", f"127.0.0.1:{reference.port}", "--to", old_cluster.get_seed().address),
-        check=False,
-    )
+    result = run_import(old_cluster, f"127.0.0.1:{reference.port}", check=False)
 
-    if result.returncode != 0 and "an import by an earlier release" not in result.stderr:
-        pytest.fail(result.stderr)
-    assert result.returncode == 0
+    if "an import by an earlier release" in result.stderr:
+        raise KnownIssueError(result.stderr)
+    assert result.returncode == 0, result.stderr
