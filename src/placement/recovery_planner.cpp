@@ -28,7 +28,8 @@ struct UnservedCopy {
   CopyOrigin origin = CopyOrigin::kPrepared;
   ShardId holder;
   uint64_t number = 0;
-  ShardId preceding_source_id;  // The source of a prepared copy, if its log ends before the seal.
+  bool has_seal_position = false;
+  ShardId sealed_source_id;  // The copy's source, if its log has reached the seal.
 
   friend auto operator<=>(const UnservedCopy&, const UnservedCopy&) = default;
 };
@@ -62,7 +63,7 @@ void add_assignments(const SlotReport& report, std::span<SlotEvidence> evidence)
 }
 
 // Returns the slots of `copy` of which no shard has a later seal from the same source. Epochs do
-// not order such seals, because a job's epoch depends on all of its slots.
+// not order such seals, because all attempts of a job have one epoch.
 SlotSet find_unsuperseded_slots(const SlotCopy& copy, std::span<const SlotReport> reports) {
   SlotSet slots = copy.slots;
   if (copy.seal_position.job_number == 0) {
@@ -90,11 +91,18 @@ void add_copies(const SlotReport& report, std::span<const SlotReport> reports,
     const SlotReport* source = find_report(reports, copy.source_id);
     const bool is_source_behind =
         source != nullptr && source->source_progress.precedes_seal(copy.seal_position);
-    const UnservedCopy candidate{copy.epoch, copy.origin, report.shard_id, copy.number,
-                                 is_source_behind ? copy.source_id : ShardId{}};
-    for (const Slot index : find_unsuperseded_slots(copy, reports).list_slots()) {
+    const UnservedCopy candidate{copy.epoch,
+                                 copy.origin,
+                                 report.shard_id,
+                                 copy.number,
+                                 copy.seal_position.job_number != 0,
+                                 is_source_behind ? ShardId{} : copy.source_id};
+    const SlotSet unsuperseded_slots = find_unsuperseded_slots(copy, reports);
+    for (const Slot index : copy.slots.list_slots()) {
       SlotEvidence& slot = evidence[index.value];
-      slot.unserved = std::max(slot.unserved, candidate);
+      if (unsuperseded_slots.contains(index)) {
+        slot.unserved = std::max(slot.unserved, candidate);
+      }
       if (!is_migrating && copy.origin != CopyOrigin::kPrepared) {
         slot.released_epoch = std::max(slot.released_epoch, copy.epoch);
       }
@@ -168,9 +176,11 @@ std::optional<SlotDecision> decide_slot(const SlotEvidence& slot, SlotEpoch plan
     const bool has_loser = slot.recovered_owner_count > (activated.is_current ? 0 : 1);
     return has_loser ? std::optional(SlotDecision{.assignment = activation}) : std::nullopt;
   }
-  // A source whose log has reached the seal of a prepared copy may have resumed writes since.
+  // A source whose log has reached the seal of a prepared copy may have resumed writes since. Any
+  // other shard that has activated the slot after that seal has at least the epoch of the copy.
   const bool has_prepared_successor =
-      slot.unserved.preceding_source_id == activated.owner && slot.unserved.epoch > activated.epoch;
+      slot.unserved.origin == CopyOrigin::kPrepared && slot.unserved.has_seal_position &&
+      slot.unserved.sealed_source_id != activated.owner && slot.unserved.epoch > activated.epoch;
   if (activated.owner && activated.epoch >= slot.released_epoch && !has_prepared_successor) {
     return SlotDecision{
         .assignment = {plan_epoch, activated.owner},

@@ -28,7 +28,7 @@ struct SlotCopy {
   SlotEpoch epoch;
   CopyOrigin origin = CopyOrigin::kPrepared;
   ShardId peer_id;  // The other shard of its migration, or zero once that has ended.
-  // Only for kPrepared.
+  // Not for kActivated.
   ShardId source_id;
   SealPosition seal_position;
 

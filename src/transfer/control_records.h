@@ -34,4 +34,11 @@ inline uint64_t read_number_record(const Keyspace& keyspace, std::string_view na
              : static_cast<uint64_t>(parse_int64(record->second).value_or(0));
 }
 
+// Sets the record `name` to `value` if that exceeds its current value.
+inline void raise_number_record(Keyspace& keyspace, std::string_view name, uint64_t value) {
+  if (value > read_number_record(keyspace, name)) {
+    keyspace.set_record(name, std::to_string(value));
+  }
+}
+
 }  // namespace slotkv

@@ -120,6 +120,10 @@ struct OutgoingMigration {
   SlotSet reserved_slots;          // Those of `slots` that only an import may start to serve.
   uint64_t freeze_count = 0;
 
+  // Returns the position of the latest freeze of a job that has been handed off.
+  SealPosition get_seal_position() const {
+    return {get_recovery_epoch(attempt), number.value, attempt, freeze_count};
+  }
   bool can_roll_back() const { return state < SourceState::kDecided; }
   bool is_decided() const { return state == SourceState::kDecided; }
   bool is_frozen() const { return state >= SourceState::kFrozen && !is_decided(); }
@@ -172,7 +176,7 @@ struct RetainedCopy {
   CopyOrigin origin = CopyOrigin::kHandedOff;
   SlotRecords slot_records;
   SlotSet reserved_slots;  // A plan that selects this copy makes them reserved again.
-  // Only for kPrepared.
+  // Not for kActivated.
   ShardId source_id;
   SealPosition seal_position;
 

@@ -14,6 +14,10 @@ namespace slotkv {
 namespace {
 
 constexpr uint64_t kMaxAttemptCount = 16;
+// The value is the highest epoch of an outgoing migration that the shard has aborted. Its target
+// may still hold a prepared copy, so later jobs take higher epochs, by which a slot plan orders
+// copies.
+constexpr std::string_view kMaxAbortedEpochRecord = "transfer/max-aborted-epoch";
 
 std::string describe_timeout(const TransferContext& context, const OutgoingMigration& job) {
   if (!is_shard_discoverable(context.keyspace, job.peer_shard_id)) {
@@ -62,7 +66,7 @@ Status MigrationSource::check_not_reserved(const SlotSet& slots) const {
 }
 
 void MigrationSource::start_job(SlotSet slots, ShardId target, MigrationId request_id) {
-  SlotEpoch highest_epoch;
+  SlotEpoch highest_epoch{read_number_record(context_.keyspace, kMaxAbortedEpochRecord)};
   for (const Slot slot : slots.list_slots()) {
     const SlotStatus& status = context_.keyspace.get_slot_status(slot);
     SLOTKV_CHECK(status.state != SlotState::kAbsent);
@@ -141,9 +145,11 @@ void MigrationSource::decide_job(const OutgoingMigration& job, MigrationOutcome 
     record.slot_records = std::move(slot_records);
     record.has_retained_keys = retains_keys;
   });
-  if (kRetainedSlotsFeature.is_enabled(context_.environment.format_version) &&
-      job.number.value > read_number_record(context_.keyspace, kMaxDecidedJobRecord)) {
-    context_.keyspace.set_record(kMaxDecidedJobRecord, std::to_string(job.number.value));
+  if (kRetainedSlotsFeature.is_enabled(context_.environment.format_version)) {
+    raise_number_record(context_.keyspace, kMaxDecidedJobRecord, job.number.value);
+    if (outcome != MigrationOutcome::kSuccess) {
+      raise_number_record(context_.keyspace, kMaxAbortedEpochRecord, job.epoch.value);
+    }
   }
   replace_session(job);
 }
@@ -288,9 +294,9 @@ void MigrationSource::end_job(const OutgoingMigration& job, bool is_activation_c
   if (job.has_retained_keys && is_activation_confirmed) {
     context_.keyspace.drop_staging(get_retained_id(job.number));
   } else if (job.has_retained_keys) {
-    context_.jobs.retained_copies.store_record({job.number, job.id, job.slots, job.epoch,
-                                                CopyOrigin::kHandedOff, job.slot_records,
-                                                job.reserved_slots});
+    context_.jobs.retained_copies.store_record(
+        {job.number, job.id, job.slots, job.epoch, CopyOrigin::kHandedOff, job.slot_records,
+         job.reserved_slots, context_.environment.shard_id, job.get_seal_position()});
     log_warning("retaining the keys of slots {}: their target has confirmed no activation",
                 format_slot_set(job.slots));
   }

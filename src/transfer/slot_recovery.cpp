@@ -63,8 +63,8 @@ SlotReport SlotRecovery::make_report() const {
           {progress.served_epoch, job.number.value, job.attempt, job.freeze_count});
     }
     if (job.has_retained_keys) {
-      report.copies.push_back(
-          {job.number.value, job.slots, job.epoch, CopyOrigin::kHandedOff, job.peer_shard_id});
+      report.copies.push_back({job.number.value, job.slots, job.epoch, CopyOrigin::kHandedOff,
+                               job.peer_shard_id, report.shard_id, job.get_seal_position()});
     }
   }
   for (const IncomingMigration& job : context_.jobs.incoming.get_records()) {

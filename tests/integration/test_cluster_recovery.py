@@ -1,6 +1,7 @@
 """`slotkv cluster recover` restores all shards at once, and gives each slot one owner."""
 
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
 
 import pytest
 
@@ -13,6 +14,7 @@ from harness.transfers import (
     resume_handoffs,
     set_paused_slots,
     set_slot_migrating,
+    start_migration,
     wait_for_migrations,
 )
 
@@ -233,6 +235,103 @@ def test_prepared_copy_wins_over_a_log_that_predates_its_migration(cluster):
     owner = target.wait_for_primary()
     assert "tour" in str(owner.execute("CLUSTER", "GETGROUPS"))
     assert owner.execute("IMPORT", "RECORDS", "0") == expected_records
+    assert_healthy(cluster)
+
+
+def test_prepared_copy_wins_over_the_copy_of_an_earlier_owner(start_cluster):
+    cluster = start_cluster(3, host_count=0)
+    first, second, third = cluster.shards
+    key = write_keys(cluster)[0]
+    first_survivor, first_quorum = stop_survivor(first)
+    second_survivor, second_quorum = stop_survivor(second)
+    migrate_slots(first_quorum, second_quorum, [0])
+    cluster.execute("SET", key, "refunded")
+    set_slot_migrating(second_quorum, third, 0)
+    for node in first_quorum.nodes:
+        node.kill()
+    lose_two_disks(second, second_survivor)
+    lose_two_disks(first, first_survivor)
+
+    run_recover(first_survivor, "--fenced")
+
+    assert cluster.execute("GET", key) == "refunded"
+    assert_healthy(cluster)
+
+
+def test_handed_off_copy_wins_over_a_cancelled_migration_of_more_slots(start_cluster):
+    cluster = start_cluster(3, host_count=0)
+    source, first_target, second_target = cluster.shards
+    key = write_keys(cluster)[0]
+    # The round trip raises the epoch of slot 1, and thus that of the cancelled job.
+    migrate_slots(source, first_target, [1])
+    migrate_slots(first_target, source, [1])
+    set_paused_slots(source, "0")
+    start_migration(source, first_target, [0, 1])
+    jobs_command = ("CLUSTER", "GETSLOTMIGRATIONS")
+    primary = source.wait_for_primary()
+    wait_until(lambda: "paused" in str(primary.execute(*jobs_command)), "the handoff is paused")
+    first_target.wait_until_readable()
+    first_survivor, first_quorum = stop_survivor(first_target)
+    primary.execute("CLUSTER", "CANCELSLOTMIGRATIONS")
+    wait_for_migrations(source, first_quorum)
+    cluster.execute("SET", key, "refunded")
+    second_survivor, second_quorum = stop_survivor(second_target)
+    set_slot_migrating(source, second_quorum, 0)
+    hand_off_to_dead_target(source, second_quorum)
+    lose_two_disks(first_target, first_survivor)
+    lose_two_disks(second_target, second_survivor)
+
+    run_recover(primary, "--fenced")
+
+    assert cluster.execute("GET", key) == "refunded"
+    assert_healthy(cluster)
+
+
+@pytest.mark.parametrize(
+    "decision",
+    [
+        "handoff",
+        pytest.param(
+            "cancellation",
+            marks=pytest.mark.xfail(
+                strict=True,
+                raises=AssertionError,
+                reason="a logged abort counts as later than every seal of its job",
+            ),
+        ),
+    ],
+)
+def test_later_attempt_wins_over_an_uncommitted_decision(start_cluster, decision):
+    cluster = start_cluster(2, fault_injection=True, host_count=0)
+    source, target = cluster.shards
+    key = write_keys(cluster)[0]
+    set_slot_migrating(source, target, 0)
+    survivor, source_quorum = source.wait_for_primary(), Shard(source.get_replicas())
+    source.wait_until_readable()
+    # The target accepts no further attempt until the write has been committed.
+    for node in target.nodes:
+        node.pause()
+    cluster.network.isolate_nodes(survivor)
+    if decision == "handoff":
+        resume_handoffs(Shard([survivor]))
+    else:
+        with suppress(OSError), survivor.connect(timeout=1) as client:
+            client.try_execute("CLUSTER", "CANCELSLOTMIGRATIONS")
+    primary = source_quorum.wait_for_primary()
+    survivor.kill()
+    cluster.network.heal_links()
+    wait_until(lambda: primary.execute("SET", key, "refunded"), "the source accepts writes")
+    for node in target.nodes:
+        node.resume()
+    wait_until(
+        lambda: "paused" in str(primary.execute("CLUSTER", "GETSLOTMIGRATIONS")),
+        "the target has prepared the second attempt",
+    )
+    lose_two_disks(source, survivor)
+
+    run_recover(survivor, "--fenced")
+
+    assert cluster.execute("GET", key) == "refunded"
     assert_healthy(cluster)
 
 
