@@ -40,3 +40,10 @@ keeps its bound.
 |---|---|---|
 | 1202 with `forced-recovery` | A node lost contact with its shard for good | A simulated program of format 3 was a sole voter, and raised its shard to format 4, which it could not read. A leader now takes its own version from its configuration |
 | 2112 with `pubsub` | `CLUSTER RECOVER` waited for ever | The simulated operator declared a learner to be running, whose spare had restarted before it could join. It now omits such a learner, as the CLI does |
+
+## Two tests beside the recovery plan and a retiring shard
+
+- `test_recovered_shard_keeps_a_slot_that_its_target_never_took` killed its survivor before the migration. A plan now serves the target's newer prepared
+  copy in that case, on purpose. As `test_unheard_handoff_does_not_undo_a_recovery_plan` it runs both orders, names the expected owner of each, and keeps its assertions.
+- `test_retiring_shard_takes_no_slots_after_a_restart` expected its failed job to be the only listed one. The interrupted removal sometimes starts a job first, which
+  is listed as cancelled. The test now expects exactly one more job, which has failed.

@@ -174,14 +174,22 @@ def test_recover_counts_no_other_node_at_the_address_of_a_member(cluster):
     assert_healthy(cluster)
 
 
+@pytest.mark.parametrize("survivor_has_freeze", [True, False])
 @pytest.mark.parametrize("source_of_gossip", ["discarded node", "third shard"])
-def test_recovered_shard_keeps_a_slot_that_its_target_never_took(start_cluster, source_of_gossip):
+def test_unheard_handoff_does_not_undo_a_recovery_plan(
+    start_cluster, source_of_gossip, survivor_has_freeze
+):
+    """The source keeps the slot, unless its survivor precedes the target's prepared copy."""
     cluster = start_cluster(3, fault_injection=True, host_count=9)
     target, third, source = cluster.shards
     [new_node] = cluster.start_spare_nodes(1)
     primary, (replica, survivor) = source.wait_for_primary(), source.get_replicas()
-    survivor.kill()
+    if not survivor_has_freeze:
+        survivor.kill()
     set_slot_migrating(source, target, SLOT)
+    if survivor_has_freeze:
+        source.wait_until_replicated()
+        survivor.kill()
     informed_nodes = third.nodes if source_of_gossip == "third shard" else []
     cluster.network.isolate_nodes(primary, replica, *informed_nodes)
     commit_unheard_handoff(source, target)
@@ -194,7 +202,8 @@ def test_recovered_shard_keeps_a_slot_that_its_target_never_took(start_cluster, 
     wait_until(
         lambda: get_node_state(target.wait_for_primary())["importing_slot_count"] == 0, "abort"
     )
-    assert survivor.execute("SET", KEY, "sold") == "OK"
+    owner = survivor if survivor_has_freeze else target.wait_for_primary()
+    assert owner.execute("SET", KEY, "sold") == "OK"
 
     if informed_nodes:
         cluster.network.heal_links()

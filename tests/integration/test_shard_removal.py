@@ -151,10 +151,12 @@ def test_retiring_shard_takes_no_slots_after_a_restart(
     kept_shard, first_shard, second_shard = cluster.shards
     first_slots = first_shard.get_slots()
     interrupt_removal_and_restart(cluster, first_shard)
+    wait_for_migrations(kept_shard)
+    earlier_states = get_migration_states(kept_shard)  # Of the interrupted removal.
 
     start_migration(kept_shard, first_shard, [0])
     wait_for_migrations(kept_shard)
-    assert get_migration_states(kept_shard) == ["failed"]
+    assert get_migration_states(kept_shard) == ["failed", *earlier_states]
     run_operation(cluster, "remove-shard", second_shard.nodes[0].address)
 
     assert first_shard.get_slots() == first_slots
