@@ -188,7 +188,9 @@ def test_unheard_handoff_does_not_undo_a_recovery_plan(
         survivor.kill()
     set_slot_migrating(source, target, SLOT)
     if survivor_has_freeze:
-        source.wait_until_replicated()
+        with primary.connect() as client:  # The survivor has synced this write and the freeze.
+            client.execute("SET", make_key(SLOT - 1), "value")
+            assert client.execute("WAIT", 2, 0) == 2
         survivor.kill()
     informed_nodes = third.nodes if source_of_gossip == "third shard" else []
     cluster.network.isolate_nodes(primary, replica, *informed_nodes)

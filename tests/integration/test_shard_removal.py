@@ -153,6 +153,7 @@ def test_retiring_shard_takes_no_slots_after_a_restart(
     interrupt_removal_and_restart(cluster, first_shard)
     wait_for_migrations(kept_shard)
     earlier_states = get_migration_states(kept_shard)  # Of the interrupted removal.
+    assert set(earlier_states) <= {"cancelled", "failed"}
 
     start_migration(kept_shard, first_shard, [0])
     wait_for_migrations(kept_shard)

@@ -55,7 +55,9 @@ TEST_F(HandoffOrderTest, SourceReplicaClosesItsSubscriberIfItsLogComesAfterTheTi
   RecordingSubscriber subscriber(world, replica, "SUBSCRIBE orders");
   network.cut_link(primary, replica);
   publish_around_migration();
-  EXPECT_THAT(subscriber.take_texts(11s), IsEmpty());
+  EXPECT_THAT(subscriber.take_texts(9s), IsEmpty());
+  EXPECT_TRUE(subscriber.get_socket().is_open());
+  EXPECT_THAT(subscriber.take_texts(2s), IsEmpty());
   EXPECT_FALSE(subscriber.get_socket().is_open());
 }
 

@@ -97,10 +97,12 @@ TEST_F(RemovalOrderTest, OverdueMessageClosesTheSubscribersOfANode) {
   RecordingSubscriber subscriber(world, third_replica, "SUBSCRIBE orders");
   delay_first_message();
   publish_around_removal();
-  world.run_for(11s);
+  world.run_for(4s);
+  EXPECT_TRUE(subscriber.get_socket().is_open());
+  world.run_for(7s);
+  EXPECT_FALSE(subscriber.get_socket().is_open());
   release_first_message();
   EXPECT_THAT(subscriber.take_texts(2s), testing::IsEmpty());
-  EXPECT_FALSE(subscriber.get_socket().is_open());
 }
 
 TEST_F(RemovalOrderTest, RetiredShardRefusesMessages) {
