@@ -87,14 +87,12 @@ void DiskHealthMonitor::record_log_write(const Status& status, Duration duration
   }
 }
 
-void DiskHealthMonitor::collect_problems(std::vector<HealthProblem>& problems,
-                                         Duration flush_duration) const {
+void DiskHealthMonitor::collect_problems(std::vector<HealthProblem>& problems) const {
   using enum HealthProblemKind;
   const MonotonicTime now = clock_.get_time();
   if (has_failed_write_) {
     problems.push_back({kLogWrites, "log writes fail: " + log_error_});
-  } else if (const Duration wait = std::max(get_log_wait(), flush_duration);
-             wait >= stall_timeout_) {
+  } else if (const Duration wait = get_log_wait(); wait >= stall_timeout_) {
     problems.push_back({kLogWrites, format_text("a log write has stalled for {} ms", wait / 1ms)});
   } else if (now < recurring_log_fault_.expiry_time) {
     problems.push_back({kLogWrites, recurring_log_fault_.description});

@@ -42,8 +42,7 @@ class DiskHealthMonitor {
   bool has_failed_write() const { return has_failed_write_; }
   // The duration of the last or the present log write, less what its size explains.
   Duration get_sync_delay() const;
-  // `flush_duration` is that of DiskQueue::get_flush_duration.
-  void collect_problems(std::vector<HealthProblem>& problems, Duration flush_duration = {}) const;
+  void collect_problems(std::vector<HealthProblem>& problems) const;
 
   // For a leader.
 

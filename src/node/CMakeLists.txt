@@ -1,1 +1,1 @@
-slotkv_add_library(node slotkv_agent slotkv_clients slotkv_placement slotkv_scripting)
+slotkv_add_library(node slotkv_clients slotkv_placement slotkv_scripting)

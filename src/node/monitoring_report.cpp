@@ -9,20 +9,6 @@
 namespace slotkv {
 namespace {
 
-void add_agent_metrics(const AgentStatistics& agent, PrometheusText& text) {
-  text.add_gauge("agent_attached", "Whether the node is connected to its host's agent.",
-                 agent.is_attached ? 1 : 0);
-  text.add_gauge("agent_sharing", "Whether the node uses the agent's log and links.",
-                 agent.is_sharing ? 1 : 0);
-  text.add_counter("agent_shared_writes_total", "Log writes that became durable in the shared log.",
-                   agent.shared_write_count);
-  text.add_counter("agent_shared_messages_total", "Replication messages sent through the agent.",
-                   agent.shared_message_count);
-  text.add_counter("agent_held_messages_total",
-                   "Acknowledgements that the agent held until its sync.",
-                   agent.held_message_count);
-}
-
 void add_process_metrics(const NodeServices& node, PrometheusText& text) {
   const ProcessUsage usage = node.control.read_process_usage();
   text.begin_gauge("node_info", "The node's identity, in the labels.");
@@ -37,9 +23,6 @@ void add_process_metrics(const NodeServices& node, PrometheusText& text) {
   text.add_sample(R"(mode="user")", usage.user_cpu_time);
   text.add_sample(R"(mode="system")", usage.system_cpu_time);
   text.add_gauge("resident_memory_bytes", "Resident set size.", usage.resident_bytes);
-  if (!node.settings.agent_directory.empty()) {
-    add_agent_metrics(usage.agent, text);
-  }
 }
 
 void add_command_metrics(const NodeStatistics& statistics, PrometheusText& text) {

@@ -33,12 +33,6 @@ void Node::set_loop_delays(const LoopDelays& delays) {
 
 void Node::set_host_sharing(HostSharing sharing) { shared_->host_sharing = sharing; }
 
-void Node::set_segment_relay(SegmentRelay& relay) { replica_->get_links().set_relay(relay); }
-
-void Node::handle_relayed_segment(ClientId relay_connection_id, const Segment& segment) {
-  replica_->get_links().receive_segment(relay_connection_id, segment);
-}
-
 void Node::handle_peer_message(const Endpoint& sender, PeerChannel channel,
                                std::string_view message) {
   if (channel != PeerChannel::kGossip) {
@@ -75,8 +69,6 @@ void Node::send_replies() { replica_->send_replies(); }
 MonotonicTime Node::get_next_wakeup() const {
   return std::min(replica_->get_next_wakeup(), shared_->gossip.get_next_wakeup());
 }
-
-SleepReasons Node::get_sleep_reasons() const { return replica_->get_sleep_reasons(); }
 
 Duration Node::get_gossip_time(MonotonicTime now) const {
   return shared_->gossip.get_clock().get_time(now);

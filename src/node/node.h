@@ -3,9 +3,9 @@
 #include <memory>
 #include <string_view>
 
-#include "agent/agent_client.h"
 #include "config/node_settings.h"
 #include "node/node_io.h"
+#include "util/host_sharing.h"
 #include "wal/stored_state.h"
 
 namespace slotkv {
@@ -39,8 +39,6 @@ class Node {
 
   // Takes the events of the connections to the client port.
   ClientReceiver& get_client_receiver();
-  void set_segment_relay(SegmentRelay& relay);
-  void handle_relayed_segment(ClientId relay_connection_id, const Segment& segment);
 
   // `sender` is the peer endpoint that the sending node announces.
   void handle_peer_message(const Endpoint& sender, PeerChannel channel, std::string_view message);
@@ -60,7 +58,6 @@ class Node {
   // The latest time for the next iteration if no input arrives.
   MonotonicTime get_next_wakeup() const;
 
-  SleepReasons get_sleep_reasons() const;
   Duration get_gossip_time(MonotonicTime now) const;
 
   // Adopts the users and the cluster secret of `settings`, and closes the connections of the users

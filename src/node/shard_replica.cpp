@@ -176,14 +176,6 @@ MonotonicTime ShardReplica::get_next_wakeup() const {
                    shutdown_.get_next_wakeup(now, has_successor())});
 }
 
-SleepReasons ShardReplica::get_sleep_reasons() const {
-  const bool is_idle_primary = is_primary() && pipeline_.is_empty() &&
-                               log_.get_commit_index() == log_.get_last_position().index;
-  return {.is_primary = is_primary(),
-          .awaits_messages = !is_idle_primary || log_.is_measuring_delays(),
-          .awaits_write = log_.awaits_write_completion() || log_.is_measuring_delays()};
-}
-
 ClientTotals ShardReplica::get_client_totals() const {
   ClientTotals totals = clients_.get_totals();
   totals.waiting_client_count = wait_queue_.count_connections();

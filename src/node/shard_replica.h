@@ -1,6 +1,5 @@
 #pragma once
 
-#include "agent/agent_client.h"
 #include "clients/link_server.h"
 #include "node/background_jobs.h"
 #include "node/keyspace_state_machine.h"
@@ -21,7 +20,6 @@ class ShardReplica final : public ClientReceiver, private NodeControl {
 
   const NodeServices& get_services() const { return services_; }
   ReplicatedLog& get_log() { return log_; }
-  LinkServer& get_links() { return links_; }
   ShardManager& get_manager() { return manager_; }
   ReplicaShutdown& get_shutdown() { return shutdown_; }
 
@@ -52,7 +50,6 @@ class ShardReplica final : public ClientReceiver, private NodeControl {
   void run_batch();
   void send_replies();
   MonotonicTime get_next_wakeup() const;
-  SleepReasons get_sleep_reasons() const;
 
  private:
   std::vector<ClientSummary> list_clients() const override { return clients_.list_clients(); }

@@ -25,10 +25,6 @@ class DurableLogWriter {
   bool is_hard_state_durable() const { return durable_version_ == hard_state_version_; }
 
   LogIndex get_durable_index() const { return durable_index_; }
-  // The durable index once the write in progress completes, if that goes to the shared log.
-  std::optional<LogIndex> find_shared_write_index() const {
-    return inflight_ && disk_.is_write_shared() ? inflight_->last_index : std::nullopt;
-  }
   // Whether the next request waits only for the one in progress.
   bool has_queued_work() const {
     return activation_ || !is_hard_state_durable() ||

@@ -153,14 +153,6 @@ void RaftFollower::track_lag(const AppendRequest& request, bool knows_incarnatio
   lag_.record_applied_index(std::min(log_.get_commit().index, session_.match_index));
 }
 
-// The agent sends the acknowledgement of a shared write after its sync, which saves this node a
-// wake-up.
-std::optional<LogIndex> RaftFollower::find_index_for_held_reply() const {
-  const std::optional<LogIndex> index = log_.get_writer().find_shared_write_index();
-  const bool is_new = index && std::min(*index, session_.match_index) > session_.reported_index;
-  return is_new && session_.is_link_shared ? index : std::nullopt;
-}
-
 std::optional<NodeProfile> RaftFollower::take_due_profile() {
   if (clock_.get_time() < session_.next_profile_time) [[likely]] {
     return std::nullopt;
@@ -174,12 +166,7 @@ void RaftFollower::flush_output(bool is_serving) {
     return;
   }
   request_read_index(is_serving);
-  if (std::exchange(session_.is_link_shared, messenger_.is_link_shared(session_.leader)) &&
-      !session_.is_link_shared) [[unlikely]] {
-    session_.reported_index = {};  // An agent may have lost the last replies, or still hold them.
-  }
-  const std::optional<LogIndex> held_index = find_index_for_held_reply();
-  const LogIndex durable_index = held_index.value_or(log_.get_writer().get_durable_index());
+  const LogIndex durable_index = log_.get_writer().get_durable_index();
   const LogIndex match_index = std::min(session_.match_index, durable_index);
   const bool is_due = session_.needs_reply || match_index > session_.reported_index ||
                       entry_barriers_.needs_message();
@@ -211,8 +198,7 @@ void RaftFollower::flush_output(bool is_serving) {
       .clock_report = clock_report,
       .is_copier_backlogged = resources_.is_copier_backlogged,
       .profile = take_due_profile()};
-  held_index ? messenger_.send_after_write(session_.leader, reply)
-             : messenger_.send_message(session_.leader, reply);
+  messenger_.send_message(session_.leader, reply);
 }
 
 }  // namespace slotkv

@@ -82,7 +82,6 @@ class RaftFollower {
     std::optional<MonotonicTime> send_time;
     bool is_rejected = false;
     bool needs_reply = false;
-    bool is_link_shared = false;
     bool is_read_index_available = false;  // The leader has answered the recent requests for it.
     MonotonicTime read_index_request_time;
     MonotonicTime leadership_request_deadline = MonotonicTime::min();
@@ -92,7 +91,6 @@ class RaftFollower {
   void accept_entries(const AppendRequest& request, std::span<LogEntry> entries, bool is_serving);
   void track_lag(const AppendRequest& request, bool knows_incarnation);
   void complete_barriers();
-  std::optional<LogIndex> find_index_for_held_reply() const;
   void request_read_index(bool is_serving);
   std::optional<NodeProfile> take_due_profile();
 

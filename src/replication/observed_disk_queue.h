@@ -11,10 +11,9 @@ class ObservedDiskQueue final : public DiskQueue {
   ObservedDiskQueue(DiskQueue& disk, DiskHealthMonitor& monitor) : disk_(disk), monitor_(monitor) {}
 
   void submit_request(DiskRequest request) override;
-  bool is_write_shared() const override { return disk_.is_write_shared(); }
   void record_completion(const DiskCompletion& completion);
   void collect_problems(std::vector<HealthProblem>& problems) const {
-    monitor_.collect_problems(problems, disk_.get_flush_duration());
+    monitor_.collect_problems(problems);
   }
 
  private:

@@ -197,9 +197,9 @@ MonotonicTime Replicator::schedule_commit_notification() {
 }
 
 // Congestion lengthens the round trip, and must get fewer packets rather than more hedges. A
-// replicator with nothing in flight is not delayed, and an agent's link is paced by its ticks.
+// replicator with nothing in flight is not delayed, and a shared link is paced by the event loop.
 MonotonicTime Replicator::compute_paced_send_time() const {
-  return wait_start_time_ && !is_link_shared_
+  return wait_start_time_ && !messenger_.is_link_shared(peer_)
              ? last_send_time_ + detector_.get_smoothed_round_trip() / kMaxSmallMessagesPerRoundTrip
              : last_send_time_;
 }
@@ -222,10 +222,6 @@ MonotonicTime Replicator::compute_send_time() {
 }
 
 void Replicator::flush_output(bool should_campaign) {
-  if (std::exchange(is_link_shared_, messenger_.is_link_shared(peer_)) && !is_link_shared_)
-      [[unlikely]] {
-    needs_heartbeat_ = true;  // The member rejects it if an agent has lost the last requests.
-  }
   if (SnapshotSender* sender = find_snapshot_sender()) {
     advance_snapshot(*sender);
   }

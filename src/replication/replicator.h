@@ -123,7 +123,6 @@ class Replicator {
   MonotonicTime hedge_time_;
   std::optional<MonotonicTime> wait_start_time_;
   bool is_eager_ = true;
-  bool is_link_shared_ = false;
   bool needs_heartbeat_ = true;
   RetryBackoff snapshot_backoff_ = kSnapshotBackoff;
 };

@@ -53,10 +53,6 @@ std::string_view ShardMessenger::encode_message(const ShardPeer& recipient,
   return encoded_message_.get_view();
 }
 
-void ShardMessenger::send_after_write(const ShardPeer& recipient, const ReplicationBody& body) {
-  peers_.send_after_write(recipient.endpoint, encode_message(recipient, body));
-}
-
 void ShardMessenger::send_parts(const ShardPeer& recipient, const ReplicationBody& body) {
   message_parts_.front() = encode_message(recipient, body);
   const bool is_snapshot =

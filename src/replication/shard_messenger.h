@@ -39,8 +39,6 @@ class ShardMessenger {
 
   void send_message(const ShardPeer& recipient, const ReplicationBody& body,
                     std::string_view chunk_data = {});
-  // See PeerSender::send_after_write.
-  void send_after_write(const ShardPeer& recipient, const ReplicationBody& body);
   // Sends `body` followed by the entries in (`previous`, `last`].
   void send_entries(const ShardPeer& recipient, const ReplicationBody& body, LogIndex previous,
                     LogIndex last);

@@ -1,1 +1,1 @@
-slotkv_add_library(runtime slotkv_agent openssl_archives)
+slotkv_add_library(runtime slotkv_wal openssl_archives)

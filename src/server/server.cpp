@@ -27,11 +27,6 @@ Server::Server(NodeSettings settings, ServerResources resources, ServerControl& 
       clients_(poller_, std::move(resources.client_socket), std::move(resources.tls.clients),
                resources.max_client_count),
       peers_(poller_, std::move(resources.peer_socket), std::move(resources.peer_options)),
-      agent_connection_(
-          poller_, settings_.agent_directory,
-          {.peer_port = settings_.address.peer_port, .durability = settings_.durability}),
-      agent_(agent_connection_, disk_, peers_, settings_.address.get_peer_endpoint(),
-             generate_random_seed()),
       metrics_socket_(std::move(resources.metrics_socket)) {}
 
 Status Server::run_until_stopped() {
@@ -42,11 +37,10 @@ Status Server::run_until_stopped() {
   SLOTKV_RETURN_IF_ERROR(load_node());
   SLOTKV_RETURN_IF_ERROR(start_serving());
   request_time_slice(kEventLoopTimeSlice);
-  while (!loop_->is_finished()) {
+  while (!node_->is_shutdown_complete()) {
     wait_for_events();
-    loop_->run_iteration();
+    loop_.run_iteration();
   }
-  agent_connection_.set_loop_cores({});  // A restarted process inherits this thread's cores.
   log_info("stopped");
   return {};
 }
@@ -61,13 +55,10 @@ Status Server::load_node() {
   const auto prefault_handler = std::bind_front(&MemoryPrefaulter::request_prefault, &prefaulter_);
   // The second attempt follows a quarantine, and finds an empty directory.
   for (int attempt = 0; attempt < 2; ++attempt) {
-    node_.emplace(
-        settings_,
-        NodeIo{clients_, agent_.get_links(), agent_.get_log(), *this, prefault_handler, &control_},
-        read_clocks(), generate_random_seed());
+    node_.emplace(settings_, NodeIo{clients_, peers_, disk_, *this, prefault_handler, &control_},
+                  read_clocks(), generate_random_seed());
     const Result<LoadOutcome> outcome =
         directory_.load_contents(node_->get_loader(), [this](SharedPartitionId id) {
-          agent_.get_log().discard_partition(id);
           return recover_shared_partition(settings_.agent_directory, settings_.marker_directory,
                                           id);
         });
@@ -85,10 +76,10 @@ Status Server::load_node() {
 }
 
 Status Server::start_serving() {
-  loop_.emplace(*node_, agent_, static_cast<LoopHost&>(*this));
+  hosted_node_ = &loop_.add_node(*node_);
   block_termination_signals();
   SLOTKV_RETURN_IF_ERROR(disk_.start_threads(poller_));
-  watchdog_ = start_loop_watchdog(loop_->get_monitor(), [this] { peers_.send_busy_signals(); });
+  watchdog_ = start_loop_watchdog(loop_.get_monitor(), [this] { peers_.send_busy_signals(); });
   SLOTKV_RETURN_IF_ERROR(handle_termination_signals(poller_, settings_.pid_file));
   SLOTKV_RETURN_IF_ERROR(control_.attach_event_loop(poller_, *node_, peers_));
   SLOTKV_RETURN_IF_ERROR(peers_.start_listening());
@@ -101,19 +92,15 @@ Status Server::start_serving() {
 }
 
 void Server::wait_for_events() {
-  const PollPlan plan = loop_->plan_poll(std::min(
-      {peers_.get_next_wakeup(), clients_.get_next_wakeup(), agent_connection_.get_next_wakeup()}));
+  const PollPlan plan =
+      loop_.plan_poll(std::min(peers_.get_next_wakeup(), clients_.get_next_wakeup()));
   events_ = follow_plan(plan);
-  agent_connection_.handle_events(events_, plan.now, agent_);
 }
 
 std::span<const PollEvent> Server::follow_plan(const PollPlan& plan) {
   if (plan.client_time > plan.now) {
     const Duration timeout = prepare_poll(plan.now, std::min(plan.deadline, plan.client_time));
     const std::span<const PollEvent> events = poller_.wait_for_events(timeout, PollScope::kUrgent);
-    if (loop_->take_tick()) {
-      return poller_.wait_for_events({});
-    }
     if (timeout == Duration::zero() || !events.empty() || plan.deadline < plan.client_time) {
       return events;
     }
@@ -121,28 +108,27 @@ std::span<const PollEvent> Server::follow_plan(const PollPlan& plan) {
   return poller_.wait_for_events(prepare_poll(plan.client_time, plan.deadline));
 }
 
-ProcessUsage Server::read_process_usage() {
-  ProcessUsage usage = slotkv::read_process_usage();
-  usage.user_cpu_time += agent_.get_agent_user_time();
-  usage.system_cpu_time += agent_.get_agent_system_time();
-  usage.agent = agent_.get_statistics();
-  return usage;
+void Server::deliver_disk_completions() {
+  for (const DiskCompletion& completion : disk_.take_completions()) {
+    hosted_node_->handle_disk_completion(completion);
+  }
 }
 
 Duration Server::prepare_poll(MonotonicTime now, MonotonicTime deadline) {
   return deadline > now && disk_.prepare_to_block() ? deadline - now : Duration::zero();
 }
 
-void Server::deliver_client_events(Node& node, MonotonicTime now) {
-  clients_.handle_events(events_, now, node.get_client_receiver());
+void Server::deliver_client_events(MonotonicTime now) {
+  clients_.handle_events(events_, now, *hosted_node_);
   for (const PollEvent& event : events_) {
     if (event.token.source == EventSource::kSignal && event.token.id == kControlEventId) {
+      hosted_node_->modify_node();
       control_.handle_event();
     } else if (event.token.source == EventSource::kSignal) {
       log_info("received {}: stopping", get_termination_signal_name());
-      node.begin_shutdown();
+      hosted_node_->modify_node().begin_shutdown();
     } else if (event.token.source == EventSource::kMonitoring) {
-      monitoring_->publish_report(build_monitoring_report(node.get_services()));
+      monitoring_->publish_report(build_monitoring_report(node_->get_services()));
     }
   }
 }

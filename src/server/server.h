@@ -3,7 +3,7 @@
 #include <optional>
 
 #include "node/event_loop.h"
-#include "runtime/agent/agent_connection.h"
+#include "runtime/cpu_control.h"
 #include "runtime/disk_threads.h"
 #include "runtime/memory_prefaulter.h"
 #include "runtime/network/client_transport.h"
@@ -31,17 +31,16 @@ class Server final : private LoopHost, private ProcessMonitor {
   std::span<const PollEvent> follow_plan(const PollPlan& plan);
   Duration prepare_poll(MonotonicTime now, MonotonicTime deadline);
 
-  ProcessUsage read_process_usage() override;
+  ProcessUsage read_process_usage() override { return slotkv::read_process_usage(); }
   MonotonicTime read_time() override { return read_monotonic_clock(); }
   ClockReading read_clocks() override { return slotkv::read_clocks(); }
-  Duration read_loop_cpu_time() override { return agent_connection_.read_loop_cpu_time(); }
-  std::span<const DiskCompletion> take_disk_completions() override {
-    return disk_.take_completions();
+  Duration read_loop_cpu_time() override { return read_cpu_time(CLOCK_THREAD_CPUTIME_ID); }
+  void deliver_disk_completions() override;
+  void deliver_peer_events(MonotonicTime now) override {
+    peers_.handle_events(events_, now, *hosted_node_);
   }
-  void deliver_peer_events(PeerReceiver& receiver, MonotonicTime now) override {
-    peers_.handle_events(events_, now, receiver);
-  }
-  void deliver_client_events(Node& node, MonotonicTime now) override;
+  void deliver_client_events(MonotonicTime now) override;
+  void start_log_write() override {}
   void flush_peer_messages() override { peers_.flush_messages(); }
 
   NodeSettings settings_;  // As of the start. The node has the current ones.
@@ -53,11 +52,10 @@ class Server final : private LoopHost, private ProcessMonitor {
   DiskThreads disk_;
   ClientTransport clients_;
   PeerTransport peers_;
-  AgentConnection agent_connection_;
-  AgentClient agent_;
   MemoryPrefaulter prefaulter_;
   std::optional<Node> node_;
-  std::optional<EventLoop> loop_;
+  EventLoop loop_{*this, settings_};
+  HostedNode* hosted_node_ = nullptr;
   std::jthread watchdog_;
   FileDescriptor metrics_socket_;                   // Until `monitoring_` takes it.
   std::unique_ptr<MonitoringEndpoint> monitoring_;  // Null without metrics-port.

@@ -7,6 +7,7 @@
 
 #include "runtime/process.h"
 #include "runtime/socket/tcp_socket.h"
+#include "server/server_tls.h"
 #include "supervisor/forked_nodes.h"
 #include "supervisor/node_config.h"
 #include "util/log.h"
@@ -72,11 +73,16 @@ class HostLauncher {
     const NodeSettings& settings = nodes_.front().settings;
     StartedHost host{{directory_, settings.agent_directory},
                      settings,
-                     nullptr,
+                     true,
                      NodeSupervisor(is_managing_nodes())};
     ForkedNodes forked_nodes;
     SLOTKV_RETURN_IF_ERROR(forked_nodes.fork_nodes(select_nodes_to_start()));
-    SLOTKV_ASSIGN_OR_RETURN(host.service, open_service(settings));
+    std::error_code error;
+    std::filesystem::create_directories(settings.agent_directory, error);
+    host.directory = FileDescriptor(::open(settings.agent_directory.c_str(), O_PATH | O_CLOEXEC));
+    if (!host.directory) {
+      return make_system_error("cannot open " + settings.agent_directory);
+    }
     if (is_managing_nodes()) {
       SLOTKV_RETURN_IF_ERROR(prepare_nodes(has_predecessor(host.files)));
     }
@@ -160,28 +166,6 @@ class HostLauncher {
       }
     }
     return selected_nodes;
-  }
-
-  // Includes the nodes of other agents in the same directory.
-  bool is_node_port(int port) const {
-    return (port >= nodes_.front().files.port && port <= nodes_.back().files.port) ||
-           !is_absent(directory_ / std::to_string(port));
-  }
-
-  // The kernel could choose a port that is free only because its node has yet to start.
-  Result<std::unique_ptr<AgentService>> open_service(NodeSettings settings) const {
-    FileDescriptor reservation;
-    while (settings.agent_port == 0) {
-      SLOTKV_ASSIGN_OR_RETURN(SocketAddress address,
-                              resolve_numeric_endpoint({settings.bind_host}));
-      SLOTKV_ASSIGN_OR_RETURN(reservation, bind_socket(address));
-      ::getsockname(reservation.get(), address.get_pointer(), &address.size);
-      if (const uint16_t port = to_endpoint(address).port;
-          !is_node_port(port) && !is_node_port(port - kDefaultPeerPortOffset)) {
-        settings.agent_port = port;
-      }
-    }
-    return AgentService::open_service(settings, nodes_.size());
   }
 
   // Whether this process has restarted itself, or succeeds an agent whose nodes still run.

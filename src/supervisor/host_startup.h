@@ -1,6 +1,5 @@
 #pragma once
 
-#include "server/agent_service.h"
 #include "server/startup_settings.h"
 #include "supervisor/node_supervisor.h"
 
@@ -23,8 +22,8 @@ struct AgentOptions {
 
 struct StartedHost {
   LocalAgent files;
-  NodeSettings settings;                  // Those of the first node, which the agent uses too.
-  std::unique_ptr<AgentService> service;  // Null after resume_supervision.
+  NodeSettings settings;    // Those of the first node, which the agent uses too.
+  bool is_started = false;  // False after resume_supervision.
   NodeSupervisor supervisor;
   FileDescriptor directory;  // Without a service, lets ServerProcess::find_agent find this process.
 };

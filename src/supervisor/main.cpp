@@ -90,25 +90,13 @@ void reload_files(StartedHost& host) {
   for (const ServerProcess& process : host.supervisor.list_processes()) {
     process.send_signal(SIGHUP);
   }
-  if (!host.service) {
-    return;
-  }
-  if (host.service->get_tls_contexts().clients.is_enabled()) {
-    reload_certificates(host.settings, host.service->get_tls_contexts());
-  }
-  NodeSettings settings = host.settings;
-  const Status status = reload_credential_files(settings);
-  if (status) {
-    host.service->replace_secrets(settings);
-  }
-  log_credential_reload(status);
 }
 
 // Returns the signal that stops or restarts the agent. An agent without a service retries its
 // restart at each SIGALRM.
 signalfd_siginfo wait_for_final_signal(StartedHost& host, const FileDescriptor& signals) {
   while (true) {
-    ::alarm(host.service ? 0 : kRestartRetrySeconds);
+    ::alarm(host.is_started ? 0 : kRestartRetrySeconds);
     host.supervisor.run_until_readable(signals);
     const signalfd_siginfo signal_info = read_signal(signals);
     if (signal_info.ssi_signo == SIGTERM || signal_info.ssi_signo == SIGINT) {
@@ -134,7 +122,7 @@ Result<NextStep> supervise_host(StartedHost& host, const FileDescriptor& signals
   ::alarm(0);
   if (signal_info.ssi_signo == SIGUSR2 || signal_info.ssi_signo == SIGALRM) {
     log_info("restarting the agent while its nodes keep running");
-    return host.service ? NextStep::kRestartAgent : NextStep::kRetryRestart;
+    return host.is_started ? NextStep::kRestartAgent : NextStep::kRetryRestart;
   }
   const std::vector<ServerProcess> processes = host.supervisor.list_processes();
   if (static_cast<int>(signal_info.ssi_signo) == get_restart_notice_signal()) {
@@ -168,8 +156,6 @@ Result<NextStep> serve_host(const AgentOptions& options, const FileDescriptor& s
   }
   SLOTKV_RETURN_IF_ERROR(host);
   start_allocator_thread();
-  const std::jthread service_thread(
-      std::bind_front(&AgentService::run_until_stopped, host->service.get()));
   log_info("slotkv-agent {} is running: pid={} agent-dir={}", SLOTKV_VERSION, ::getpid(),
            host->settings.agent_directory);
   return supervise_host(*host, signals);

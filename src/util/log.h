@@ -16,6 +16,22 @@ using LogHandler = void (*)(LogLevel level, std::string_view message);
 // Call it before starting threads.
 void set_log_handler(LogHandler handler);
 
+// Attributes the calling thread's log lines to the node with the client port `port`, while it
+// exists.
+class LogScope {
+ public:
+  explicit LogScope(uint16_t port) : outer_port_(std::exchange(current_port, port)) {}
+  LogScope(const LogScope&) = delete;
+  ~LogScope() { current_port = outer_port_; }
+
+  // For the LogHandler. Zero if the line concerns the whole process.
+  static uint16_t get_current_port() { return current_port; }
+
+ private:
+  static inline thread_local constinit uint16_t current_port = 0;
+  uint16_t outer_port_;
+};
+
 // Passes `message` to the handler as one line, with control characters replaced.
 void write_log_line(LogLevel level, std::string_view message);
 

@@ -35,9 +35,6 @@ class PeerSender {
 
   // Whether replication messages to `peer` share packets with those of other nodes.
   virtual bool is_link_shared(const Endpoint& /*peer*/) const { return false; }
-  // Sends a replication message once the WriteLog in progress is durable, and never if it fails.
-  // Requires is_link_shared and DiskQueue::is_write_shared.
-  virtual void send_after_write(const Endpoint& /*recipient*/, std::string_view /*message*/) {}
 
   void send_message(const Endpoint& recipient, PeerChannel channel, std::string_view message) {
     send_parts(recipient, channel, {&message, 1});

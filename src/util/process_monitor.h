@@ -2,7 +2,6 @@
 
 #include <cstdint>
 
-#include "util/agent_statistics.h"
 #include "util/clock.h"
 
 namespace slotkv {
@@ -14,7 +13,6 @@ struct ProcessUsage {
   uint64_t heap_bytes = 0;   // Allocated with malloc and not yet freed. Zero without jemalloc.
   Duration user_cpu_time{};  // Of all threads.
   Duration system_cpu_time{};
-  AgentStatistics agent;
 };
 
 class ProcessMonitor {

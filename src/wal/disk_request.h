@@ -127,10 +127,6 @@ class DiskQueue {
   virtual ~DiskQueue() = default;
   // Never blocks and never calls back. Every request gets exactly one DiskCompletion.
   virtual void submit_request(DiskRequest request) = 0;
-  // Whether the WriteLog in progress goes to the shared log. See PeerSender::send_after_write.
-  virtual bool is_write_shared() const { return false; }
-  // The duration so far of the write that copies entries from the shared log to the node's own.
-  virtual Duration get_flush_duration() const { return {}; }
 };
 
 }  // namespace slotkv

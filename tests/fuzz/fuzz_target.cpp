@@ -7,7 +7,6 @@ std::vector<FuzzTarget> list_fuzz_targets() {
           get_peer_message_target(), get_cluster_message_target(),
           get_effects_target(),      get_data_file_target(),
           get_rdb_target(),          get_restore_target(),
-          get_agent_ring_target(),   get_agent_link_target(),
           get_shared_log_target(),   get_hyperloglog_target(),
           get_link_request_target(), get_link_reply_target(),
           get_link_segment_target()};

@@ -27,8 +27,6 @@ FuzzTarget get_data_file_target();
 FuzzTarget get_rdb_target();
 FuzzTarget get_restore_target();
 FuzzTarget get_hyperloglog_target();
-FuzzTarget get_agent_ring_target();
-FuzzTarget get_agent_link_target();
 FuzzTarget get_shared_log_target();
 FuzzTarget get_link_request_target();
 FuzzTarget get_link_reply_target();

@@ -15,16 +15,12 @@ constexpr size_t kMachinesPerShard = Cluster::kFounderCount + 1;
 
 Cluster::Cluster(const ClusterOptions& options)
     : world_(options.random_seed), shards_(options.shard_count) {
-  while (hosts_.size() < options.host_count) {
-    hosts_.emplace_back(world_, network_, hosts_, hosts_.size()).start_agent();
-  }
   for (size_t shard_index = 0; shard_index < options.shard_count; ++shard_index) {
     Shard& shard = shards_[shard_index];
     shard = {ShardId{shard_index + 1}, get_initial_slots(shard_index).last};
     for (size_t count = 0; count < kMachinesPerShard; ++count) {
-      Host* host = hosts_.empty() ? nullptr : &hosts_[(shard_index + count) % hosts_.size()];
       Machine& machine =
-          machines_.emplace_back(world_, network_, machines_.size(), options.settings, host);
+          machines_.emplace_back(world_, network_, machines_.size(), options.settings);
       shard.machines.push_back(&machine);
       if (count < kFounderCount) {
         machine.start_process();
@@ -39,9 +35,6 @@ Cluster::Cluster(const ClusterOptions& options)
     world_.report_violation("a new cluster does not serve after 10 s");
   }
 }
-
-// An agent that ends signals its machines.
-Cluster::~Cluster() { hosts_.clear(); }
 
 const Shard& Cluster::get_shard_of(const Machine& machine) const {
   return *std::ranges::find_if(shards_, [&](const Shard& shard) {

@@ -13,8 +13,6 @@ struct ClusterOptions {
   size_t shard_count = 1;
   uint64_t random_seed = 1;
   NodeSettings settings;
-  // Zero for no agents. With fewer than four, members of one shard have the same agent.
-  size_t host_count = 0;
 };
 
 struct Shard {
@@ -33,11 +31,9 @@ class Cluster {
   explicit Cluster(const ClusterOptions& options);
   Cluster(const Cluster&) = delete;
   Cluster& operator=(const Cluster&) = delete;
-  ~Cluster();
 
   World& get_world() { return world_; }
   Network& get_network() { return network_; }
-  std::deque<Host>& get_hosts() { return hosts_; }
   std::deque<Machine>& get_machines() { return machines_; }
   const std::vector<Shard>& get_shards() const { return shards_; }
   const Shard& get_shard_of(const Machine& machine) const;
@@ -70,7 +66,6 @@ class Cluster {
 
   World world_;
   Network network_{world_};
-  std::deque<Host> hosts_;
   std::deque<Machine> machines_;
   std::vector<Shard> shards_;
 };

@@ -35,17 +35,6 @@ std::span<const FaultInjector::Fault> FaultInjector::list_faults() {
       {kSlewClocks, &FaultInjector::slew_clocks},
       {kSlowBothClocks, &FaultInjector::slow_both_clocks},
       {kFreezeClocks, &FaultInjector::freeze_clocks},
-      {kKillAgent, &FaultInjector::kill_agent},
-      {kKillAgentAndNode, &FaultInjector::kill_agent_and_node},
-      {kPauseAgent, &FaultInjector::pause_agent},
-      {kChangeHostLoad, &FaultInjector::change_host_load},
-      {kCutAgentLinks, &FaultInjector::cut_agent_links},
-      {kCutHostPower, &FaultInjector::cut_host_power},
-      {kFailSharedLog, &FaultInjector::fail_shared_log},
-      {kStallSharedLog, &FaultInjector::stall_shared_log},
-      {kOldSharedLog, &FaultInjector::restore_old_shared_log},
-      {kEmptySharedLog, &FaultInjector::empty_shared_log},
-      {kCorruptSharedLog, &FaultInjector::corrupt_shared_log},
   });
   return kFaults;
 }
@@ -61,10 +50,6 @@ void FaultInjector::heal_cluster() {
   Network& network = cluster_.get_network();
   network.restore_all_links();
   network.get_conditions() = {};
-  for (Host& host : cluster_.get_hosts()) {
-    host.get_disk().get_faults() = {};
-    host.start_agent();
-  }
   for (Machine& machine : cluster_.get_machines()) {
     network.set_extra_delay(machine, {});
     machine.get_disk().get_faults() = {};

@@ -97,23 +97,6 @@ class FaultInjector final : public Actor {
   // Stops the process if it may lose data, and schedules its restart.
   bool stop_for_data_loss(Machine& machine);
 
-  void kill_agent(Machine& machine);
-  void kill_agent_and_node(Machine& machine);
-  void pause_agent(Machine& machine);
-  void change_host_load(Machine& machine);
-  void cut_agent_links(Machine& machine);
-  void cut_host_power(Machine& machine);
-  void fail_shared_log(Machine& machine);
-  void stall_shared_log(Machine& machine);
-  void restore_old_shared_log(Machine& machine);
-  void empty_shared_log(Machine& machine);
-  void corrupt_shared_log(Machine& machine);
-  void schedule_agent_restart(Host& host);
-  void schedule_shared_log_loss(Machine& machine,
-                                std::function<void(MemoryFileSystem&)> damage_disk);
-  // Stops the agent and the nodes that depend on its log, if all of those may lose data.
-  bool stop_for_shared_log_loss(Host& host);
-
   void step_wall_clock(Machine& machine);
   void skew_wall_clock(Machine& machine);
   void change_wall_clock(Machine& machine, Duration error);

@@ -17,7 +17,6 @@ struct FeatureSpec {
 constexpr auto kFeatures = std::to_array<FeatureSpec>({
     {kSingleFault, "single-fault", 0.25},
     {kForcedRecovery, "forced-recovery", 0.12},
-    {kAgent, "agent", 0.5},
     {kFlush, "flush", 0.05},
     {kAllCommands, "all-commands"},
     {kImport, "import", 0.7},
@@ -57,17 +56,6 @@ constexpr auto kFeatures = std::to_array<FeatureSpec>({
     {kSlowBothClocks, "slow-both-clocks", 0.1},
     {kSlewClocks, "slew-clocks", 0.15},
     {kFreezeClocks, "freeze-clocks", 0.1},
-    {kKillAgent, "kill-agent"},
-    {kKillAgentAndNode, "kill-agent-and-node"},
-    {kPauseAgent, "pause-agent"},
-    {kChangeHostLoad, "change-host-load"},
-    {kCutAgentLinks, "cut-agent-links"},
-    {kCutHostPower, "cut-host-power"},
-    {kFailSharedLog, "fail-shared-log"},
-    {kStallSharedLog, "stall-shared-log"},
-    {kOldSharedLog, "old-shared-log"},
-    {kEmptySharedLog, "empty-shared-log"},
-    {kCorruptSharedLog, "corrupt-shared-log"},
     {kProxy, "proxy"},
     {kQueue, "queue"},
 });
@@ -100,8 +88,6 @@ constexpr auto kUndrawnPairs = std::to_array<std::pair<Feature, Feature>>({
     {kReplaceNode, kRepair},
 });
 
-bool requires_agent(Feature feature) { return feature >= kKillAgent; }
-
 }  // namespace
 
 Status FeatureSelection::check_compatibility() const {
@@ -117,9 +103,6 @@ Status FeatureSelection::check_compatibility() const {
 FeatureSet::FeatureSet(const FeatureSelection& selection, Random& random) {
   for (const Feature feature : selection.required) {
     features_.set(static_cast<size_t>(feature));
-    if (requires_agent(feature)) {
-      features_.set(static_cast<size_t>(kAgent));
-    }
   }
   for (const FeatureSpec& spec : kFeatures) {
     if (random.draw_boolean(spec.probability) && selection.draws_others &&
@@ -140,9 +123,6 @@ std::string FeatureSet::format_names() const {
 }
 
 bool FeatureSet::is_compatible(Feature feature) const {
-  if (requires_agent(feature) && !contains(kAgent)) {
-    return false;
-  }
   const auto is_conflict = [&](const auto& conflict) {
     return (conflict.first == feature && contains(conflict.second)) ||
            (conflict.second == feature && contains(conflict.first));

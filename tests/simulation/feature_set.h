@@ -15,8 +15,6 @@ namespace slotkv::simulation {
 enum class Feature : uint8_t {
   // Injects one fault at a time, and checks liveness while it lasts.
   kSingleFault,
-  // Groups the machines into hosts, each with a ticking agent.
-  kAgent,
 
   // Activities.
   kAllCommands,
@@ -63,19 +61,6 @@ enum class Feature : uint8_t {
   kSlowBothClocks,
   kFreezeClocks,
   kForcedRecovery,
-
-  // Faults that require kAgent.
-  kKillAgent,
-  kKillAgentAndNode,
-  kPauseAgent,
-  kChangeHostLoad,
-  kCutAgentLinks,
-  kCutHostPower,
-  kFailSharedLog,
-  kStallSharedLog,
-  kOldSharedLog,
-  kEmptySharedLog,
-  kCorruptSharedLog,
 
   kCount,
 };

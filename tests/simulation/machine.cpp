@@ -10,11 +10,6 @@ constexpr Duration kMinIterationTime = 10us;
 constexpr Duration kMaxWakeupLatency = 200us;
 constexpr size_t kMaxIdleIterations = 2000;
 
-std::optional<SharedPartitionId> find_partition_name(const DiskRequest& request) {
-  const auto* write = std::get_if<WriteLog>(&request);
-  return write != nullptr ? write->shared_partition_id : std::nullopt;
-}
-
 bool stores_log(const DiskRequest& request) {
   const auto* write = std::get_if<WriteLog>(&request);
   return write != nullptr ? !write->entries.empty()
@@ -23,19 +18,13 @@ bool stores_log(const DiskRequest& request) {
 
 }  // namespace
 
-Machine::Machine(World& world, Network& network, size_t index, NodeSettings settings, Host* host)
+Machine::Machine(World& world, Network& network, size_t index, NodeSettings settings)
     : world_(world),
       network_(network),
-      host_(host),
       index_(index),
       settings_(std::move(settings)),
       disk_(world.get_random()()) {
   settings_.address = {format_text("machine{}", index), 7000, 17000};
-  if (host_ != nullptr) {
-    settings_.address.peer_port += index;  // An agent identifies its nodes by this port.
-    settings_.profile.host_id = host_->get_endpoint().host;
-    host_->add_machine(*this);
-  }
   network_.add_machine(*this);
 }
 
@@ -53,8 +42,7 @@ void Machine::start_process() {
   process_ = std::make_unique<Process>();
   if (const Status status = load_node(); !status) {
     log_info("cannot start: {}", status.get_error().message);
-    if (!disk_.get_faults().is_full && disk_.get_faults().error_probability == 0 &&
-        (host_ == nullptr || !host_->can_block_recovery())) {
+    if (!disk_.get_faults().is_full && disk_.get_faults().error_probability == 0) {
       world_.report_violation(format_text("{} cannot start on a working disk: {}", get_name(),
                                           status.get_error().message));
     }
@@ -67,7 +55,8 @@ void Machine::start_process() {
     has_stored_log_ = false;
     former_peer_port_.reset();
   }
-  process_->loop.emplace(*process_->node, *process_->agent, static_cast<LoopHost&>(*this));
+  process_->hosted_node =
+      &process_->loop.emplace(static_cast<LoopHost&>(*this), settings_).add_node(*process_->node);
   schedule_watchdog_sample(read_clocks().monotonic, settings_.replication.heartbeat_interval);
   schedule_iteration({});
 }
@@ -173,11 +162,12 @@ void Machine::post_client_input(ClientId id, std::function<void(ClientReceiver&)
   if (!is_running()) {
     return;
   }
-  process_->client_inputs.emplace_back([this, id, input = std::move(input)](Node& node) {
-    if (process_->sockets.contains(id)) {
-      input(node.get_client_receiver());
-    }
-  });
+  process_->client_inputs.emplace_back(
+      [this, id, input = std::move(input)](ClientReceiver& receiver) {
+        if (process_->sockets.contains(id)) {
+          input(receiver);
+        }
+      });
   wake_event_loop(std::max(process_->client_poll_time - world_.get_elapsed(), Duration{}));
 }
 
@@ -225,15 +215,11 @@ std::optional<FormatVersion> Machine::find_peer_version(const Endpoint& peer) co
 void Machine::submit_request(DiskRequest request) {
   const DiskLane lane = get_lane(request);
   std::deque<DiskRequest>& requests = process_->disk_lanes[static_cast<size_t>(lane)];
-  may_depend_on_shared_log_ |=
-      static_cast<bool>(find_partition_name(request).value_or(SharedPartitionId{}));
   requests.push_back(std::move(request));
   if (requests.size() == 1) {
     schedule_disk_request(lane);
   }
 }
-
-ProcessUsage Machine::read_process_usage() { return {.agent = process_->agent->get_statistics()}; }
 
 // By default an iteration takes no simulated time, but some of its steps are reported as slow.
 MonotonicTime Machine::read_time() {
@@ -242,24 +228,25 @@ MonotonicTime Machine::read_time() {
   return read_clocks().monotonic + process_->iteration_duration;
 }
 
-std::span<const DiskCompletion> Machine::take_disk_completions() {
-  process_->taken_completions = std::exchange(process_->completions, {});
-  return process_->taken_completions;
-}
-
-void Machine::deliver_peer_events(PeerReceiver& receiver, MonotonicTime /*now*/) {
-  for (const auto& input : std::exchange(process_->peer_inputs, {})) {
-    input(receiver);
+void Machine::deliver_disk_completions() {
+  for (const DiskCompletion& completion : std::exchange(process_->completions, {})) {
+    process_->hosted_node->handle_disk_completion(completion);
   }
 }
 
-void Machine::deliver_client_events(Node& node, MonotonicTime /*now*/) {
+void Machine::deliver_peer_events(MonotonicTime /*now*/) {
+  for (const auto& input : std::exchange(process_->peer_inputs, {})) {
+    input(*process_->hosted_node);
+  }
+}
+
+void Machine::deliver_client_events(MonotonicTime /*now*/) {
   for (const auto& input : std::exchange(process_->inputs, {})) {
-    input(node);
+    input(process_->hosted_node->modify_node());
   }
   if (world_.get_elapsed() >= process_->client_poll_time) {
     for (const auto& input : std::exchange(process_->client_inputs, {})) {
-      input(node);
+      input(*process_->hosted_node);
     }
   }
 }
@@ -272,25 +259,15 @@ Status Machine::load_node() {
                            .max_recycled_segment_count = 2,
                            .min_large_batch_bytes = 400};
   process_->directory.emplace(disk_, marker_store_, options, random());
-  AgentClient& agent = process_->agent.emplace(
-      static_cast<AgentSignals&>(*this), static_cast<DiskQueue&>(*this),
-      static_cast<PeerSender&>(*this), get_address().get_peer_endpoint(), random());
-  const auto read_partition = [&](SharedPartitionId id) -> Result<std::optional<SharedPartition>> {
-    agent.get_log().discard_partition(id);
-    SLOTKV_ASSIGN_OR_RETURN(std::optional<SharedPartition> partition, host_->recover_partition(id));
-    ++(partition ? agent_coverage_.recovered_partition_count
-                 : agent_coverage_.missing_partition_count);
-    return partition;
-  };
+  random();
   for (LoadOutcome outcome = LoadOutcome::kQuarantined; outcome != LoadOutcome::kLoaded;) {
-    process_->node.emplace(settings_, NodeIo{*this, agent.get_links(), agent.get_log(), *this},
-                           clock_.read_clocks(), random());
+    process_->node.emplace(settings_, NodeIo{*this, *this, *this, *this}, clock_.read_clocks(),
+                           random());
     const Result<LoadOutcome> result =
-        process_->directory->load_contents(process_->node->get_loader(), read_partition);
+        process_->directory->load_contents(process_->node->get_loader());
     SLOTKV_RETURN_IF_ERROR(result);
     outcome = *result;
   }
-  may_depend_on_shared_log_ = false;
   return {};
 }
 
@@ -304,9 +281,6 @@ void Machine::destroy_process() {
   }
   for (const auto& [id, socket] : process_->sockets) {
     socket->close_from_server();
-  }
-  if (process_->attachment) {
-    host_->close_connection(*this, process_->attachment);
   }
   process_.reset();
   disk_.get_faults().remaining_operation_count = UINT64_MAX;
@@ -347,15 +321,14 @@ void Machine::run_iteration() {
     return schedule_iteration({});
   }
   process_->iteration_duration = {};
-  update_attachment();
-  run_event_loop();
+  process_->loop->run_iteration();
   if (request_duration_ > Duration{}) {
     stall_event_loop(process_->iteration_duration, /*is_computing=*/true);
   }
   if (observer_) {
     observer_(*this);
   }
-  if (process_->loop->is_finished()) {
+  if (process_->node->is_shutdown_complete()) {
     return kill_process();
   }
 
@@ -371,31 +344,6 @@ void Machine::run_iteration() {
   if (!process_->client_inputs.empty()) {
     schedule_iteration(std::max(plan.client_time - plan.now, kMinIterationTime));
   }
-}
-
-void Machine::update_attachment() {
-  std::shared_ptr<TestAttachment>& attachment = process_->attachment;
-  if (attachment && !attachment->is_connected) {
-    process_->agent->detach();
-    attachment.reset();
-  } else if (!attachment && host_ != nullptr) {
-    attachment = host_->attach_node(*this);
-    if (attachment) {
-      process_->agent->attach(*attachment->host, attachment->memory, host_->get_endpoint());
-    }
-  }
-}
-
-void Machine::run_event_loop() {
-  if (world_.get_elapsed() < process_->client_poll_time && process_->loop->take_tick()) {
-    process_->client_poll_time = {};
-    ++agent_coverage_.tick_count;
-  }
-  const AgentStatistics before = process_->agent->get_statistics();
-  process_->loop->run_iteration();
-  const AgentStatistics after = process_->agent->get_statistics();
-  agent_coverage_ += {after.shared_write_count - before.shared_write_count,
-                      after.held_message_count - before.held_message_count};
 }
 
 void Machine::schedule_watchdog_sample(MonotonicTime previous_time, Duration delay) {
@@ -435,10 +383,6 @@ void Machine::schedule_disk_request(DiskLane lane) {
 void Machine::run_disk_request(DiskLane lane) {
   std::deque<DiskRequest>& requests = process_->disk_lanes[static_cast<size_t>(lane)];
   process_->completions.push_back(process_->directory->execute_request(requests.front()));
-  if (process_->completions.back().status &&
-      find_partition_name(requests.front()) == SharedPartitionId{}) {
-    may_depend_on_shared_log_ = false;
-  }
   has_stored_log_ |= process_->completions.back().status && stores_log(requests.front());
   wake_event_loop();
   requests.pop_front();

@@ -10,8 +10,6 @@
 #include "commands/server_context.h"
 #include "node/event_loop.h"
 #include "replication/replicated_log.h"
-#include "simulation/agent_coverage.h"
-#include "simulation/host.h"
 #include "simulation/machine_clock.h"
 #include "simulation/network.h"
 #include "simulation/socket_server.h"
@@ -27,19 +25,15 @@ class Machine final : public SocketServer,
                       PeerSender,
                       DiskQueue,
                       ProcessMonitor,
-                      LoopHost,
-                      AgentSignals {
+                      LoopHost {
  public:
-  // Without a `host`, the process has no agent.
-  Machine(World& world, Network& network, size_t index, NodeSettings settings,
-          Host* host = nullptr);
+  Machine(World& world, Network& network, size_t index, NodeSettings settings);
   ~Machine() override;
 
   size_t get_index() const { return index_; }
   const NodeAddress& get_address() const { return settings_.address; }
   NodeSettings& get_startup_settings() { return settings_; }
   const std::string& get_name() const override { return settings_.address.host; }
-  Host* find_host() const { return host_; }
   bool is_running() const { return process_ != nullptr; }
   bool has_power() const { return has_power_; }
   bool is_stalled() const {
@@ -54,11 +48,6 @@ class Machine final : public SocketServer,
   bool is_serving() const {
     return has_role(ServingRole::kPrimary) || has_role(ServingRole::kReplica);
   }
-
-  // The sums over all processes so far.
-  const AgentCoverage& get_agent_coverage() const { return agent_coverage_; }
-  // Whether the data directory may name a partition of the host's shared log.
-  bool may_depend_on_shared_log() const { return may_depend_on_shared_log_; }
 
   // Each does nothing if the machine is already in that state.
   void start_process();
@@ -124,15 +113,13 @@ class Machine final : public SocketServer,
  private:
   struct Process {
     std::optional<DataDirectory> directory;
-    std::shared_ptr<TestAttachment> attachment;
-    std::optional<AgentClient> agent;
     std::optional<Node> node;
     std::optional<EventLoop> loop;
+    HostedNode* hosted_node = nullptr;
     std::vector<std::function<void(Node&)>> inputs;
-    std::vector<std::function<void(Node&)>> client_inputs;
+    std::vector<std::function<void(ClientReceiver&)>> client_inputs;
     std::vector<std::function<void(PeerReceiver&)>> peer_inputs;
     std::vector<DiskCompletion> completions;
-    std::vector<DiskCompletion> taken_completions;
     std::array<std::deque<DiskRequest>, 2> disk_lanes;
     std::map<ClientId, std::shared_ptr<Socket>> sockets;
     std::map<Endpoint, FormatVersion> link_versions;
@@ -151,15 +138,14 @@ class Machine final : public SocketServer,
                   std::span<const std::string_view> parts) override;
   std::optional<FormatVersion> find_peer_version(const Endpoint& peer) const override;
   void submit_request(DiskRequest request) override;
-  ProcessUsage read_process_usage() override;
+  ProcessUsage read_process_usage() override { return {}; }
   MonotonicTime read_time() override;
   ClockReading read_clocks() override { return clock_.read_clocks(); }
-  std::span<const DiskCompletion> take_disk_completions() override;
-  void deliver_peer_events(PeerReceiver& receiver, MonotonicTime now) override;
-  void deliver_client_events(Node& node, MonotonicTime now) override;
+  void deliver_disk_completions() override;
+  void deliver_peer_events(MonotonicTime now) override;
+  void deliver_client_events(MonotonicTime now) override;
   void flush_peer_messages() override {}
-  void wake_agent() override { host_->wake_agent(); }
-  void set_loop_cores(const CoreSet& /*cores*/) override {}
+  void start_log_write() override {}
   Duration read_loop_cpu_time() override { return cpu_time_ += is_cpu_busy_ ? 1s : 0s; }
 
   Status load_node();
@@ -169,15 +155,12 @@ class Machine final : public SocketServer,
   void schedule_iteration(Duration delay);
   void wake_event_loop(Duration delay = {});
   void run_iteration();
-  void update_attachment();
-  void run_event_loop();
   void schedule_watchdog_sample(MonotonicTime previous_time, Duration delay);
   void schedule_disk_request(DiskLane lane);
   void run_disk_request(DiskLane lane);
 
   World& world_;
   Network& network_;
-  Host* host_;
   size_t index_;
   NodeSettings settings_;
   uint16_t highest_peer_port_ = 0;  // Of all calls of change_address.
@@ -196,8 +179,6 @@ class Machine final : public SocketServer,
   Duration request_duration_{};
   bool is_cpu_busy_ = false;
   Duration cpu_time_{};
-  bool may_depend_on_shared_log_ = false;
-  AgentCoverage agent_coverage_;
   Duration disk_resume_time_{};
   Duration extra_disk_latency_{};
   bool has_disk_outliers_ = true;

@@ -60,12 +60,6 @@ class SeedRunner {
         total_.longest_single_fault_outage / 1ms);
     fmt::print("automatic repairs: {}; delivered jobs: {}\n", total_.repair_count,
                total_.delivered_job_count);
-    fmt::print(
-        "agents: {} shared writes, {} held acknowledgements, {} ticks; partitions: {} recovered, "
-        "{} "
-        "missing\n",
-        total_.agent.shared_write_count, total_.agent.held_message_count, total_.agent.tick_count,
-        total_.agent.recovered_partition_count, total_.agent.missing_partition_count);
     fmt::print("seeds: {} passed, {} failed\n", passed_count_, failed_count_.load());
     return failed_count_ == 0;
   }

@@ -152,10 +152,7 @@ LinkId ProxyMachine::open_link(const Endpoint& endpoint) {
   const LinkId id{++last_id_};
   Machine& machine = cluster_.get_machine_at(
       resolved_names_.try_emplace(endpoint.host, endpoint.host).first->second);
-  const std::shared_ptr<Socket> socket =
-      endpoint.port == kRelayPort
-          ? Socket::connect_to(world_, machine.find_host()->get_relay_server())
-          : Socket::connect_to(world_, machine);
+  const std::shared_ptr<Socket> socket = Socket::connect_to(world_, machine);
   socket->set_byte_handler([this, id](std::string_view bytes) {
     post_link_input(id, [id, copy = std::string(bytes)](LinkReceiver& proxy) {
       copy.empty() ? proxy.handle_link_error(id, "closed") : proxy.handle_link_input(id, copy);

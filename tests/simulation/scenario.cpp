@@ -77,13 +77,6 @@ ClusterOptions draw_cluster_options(Random& random, const FeatureSet& features) 
   if (features.contains(Feature::kUpgrade)) {
     settings.replication.initial_format_version = kMinPeerFormatVersion;
   }
-  if (features.contains(Feature::kAgent)) {
-    // The loss of a host with two members of a shard is not a single fault.
-    const bool separates_members =
-        features.contains(Feature::kSingleFault) || random.draw_boolean(0.75);
-    options.host_count = separates_members ? Cluster::kFounderCount + 1 : 1 + random.draw_below(2);
-    settings.health.balance_delay = 300ms;
-  }
   return options;
 }
 
@@ -331,9 +324,6 @@ class Scenario {
     log_info("healing the cluster");
     stop_balancing();
     injector_->heal_cluster();
-    for (Host& host : cluster_.get_hosts()) {
-      host.set_load(random_.draw_boolean(0.2));  // Ticks make simulated time expensive.
-    }
     world_.run_for(kClientTimeout);
     Status status;
     const auto has_converged = [&] {
@@ -366,7 +356,6 @@ class Scenario {
   Coverage measure_coverage() const {
     Coverage coverage = measure_history_coverage(history_);
     for (const Machine& machine : cluster_.get_machines()) {
-      coverage.agent += machine.get_agent_coverage();
       coverage.repair_count +=
           machine.is_running() ? machine.get_services().statistics.repairs.completed_count : 0;
     }
@@ -429,7 +418,6 @@ Coverage& Coverage::operator+=(const Coverage& other) {
   repair_count += other.repair_count;
   forced_recovery_count += other.forced_recovery_count;
   upgraded_shard_count += other.upgraded_shard_count;
-  agent += other.agent;
   longest_single_fault_outage =
       std::max(longest_single_fault_outage, other.longest_single_fault_outage);
   return *this;

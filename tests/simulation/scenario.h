@@ -4,7 +4,6 @@
 #include <string>
 #include <vector>
 
-#include "simulation/agent_coverage.h"
 #include "simulation/feature_set.h"
 #include "util/clock.h"
 
@@ -28,7 +27,6 @@ struct Coverage {
   uint64_t forced_recovery_count = 0;
   uint64_t upgraded_shard_count = 0;
   Duration longest_single_fault_outage{};
-  AgentCoverage agent;
 
   Coverage& operator+=(const Coverage& other);
 };

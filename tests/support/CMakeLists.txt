@@ -1,1 +1,1 @@
-slotkv_add_library(support slotkv_agent slotkv_rdb slotkv_wal)
+slotkv_add_library(support slotkv_rdb slotkv_wal)

@@ -104,8 +104,8 @@ void execute_nodestate(ServerContext& context, ReplyWriter& reply) {
   write_field(reply, "import_budget_bytes", gauges.import_budget_bytes);
   write_field(reply, "secret_checksum", compute_secret_checksum(context));
   write_field(reply, "is_agent_missing",
-              !node.settings.agent_directory.empty() && !usage.agent.is_attached);
-  write_field(reply, "has_shared_log_failed", usage.agent.has_log_failed);
+              !node.settings.agent_directory.empty() && node.process != nullptr &&
+                  node.process->read_agent_run_id().empty());
   write_field(reply, "max_memory_bytes", node.settings.memory.max_memory_bytes);
   write_field(reply, "max_served_bytes", node.settings.memory.get_serving_bytes());
   write_field(reply, "served_bytes", node.keyspace.get_memory_usage().served_bytes);

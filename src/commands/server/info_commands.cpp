@@ -194,15 +194,6 @@ void add_cpu_section(const NodeServices& node, InfoText& info) {
   info.add_seconds("used_cpu_user", usage.user_cpu_time);
 }
 
-void add_agent_section(const NodeServices& node, InfoText& info) {
-  const AgentStatistics agent = node.control.read_process_usage().agent;
-  info.add_number("agent_attached", agent.is_attached ? 1 : 0);
-  info.add_number("agent_sharing", agent.is_sharing ? 1 : 0);
-  info.add_number("agent_shared_writes", agent.shared_write_count);
-  info.add_number("agent_shared_messages", agent.shared_message_count);
-  info.add_number("agent_held_messages", agent.held_message_count);
-}
-
 void add_commandstats_section(const NodeServices& node, InfoText& info) {
   for (size_t index = 0; index < node.statistics.commands.size(); ++index) {
     const CommandStatistics& counters = node.statistics.commands[index];
@@ -291,7 +282,6 @@ constexpr auto kSections = std::to_array<InfoSection>({
     {"Stats", add_stats_section},
     {"Replication", add_replication_section},
     {"CPU", add_cpu_section},
-    {"Agent", add_agent_section},
     {"Commandstats", add_commandstats_section, /*is_default=*/false},
     {"Errorstats", add_errorstats_section},
     {"Import", add_import_section},

@@ -8,7 +8,6 @@
 #include <string>
 #include <vector>
 
-#include "agent/agent_memory.h"
 #include "util/file_descriptor.h"
 #include "wal/disk_request.h"
 
@@ -19,7 +18,7 @@ struct AgentRequest {
   // bytes and one more. Otherwise it is the agent's encoded endpoint, with the descriptors of
   // AttachmentFile.
   SharedPartitionId recovered_partition_id;
-  uint32_t layout_version = kAgentLayoutVersion;
+  uint32_t layout_version = 0;
   uint16_t peer_port = 0;
   Durability durability = Durability::kFsync;
 };

@@ -47,7 +47,7 @@ class ImportSourceTest : public ShardTest {
 TEST(ImportRateTest, NodeThatWasPausedSleepsWhileTheHostRateDelaysACommand) {
   NodeSettings settings;
   settings.transfer.host_bytes_per_second = 256 * kKiB;
-  Cluster cluster({.settings = settings, .host_count = 4});
+  Cluster cluster({.settings = settings});
   World& world = cluster.get_world();
   Machine& machine = cluster.get_machines()[1];
   machine.pause_process(3s);

@@ -14,9 +14,6 @@ using testing::IsEmpty;
 class NullDiskQueue final : public DiskQueue {
  public:
   void submit_request(DiskRequest /*request*/) override {}
-  Duration get_flush_duration() const override { return flush_duration; }
-
-  Duration flush_duration{};
 };
 
 class ObservedDiskQueueTest : public ObserverFixture {
@@ -42,14 +39,6 @@ class ObservedDiskQueueTest : public ObserverFixture {
   DiskHealthMonitor monitor{clock, /*stall_timeout=*/1s, /*election_timeout=*/450ms};
   ObservedDiskQueue queue{disk, monitor};
 };
-
-TEST_F(ObservedDiskQueueTest, ReportsAStalledFlushOfSharedEntries) {
-  disk.flush_duration = 999ms;
-  EXPECT_THAT(list_problems(), IsEmpty());
-  disk.flush_duration = 1s;
-  EXPECT_THAT(list_problems(), ElementsAre(FieldsAre(HealthProblemKind::kLogWrites,
-                                                     "a log write has stalled for 1000 ms")));
-}
 
 TEST_F(ObservedDiskQueueTest, ReportsACheckpointWriteAfterThirtySeconds) {
   queue.submit_request(BeginCheckpoint{});

@@ -58,33 +58,5 @@ TEST(ScenarioTest, OperatorsRaceWithAutomaticRepairs) {
   }
 }
 
-TEST(ScenarioTest, AgentSeedsReplayExactlyAndShareTheirWork) {
-  const auto measure_coverage = [](Feature feature) {
-    const FeatureSelection selection{.required = {feature}, .draws_others = false};
-    AgentCoverage total;
-    // Under faults, the shared writes of one seed range from ten to thousands.
-    for (uint64_t seed = 1; seed <= 10; ++seed) {
-      const ScenarioResult result = run_scenario(seed, selection);
-      if (seed <= 2) {
-        EXPECT_EQ(run_scenario(seed, selection).trace_digest, result.trace_digest)
-            << "seed=" << seed;
-      }
-      total += result.coverage.agent;
-    }
-    return total;
-  };
-  const AgentCoverage without_faults = measure_coverage(Feature::kAgent);
-  AgentCoverage with_faults = measure_coverage(Feature::kCutHostPower);
-  EXPECT_GT(with_faults.recovered_partition_count, 0);
-  const AgentCoverage with_empty_logs = measure_coverage(Feature::kEmptySharedLog);
-  EXPECT_GT(with_empty_logs.missing_partition_count, 0);
-  with_faults += with_empty_logs;
-  for (const AgentCoverage& coverage : {without_faults, with_faults}) {
-    EXPECT_GT(coverage.shared_write_count, 3000);
-    EXPECT_GT(coverage.held_message_count, 1500);
-    EXPECT_GT(coverage.tick_count, 0);
-  }
-}
-
 }  // namespace
 }  // namespace slotkv::simulation

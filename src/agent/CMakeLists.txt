@@ -1,1 +1,0 @@
-slotkv_add_library(agent slotkv_wal)

@@ -1,0 +1,25 @@
+#pragma once
+
+#include "util/clock.h"
+
+namespace slotkv {
+
+// The inputs and outputs of an event loop: sockets and threads in the server, queues in the
+// simulator. Each deliver_* function passes what the preceding poll has found to the HostedNodes.
+class LoopHost {
+ public:
+  virtual ~LoopHost() = default;
+
+  virtual ClockReading read_clocks() = 0;
+  virtual Duration read_loop_cpu_time() = 0;
+  virtual void deliver_disk_completions() = 0;
+  virtual void deliver_peer_events(MonotonicTime now) = 0;
+  // Includes requests to stop and to report metrics.
+  virtual void deliver_client_events(MonotonicTime now) = 0;
+  // Must not deliver anything: a message to a node of the same loop waits for deliver_peer_events.
+  virtual void flush_peer_messages() = 0;
+  // Starts one group commit of the submitted log writes, unless there are none or one is running.
+  virtual void start_log_write() = 0;
+};
+
+}  // namespace slotkv
