@@ -85,6 +85,8 @@ class ProxyLoop final : private ProcessMonitor {
         proxy_(settings, {clients, links_, *this}, read_monotonic_clock(), generate_random_seed()) {
   }
 
+  ClientReceiver& get_client_receiver() { return proxy_; }
+
   void run_until_stopped() {
     while (!proxy_.is_shutdown_complete()) {
       run_iteration(wait_for_events());
@@ -131,7 +133,7 @@ class ProxyLoop final : private ProcessMonitor {
     const MonotonicTime now = read_monotonic_clock();
     proxy_.set_time(now);
     links_.handle_events(events, proxy_.get_link_receiver());
-    clients_.handle_events(events, now, proxy_);
+    clients_.handle_events(events, now);
     for (const PollEvent& event : events) {
       if (event.token.source == EventSource::kSignal) [[unlikely]] {
         log_info("received {}: stopping", get_termination_signal_name());
@@ -171,16 +173,17 @@ Status run_proxy_server(const ProxyOptions& options) {
       const SocketAddress address,
       resolve_numeric_endpoint({settings.bind_host, settings.address.client_port}));
   SLOTKV_ASSIGN_OR_RETURN(FileDescriptor socket, bind_socket(address));
-  ClientTransport clients(poller, std::move(socket), tls.clients, budget.max_client_count);
+  ClientTransport clients(poller, tls.clients, budget.max_client_count);
+  const auto loop = std::make_unique<ProxyLoop>(options.settings, poller, clients, tls.links);
   if (!options.unix_socket.empty()) {
     SLOTKV_ASSIGN_OR_RETURN(FileDescriptor unix_socket, bind_unix_socket(options.unix_socket));
-    SLOTKV_RETURN_IF_ERROR(clients.listen_on_unix_socket(std::move(unix_socket)));
+    SLOTKV_RETURN_IF_ERROR(
+        clients.add_listener(std::move(unix_socket), loop->get_client_receiver()));
   }
-  SLOTKV_RETURN_IF_ERROR(clients.start_listening());
+  SLOTKV_RETURN_IF_ERROR(clients.add_listener(std::move(socket), loop->get_client_receiver()));
   if (!settings.pid_file.empty()) {
     SLOTKV_RETURN_IF_ERROR(write_pid_file(settings.pid_file));
   }
-  const auto loop = std::make_unique<ProxyLoop>(options.settings, poller, clients, tls.links);
   const std::jthread reloader = start_certificate_reloader([&] {
     loop->request_user_reload();
     return reload_proxy_tls(options, tls);

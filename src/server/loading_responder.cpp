@@ -1,10 +1,13 @@
 #include "server/loading_responder.h"
 
+#include <fcntl.h>
+
 #include <algorithm>
 #include <utility>
 #include <vector>
 
 #include "runtime/interruptible_sleep.h"
+#include "runtime/process.h"
 #include "util/reason_codes.h"
 
 namespace slotkv {
@@ -25,13 +28,24 @@ constexpr RequestLimits kRequestLimits{.max_argument_count = 1024,
 
 }  // namespace
 
+Result<std::jthread> LoadingResponder::start_thread(const FileDescriptor& socket, TlsContext tls,
+                                                    size_t max_client_count) {
+  SLOTKV_ASSIGN_OR_RETURN(Poller poller, Poller::create());
+  auto responder =
+      std::make_shared<LoadingResponder>(std::move(poller), std::move(tls), max_client_count);
+  SLOTKV_RETURN_IF_ERROR(responder->clients_.add_listener(
+      FileDescriptor(::fcntl(socket.get(), F_DUPFD_CLOEXEC, 0)), *responder));
+  return start_thread_with_blocked_signals(
+      std::bind_front(&LoadingResponder::run_until_stopped, std::move(responder)));
+}
+
 void LoadingResponder::run_until_stopped(const std::stop_token& stop_token) {
   sleep_unless_stopped(stop_token, kStartDelay);
   MonotonicTime next_round_time;
   while (!stop_token.stop_requested()) {
     const std::span<const PollEvent> events = poller_.wait_for_events(kPollInterval);
     const MonotonicTime now = read_monotonic_clock();
-    clients_.handle_events(events, now, *this);
+    clients_.handle_events(events, now);
     if (now >= next_round_time) {
       next_round_time = now + std::min(kPausePerConnection * send_replies(), kMaxPause);
     }

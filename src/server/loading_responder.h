@@ -2,7 +2,7 @@
 
 #include <map>
 #include <set>
-#include <stop_token>
+#include <thread>
 
 #include "protocol/request_parser.h"
 #include "runtime/network/client_transport.h"
@@ -18,11 +18,13 @@ namespace slotkv {
 // So replies are sent in rounds, and the pause after a round grows with its number of connections.
 class LoadingResponder final : private ClientReceiver {
  public:
-  // `clients` is listening.
-  LoadingResponder(Poller& poller, ClientTransport& clients) : poller_(poller), clients_(clients) {}
+  // Listens on the bound `socket` until the returned thread is stopped. The clients that arrive
+  // later wait in its listen queue.
+  static Result<std::jthread> start_thread(const FileDescriptor& socket, TlsContext tls,
+                                           size_t max_client_count);
 
-  // No other thread may use the poller or the transport until this returns.
-  void run_until_stopped(const std::stop_token& stop_token);
+  LoadingResponder(Poller poller, TlsContext tls, size_t max_client_count)
+      : poller_(std::move(poller)), clients_(poller_, std::move(tls), max_client_count) {}
 
  private:
   struct Connection {
@@ -32,6 +34,7 @@ class LoadingResponder final : private ClientReceiver {
     bool has_input_ended = false;  // Or was invalid. The connection closes after its replies.
   };
 
+  void run_until_stopped(const std::stop_token& stop_token);
   void handle_client_connected(ClientId id, std::string /*remote_address*/) override {
     connections_.try_emplace(id);
   }
@@ -43,8 +46,8 @@ class LoadingResponder final : private ClientReceiver {
   int64_t send_replies();
   void close_connection(ClientId id);
 
-  Poller& poller_;
-  ClientTransport& clients_;
+  Poller poller_;
+  ClientTransport clients_;
   std::map<ClientId, Connection> connections_;
   std::set<ClientId> waiting_client_ids_;  // For the next round.
 };

@@ -24,9 +24,10 @@ Server::Server(NodeSettings settings, ServerResources resources, ServerControl& 
                   .read_clock = read_monotonic_clock},
                  generate_random_seed()),
       disk_(directory_),
-      clients_(poller_, std::move(resources.client_socket), std::move(resources.tls.clients),
-               resources.max_client_count),
+      clients_(poller_, resources.tls.clients, resources.max_client_count),
       peers_(poller_, std::move(resources.peer_socket), std::move(resources.peer_options)),
+      client_tls_(resources.tls.clients),
+      client_socket_(std::move(resources.client_socket)),
       metrics_socket_(std::move(resources.metrics_socket)) {}
 
 Status Server::run_until_stopped() {
@@ -46,10 +47,9 @@ Status Server::run_until_stopped() {
 }
 
 Status Server::load_node() {
-  SLOTKV_RETURN_IF_ERROR(clients_.start_listening());
-  const std::jthread responder_thread([this](const std::stop_token& stop_token) {
-    LoadingResponder(poller_, clients_).run_until_stopped(stop_token);
-  });
+  SLOTKV_ASSIGN_OR_RETURN(const std::jthread responder_thread,
+                          LoadingResponder::start_thread(client_socket_, client_tls_,
+                                                         clients_.get_max_connection_count()));
   const MonotonicTime start_time = read_monotonic_clock();
   prefaulter_.start_threads();
   const auto prefault_handler = std::bind_front(&MemoryPrefaulter::request_prefault, &prefaulter_);
@@ -77,6 +77,7 @@ Status Server::load_node() {
 
 Status Server::start_serving() {
   hosted_node_ = &loop_.add_node(*node_);
+  SLOTKV_RETURN_IF_ERROR(clients_.add_listener(std::move(client_socket_), *hosted_node_));
   block_termination_signals();
   SLOTKV_RETURN_IF_ERROR(disk_.start_threads(poller_));
   watchdog_ = start_loop_watchdog(loop_.get_monitor(), [this] { peers_.send_busy_signals(); });
@@ -119,7 +120,7 @@ Duration Server::prepare_poll(MonotonicTime now, MonotonicTime deadline) {
 }
 
 void Server::deliver_client_events(MonotonicTime now) {
-  clients_.handle_events(events_, now, *hosted_node_);
+  clients_.handle_events(events_, now);
   for (const PollEvent& event : events_) {
     if (event.token.source == EventSource::kSignal && event.token.id == kControlEventId) {
       hosted_node_->modify_node();

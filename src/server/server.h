@@ -57,6 +57,8 @@ class Server final : private LoopHost, private ProcessMonitor {
   EventLoop loop_{*this, settings_};
   HostedNode* hosted_node_ = nullptr;
   std::jthread watchdog_;
+  TlsContext client_tls_;
+  FileDescriptor client_socket_;
   FileDescriptor metrics_socket_;                   // Until `monitoring_` takes it.
   std::unique_ptr<MonitoringEndpoint> monitoring_;  // Null without metrics-port.
   std::span<const PollEvent> events_;               // Of the last poll.

@@ -18,31 +18,36 @@ constexpr Duration kLingerTime = 5s;
 
 }  // namespace
 
-ClientTransport::ClientTransport(Poller& poller, FileDescriptor socket, TlsContext tls,
-                                 size_t max_connection_count)
-    : poller_(poller),
-      listener_(poller, EventSource::kClientListener, std::move(socket)),
-      tls_(std::move(tls)),
-      max_connection_count_(max_connection_count) {}
+ClientTransport::ClientTransport(Poller& poller, TlsContext tls, size_t max_connection_count)
+    : poller_(poller), tls_(std::move(tls)), max_connection_count_(max_connection_count) {}
 
-Status ClientTransport::start_listening() {
-  enable_keepalive(listener_.get_socket(), kKeepaliveTime);
-  return listener_.start_listening();
+Status ClientTransport::add_listener(FileDescriptor socket, ClientReceiver& receiver) {
+  enable_keepalive(socket, kKeepaliveTime);
+  Listener listener(poller_, EventSource::kClientListener, std::move(socket), ++last_listener_id_);
+  SLOTKV_RETURN_IF_ERROR(listener.start_listening());
+  listeners_.emplace(last_listener_id_, ListenerEntry{std::move(listener), receiver});
+  return {};
 }
 
-Status ClientTransport::listen_on_unix_socket(FileDescriptor socket) {
-  return unix_listener_.emplace(poller_, EventSource::kClientListener, std::move(socket), /*id=*/1)
-      .start_listening();
+void ClientTransport::remove_receiver(const ClientReceiver& receiver) {
+  std::erase_if(listeners_, [&](const auto& entry) { return &entry.second.receiver == &receiver; });
+  std::vector<ClientId> open_ids;
+  for (const auto& [id, connection] : connections_) {
+    if (connection.receiver == &receiver && !connection.is_lingering) {
+      open_ids.push_back(id);
+    }
+  }
+  for (const ClientId id : open_ids) {
+    close_client(id);
+  }
 }
 
-void ClientTransport::handle_events(std::span<const PollEvent> events, MonotonicTime now,
-                                    ClientReceiver& receiver) {
+void ClientTransport::handle_events(std::span<const PollEvent> events, MonotonicTime now) {
   now_ = now;
   has_advanced_tls_handshake_ = false;
   in_place_input_bytes_ = 0;
-  listener_.run_timers(now);
-  if (unix_listener_) {
-    unix_listener_->run_timers(now);
+  for (auto& [id, entry] : listeners_) {
+    entry.listener.run_timers(now);
   }
   while (!linger_deadlines_.empty() && linger_deadlines_.front().time <= now) {
     close_oldest_lingering_connection();
@@ -51,20 +56,24 @@ void ClientTransport::handle_events(std::span<const PollEvent> events, Monotonic
       kMaxConnectionInputBytes, kMaxIterationInputBytes / std::max<size_t>(events.size(), 1));
   for (const PollEvent& event : events) {
     if (event.token.source == EventSource::kClient) {
-      handle_connection_event(event, max_input_bytes, receiver);
-    } else if (event.token.source == EventSource::kClientListener) {
-      Listener& listener = unix_listener_ && event.token.id != 0 ? *unix_listener_ : listener_;
-      listener.accept_connections(
-          now, [&](AcceptedSocket accepted) { add_connection(std::move(accepted), receiver); });
+      handle_connection_event(event, max_input_bytes);
+    } else if (event.token.source == EventSource::kClientListener &&
+               listeners_.contains(event.token.id)) {
+      ListenerEntry& entry = listeners_.at(event.token.id);
+      entry.listener.accept_connections(now, [&](AcceptedSocket accepted) {
+        add_connection(std::move(accepted), entry.receiver);
+      });
     }
   }
 }
 
 MonotonicTime ClientTransport::get_next_wakeup() const {
-  return std::min(
-      {listener_.get_next_wakeup(),
-       unix_listener_ ? unix_listener_->get_next_wakeup() : MonotonicTime::max(),
-       linger_deadlines_.empty() ? MonotonicTime::max() : linger_deadlines_.front().time});
+  MonotonicTime wakeup =
+      linger_deadlines_.empty() ? MonotonicTime::max() : linger_deadlines_.front().time;
+  for (const auto& [id, entry] : listeners_) {
+    wakeup = std::min(wakeup, entry.listener.get_next_wakeup());
+  }
+  return wakeup;
 }
 
 size_t ClientTransport::send_to_client(ClientId id, std::string_view bytes) {
@@ -139,7 +148,7 @@ void ClientTransport::add_connection(AcceptedSocket accepted, ClientReceiver& re
                           max_connection_count_));
   }
   const ClientId id = {++last_id_.value};
-  Connection connection{.stream = std::move(stream)};
+  Connection connection{.stream = std::move(stream), .receiver = &receiver};
   const Status status = poller_.add_descriptor(
       connection.stream.get_socket(), {EventSource::kClient, id.value}, connection.interest);
   if (!status) {
@@ -150,22 +159,23 @@ void ClientTransport::add_connection(AcceptedSocket accepted, ClientReceiver& re
       id, is_unix ? "unix:0" : format_endpoint(to_endpoint(accepted.remote_address)));
 }
 
-// Each call into `receiver` may close connections, so no reference is kept across one.
-void ClientTransport::handle_connection_event(const PollEvent& event, size_t max_input_bytes,
-                                              ClientReceiver& receiver) {
+// Each call into a receiver may close connections, so no reference is kept across one.
+void ClientTransport::handle_connection_event(const PollEvent& event, size_t max_input_bytes) {
   const ClientId id = {event.token.id};
   auto entry = connections_.find(id);
   if (event.is_writable() && !event.is_broken() && is_open(id)) {
     set_interest_flag(id, entry->second, EPOLLOUT, false);
-    receiver.handle_client_writable(id);
+    entry->second.receiver->handle_client_writable(id);
     entry = connections_.find(id);
   }
   if (entry == connections_.end()) {
     return;
   }
   if (entry->second.is_lingering) {
-    discard_input(id, entry->second);
-  } else if (event.is_broken()) {
+    return discard_input(id, entry->second);
+  }
+  ClientReceiver& receiver = *entry->second.receiver;
+  if (event.is_broken()) {
     entry->second.has_failed = true;
     receiver.handle_client_error(id);
   } else if (event.is_readable() && (entry->second.interest & EPOLLIN) != 0) {

@@ -2,7 +2,7 @@
 
 #include <boost/unordered/unordered_flat_map.hpp>
 #include <deque>
-#include <optional>
+#include <map>
 
 #include "runtime/network/listener.h"
 #include "runtime/socket/socket_stream.h"
@@ -10,21 +10,21 @@
 
 namespace slotkv {
 
-// The client connections of a node. It holds no buffers: a request costs one recv and one send, and
+// The client connections of all nodes of a process, which share its descriptors and its budget for
+// one iteration's input. It holds no buffers: a request costs one recv and one send, and
 // the interest of a connection changes only under backpressure.
 class ClientTransport final : public ClientIo {
  public:
-  // `socket` is bound. `max_connection_count` is the share of the descriptors that clients may use.
-  ClientTransport(Poller& poller, FileDescriptor socket, TlsContext tls,
-                  size_t max_connection_count);
+  // `max_connection_count` is the share of the descriptors that clients may use.
+  ClientTransport(Poller& poller, TlsContext tls, size_t max_connection_count);
 
-  Status start_listening();
-  // Also accepts clients on the bound Unix domain `socket`, without TLS.
-  Status listen_on_unix_socket(FileDescriptor socket);
+  // Accepts clients for `receiver` on the bound `socket`. A Unix domain socket has no TLS.
+  Status add_listener(FileDescriptor socket, ClientReceiver& receiver);
+  // Closes the listeners and the connections of `receiver`, without calling it.
+  void remove_receiver(const ClientReceiver& receiver);
 
-  // Passes the input of the client events among `events` to `receiver`.
-  void handle_events(std::span<const PollEvent> events, MonotonicTime now,
-                     ClientReceiver& receiver);
+  // Passes the input of the client events among `events` to their receivers.
+  void handle_events(std::span<const PollEvent> events, MonotonicTime now);
   MonotonicTime get_next_wakeup() const;
 
   size_t send_to_client(ClientId id, std::string_view bytes) override;
@@ -37,6 +37,7 @@ class ClientTransport final : public ClientIo {
  private:
   struct Connection {
     SocketStream stream;
+    ClientReceiver* receiver = nullptr;
     uint32_t interest = EPOLLIN | EPOLLRDHUP;  // EPOLLRDHUP until it has been reported.
     bool has_input_ended = false;
     bool has_failed = false;
@@ -44,6 +45,10 @@ class ClientTransport final : public ClientIo {
     // Closed by the node. Its input is discarded for a while, because closing a socket with unread
     // input resets it, and a client that is still sending would never read the final error reply.
     bool is_lingering = false;
+  };
+  struct ListenerEntry {
+    Listener listener;
+    ClientReceiver& receiver;
   };
   struct LingerDeadline {
     MonotonicTime time;
@@ -54,8 +59,7 @@ class ClientTransport final : public ClientIo {
   bool is_open(ClientId id) const;
   void add_connection(AcceptedSocket accepted, ClientReceiver& receiver);
   void close_oldest_lingering_connection();
-  void handle_connection_event(const PollEvent& event, size_t max_input_bytes,
-                               ClientReceiver& receiver);
+  void handle_connection_event(const PollEvent& event, size_t max_input_bytes);
   void receive_input(ClientId id, Connection& connection, size_t max_bytes,
                      ClientReceiver& receiver);
   // Returns whether it has received a part of a large request, possibly more than `share_bytes`.
@@ -65,8 +69,8 @@ class ClientTransport final : public ClientIo {
   void set_interest_flag(ClientId id, Connection& connection, uint32_t flag, bool is_set);
 
   Poller& poller_;
-  Listener listener_;
-  std::optional<Listener> unix_listener_;
+  std::map<uint64_t, ListenerEntry> listeners_;
+  uint64_t last_listener_id_ = 0;
   TlsContext tls_;
   size_t max_connection_count_;
   boost::unordered_flat_map<ClientId, Connection> connections_;

@@ -12,14 +12,10 @@ const std::string kLoadingReply = "-CLUSTERDOWN The node is loading its data (re
 class LoadingResponderTest : public testing::Test {
  protected:
   void SetUp() override {
-    FileDescriptor socket = *bind_socket(*resolve_numeric_endpoint({"127.0.0.1", 0}));
+    const FileDescriptor socket = *bind_socket(*resolve_numeric_endpoint({"127.0.0.1", 0}));
     SocketAddress address;
     ASSERT_EQ(::getsockname(socket.get(), address.get_pointer(), &address.size), 0);
-    transport.emplace(poller, std::move(socket), TlsContext(), /*max_connection_count=*/4);
-    ASSERT_TRUE(transport->start_listening());
-    thread = std::jthread([this](const std::stop_token& stop_token) {
-      LoadingResponder(poller, *transport).run_until_stopped(stop_token);
-    });
+    thread = *LoadingResponder::start_thread(socket, TlsContext(), /*max_client_count=*/4);
     ASSERT_EQ(::connect(client.get(), address.get_pointer(), address.size), 0);
   }
 
@@ -33,8 +29,6 @@ class LoadingResponderTest : public testing::Test {
     return bytes;
   }
 
-  Poller poller = *Poller::create();
-  std::optional<ClientTransport> transport;
   FileDescriptor client{::socket(AF_INET, SOCK_STREAM, 0)};
   std::jthread thread;
 };
