@@ -41,6 +41,8 @@ WARMUP_SECONDS = 2
 MARGIN_SECONDS = 0.1
 KERNEL_THREAD_LIST = Path("/proc/2/task/2/children")
 PROXY_FLAGS = {"direct": [], "node": ["--use-agents=no"], "host": ["--use-agents=yes"]}
+# The customer imports 333 MB per shard in 12 minutes.
+REQUIRED_IMPORT_BYTES_PER_SECOND = 333e6 / 720
 Figures = dict[str, float]
 
 
@@ -162,6 +164,16 @@ def measure_profile(
     reports = list(map(json.loads, outputs))
     rate = sum(report["operations_per_second"] for report in reports)
     operation_count = rate * counters["time_ns"] / 1e9
+    shard_seconds = options.shards * options.duration
+    imported_bytes, migrated_keys = (
+        sum(report["totals"][name] for report in reports) / shard_seconds
+        for name in ("imported_bytes", "migrated_keys")
+    )
+    transfer_figures = {
+        "Import MB/s per shard": imported_bytes / 1e6,
+        "Import / required": imported_bytes / REQUIRED_IMPORT_BYTES_PER_SECOND,
+        "Migrated keys/s per shard": migrated_keys,
+    }
     return {
         "Thousand operations/s": rate / 1000,
         "CPU µs": counters["cpu_ns"] / 1000 / operation_count,
@@ -174,6 +186,7 @@ def measure_profile(
         "Disk bytes": counters["disk_bytes"] / operation_count,
         "p50 ms": max(report["checkout_latency_ms"]["p50"] for report in reports),
         "p99 ms": max(report["checkout_latency_ms"]["p99"] for report in reports),
+        **(transfer_figures if options.transfers else {}),
     }
 
 

@@ -299,7 +299,7 @@ std::vector<SettingSpec> build_settings_table() {
           "Limit on the migration data that one target has not acknowledged"),
       define_setting<SizeCodec<kMiB, 1024 * kGiB>>("host-transfer-rate", kRuntime,
           FIELD(transfer.host_bytes_per_second),
-          "Bytes per second for all transfers of the busy nodes that share an agent's log"),
+          "Bytes per second for all transfers of a busy server with several nodes"),
       define_setting<MessageSizeCodec>("transfer-batch-size", kRuntime,
           FIELD(transfer.max_bytes_per_iteration),
           "Migration and import data that one event loop iteration processes"),

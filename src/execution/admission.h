@@ -91,7 +91,7 @@ enum class WaitReason : uint8_t {
   kHandler,     // A ServerHandler has asked for a retry.
   kCopiers,     // The copiers that this connection's writes have left behind.
   kOutput,      // Room for the reply.
-  kImportRate,  // The node's share of host-transfer-rate.
+  kImportRate,  // A turn of the server's TransferScheduler.
   kKey,         // A key of a blocking command, or its timeout.
   kPause,       // The end of a CLIENT PAUSE.
 };

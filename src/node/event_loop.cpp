@@ -4,7 +4,6 @@
 
 #include "commands/server_context.h"
 #include "replication/replicated_log.h"
-#include "transfer/transfer_manager.h"
 
 namespace slotkv {
 namespace {
@@ -29,6 +28,7 @@ EventLoop::EventLoop(LoopHost& host, const NodeSettings& settings)
       monitor_(settings.replication.heartbeat_interval, settings.busy_timeout) {}
 
 HostedNode& EventLoop::add_node(Node& node) {
+  node.set_transfer_scheduler(transfer_scheduler_);
   return *nodes_.emplace_back(std::make_unique<HostedNode>(node, host_));
 }
 
@@ -51,6 +51,7 @@ PollPlan EventLoop::plan_poll(MonotonicTime host_wakeup) {
   const MonotonicTime client_time = now + pacer_.get_delay(now);
   const MonotonicTime deadline = wakeup > now ? std::max(wakeup, client_time) : now;
   delay_meter_.begin_wait(now, deadline);
+  transfer_scheduler_.begin_wait(now);
   if (delay_meter_.is_sample_due(now)) {
     const LoopDelays delays = delay_meter_.take_sample(now, host_.read_loop_cpu_time());
     for (const auto& node : nodes_) {
@@ -64,21 +65,18 @@ void EventLoop::run_iteration() {
   const MonotonicTime now = host_.read_clocks().monotonic;
   monitor_.begin_iteration(now);
   delay_meter_.begin_iteration(now);
+  transfer_scheduler_.begin_iteration(now, nodes_.size());
 
   host_.deliver_disk_completions();
   host_.flush_peer_messages();  // A replica acknowledges its write before it applies more entries.
   host_.deliver_peer_events(now);
   host_.deliver_client_events(now);
 
-  HostSharing sharing;
-  for (const auto& node : nodes_) {
-    sharing.transfer_count += node->get_services().transfers.count_transfers();
-  }
   running_nodes_.clear();
   for (const auto& node : nodes_) {
     if (node->get_next_wakeup() <= now) {
       running_nodes_.push_back(node.get());
-      node->run_batch(monitor_.get_timeout_extension(), sharing);
+      node->run_batch(monitor_.get_timeout_extension());
     }
   }
   host_.flush_peer_messages();  // The replicas work on this batch while earlier replies are sent.

@@ -8,6 +8,7 @@
 #include "node/batch_pacer.h"
 #include "node/commit_pacer.h"
 #include "node/hosted_node.h"
+#include "transfer/transfer_scheduler.h"
 #include "util/warning_throttle.h"
 
 namespace slotkv {
@@ -47,6 +48,7 @@ class EventLoop {
   std::vector<HostedNode*> running_nodes_;
   LoopMonitor monitor_;
   LoopDelayMeter delay_meter_;
+  TransferScheduler transfer_scheduler_;
   BatchPacer pacer_;
   CommitPacer commit_pacer_;
   BatchSummary paced_totals_;  // The nodes' counters at the last batch that the pacers have seen.

@@ -87,11 +87,10 @@ void HostedNode::handle_client_error(ClientId id) {
   get_client_receiver().handle_client_error(id);
 }
 
-void HostedNode::run_batch(Duration timeout_extension, HostSharing sharing) {
+void HostedNode::run_batch(Duration timeout_extension) {
   const LogScope scope(port_);
   node_.set_time(host_.read_clocks());
   node_.set_timeout_extension(timeout_extension);
-  node_.set_host_sharing(sharing);
   has_input_ = false;
   node_.run_batch();
 }

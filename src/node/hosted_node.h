@@ -38,7 +38,7 @@ class HostedNode final : public PeerReceiver, public ClientReceiver {
 
   MonotonicTime get_next_wakeup() const { return has_input_ ? MonotonicTime::min() : wakeup_time_; }
   void set_loop_delays(const LoopDelays& delays) { node_.set_loop_delays(delays); }
-  void run_batch(Duration timeout_extension, HostSharing sharing);
+  void run_batch(Duration timeout_extension);
   // Must follow each run_batch before any input.
   void send_replies();
 

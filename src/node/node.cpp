@@ -31,7 +31,9 @@ void Node::set_loop_delays(const LoopDelays& delays) {
   replica_->get_log().set_loop_delays(delays);
 }
 
-void Node::set_host_sharing(HostSharing sharing) { shared_->host_sharing = sharing; }
+void Node::set_transfer_scheduler(TransferScheduler& scheduler) {
+  shared_->transfer_scheduler = &scheduler;
+}
 
 void Node::handle_peer_message(const Endpoint& sender, PeerChannel channel,
                                std::string_view message) {

@@ -5,11 +5,11 @@
 
 #include "config/node_settings.h"
 #include "node/node_io.h"
-#include "util/host_sharing.h"
 #include "wal/stored_state.h"
 
 namespace slotkv {
 
+class TransferScheduler;
 struct LoopDelays;
 struct NodeServices;
 struct SharedServices;
@@ -35,7 +35,8 @@ class Node {
   // See ReplicatedLog::set_timeout_extension.
   void set_timeout_extension(Duration extension);
   void set_loop_delays(const LoopDelays& delays);
-  void set_host_sharing(HostSharing sharing);
+  // `scheduler` must exist whenever the node runs.
+  void set_transfer_scheduler(TransferScheduler& scheduler);
 
   // Takes the events of the connections to the client port.
   ClientReceiver& get_client_receiver();

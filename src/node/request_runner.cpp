@@ -266,8 +266,8 @@ ExecutionResult RequestRunner::attempt_request(ClientConnection& connection, con
       connection.write_meter.is_heavy(node_.now.monotonic)) [[unlikely]] {
     return {WaitReason::kCopiers};
   }
-  const bool is_import_command = request.command == import_apply_command_;
-  if (is_import_command && node_.transfers.find_import_resume_time()) [[unlikely]] {
+  if (request.command == import_apply_command_ && !node_.transfers.reserve_import_turn())
+      [[unlikely]] {
     return {WaitReason::kImportRate};
   }
   Attempt attempt{
@@ -313,14 +313,10 @@ ExecutionResult RequestRunner::attempt_request(ClientConnection& connection, con
   }
   client_request_count_ += connection.is_import_source ? 0 : 1;
   if (connection.is_import_source && result.wait_reason == WaitReason::kNone) {
-    const bool has_job = node_.transfers.is_import_source(connection.session.id);
     const std::string_view input = connection.input.get_view();
     connection.is_import_source =
-        has_job ||
+        node_.transfers.is_import_source(connection.session.id) ||
         starts_with_source_command(input.substr(std::min(attempt.request_bytes, input.size())));
-    if (is_import_command && has_job) {
-      node_.transfers.charge_import_bytes(attempt.request_bytes);
-    }
   }
   return result;
 }

@@ -52,7 +52,7 @@ void ShardManager::update_serving_state() {
 void ShardManager::run_before_requests() {
   const MonotonicTime now = node_.now.monotonic;
   if (advisor_.is_update_due()) {
-    advisor_.update_advice(node_.transfers.count_transfers() > 0 || !node_.backup.expired());
+    advisor_.update_advice(node_.transfers.has_unfinished_jobs() || !node_.backup.expired());
   }
   topology_.publish_changes(now, node_.recovery_state == RecoveryState::kCurrent);
   repairer_.run_timers(is_confirmed_primary());

@@ -206,7 +206,7 @@ void ShardReplica::begin_batch() {
        .source_buffer_bytes = clients_.get_import_flow().get_buffer_bytes(),
        .client_request_count = request_runner_.count_client_requests(),
        .format_version = log_.get_format_version(),
-       .host = shared_.host_sharing,
+       .scheduler = shared_.transfer_scheduler,
        .next_log_index = log_.get_last_position().index.value + 1,
        .commit_index = log_.get_commit_index().value,
        .outdated_member_address = manager_.get_outdated_member_address()});

@@ -5,9 +5,10 @@
 #include "scripting/interpreter_factory.h"
 #include "topology/cluster_map.h"
 #include "topology/gossip.h"
-#include "util/host_sharing.h"
 
 namespace slotkv {
+
+class TransferScheduler;
 
 // The independent seeds of a node's state machines.
 struct RandomSeeds {
@@ -29,7 +30,7 @@ struct SharedServices {
   ClusterMap cluster_map;
   Gossip gossip;
   ScriptEngine scripts{create_lua_interpreter};
-  HostSharing host_sharing;
+  TransferScheduler* transfer_scheduler = nullptr;
 };
 
 }  // namespace slotkv

@@ -12,6 +12,8 @@ namespace {
 
 // A job is not opened with less space than this for its first commands.
 constexpr uint64_t kMinInitialBytes = 4 * kKiB;
+// Added to the effects of a command, so that a turn also bounds the CPU time of small commands.
+constexpr size_t kCommandChargeBytes = 64;
 
 Status add_full_code(Status status) {
   if (!status) {
@@ -184,8 +186,11 @@ Status ImportJobs::apply_command(ClientId client_id, const ImportCommand& comman
     return add_full_code(make_error("an import has at most {} source names", kMaxSourceNameCount));
   }
   SLOTKV_RETURN_IF_ERROR(check_keys(*job, command.keys));
+  const size_t old_effect_bytes = context_.keyspace.get_open_effects().size();
   SLOTKV_RETURN_IF_ERROR(
       stage_command(*job, session, command, is_new_name ? kImportRecordBytes : 0));
+  context_.pacer.charge_bytes(context_.import_stream, context_.keyspace.get_open_effects().size() -
+                                                          old_effect_bytes + kCommandChargeBytes);
 
   if (position != batch.sequences.end()) {
     position->second = command.sequence;

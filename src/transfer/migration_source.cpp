@@ -352,8 +352,9 @@ void MigrationSource::handle_acknowledgement(const OutgoingMigration& job,
   session.last_contact_time = now;
   session.is_target_busy = progress.is_target_busy;
   session.target_window_bytes = progress.max_window_bytes;
-  session.target_bytes_per_second =
-      progress.max_bytes_per_second == 0 ? kUnlimitedRate : progress.max_bytes_per_second;
+  session.target_turn_bytes = progress.turn_bytes;
+  session.target_turn_time =
+      now + std::clamp(progress.turn_delay, Duration{}, TransferScheduler::kMaxDelay);
   session.is_accepted |= progress.state >= TargetState::kReceiving;
   window.acknowledge_chunks(progress.chunk_count);
   if (window.is_empty()) {

@@ -61,7 +61,8 @@ class MigrationSource {
     bool is_accepted = false;         // The target has reserved its budget.
     bool is_target_prepared = false;  // It has acknowledged the latest seal.
     bool is_target_busy = false;
-    uint64_t target_bytes_per_second = kUnlimitedRate;
+    uint64_t target_turn_bytes = 0;  // See MigrationProgress::turn_bytes.
+    MonotonicTime target_turn_time;
     std::unique_ptr<SlotCopier> copier;
     ChunkWindow window;
     uint64_t target_window_bytes = 0;  // See MigrationProgress::max_window_bytes.
@@ -88,6 +89,9 @@ class MigrationSource {
   void set_state(const OutgoingMigration& job, SourceState state);
   void change_slot_states(const SlotSet& slots, SlotState from, SlotState to);
 
+  // Returns whether both servers admit the next chunk of `session` now. Otherwise an
+  // acknowledgement or a wakeup follows.
+  bool poll_turn(const Session& session);
   // Returns whether the chunk is sealed, in which case the caller must freeze the slots.
   bool send_next_chunk(const OutgoingMigration& job, Session& session, size_t target_bytes,
                        bool may_seal);
@@ -104,6 +108,7 @@ class MigrationSource {
 
   TransferContext& context_;
   std::map<JobNumber, Session> sessions_;
+  TransferStream stream_{StreamKind::kMigrationSource};
 };
 
 }  // namespace slotkv

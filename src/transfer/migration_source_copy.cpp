@@ -146,17 +146,14 @@ void MigrationSource::send_chunks() {
       context_.request_wakeup(context_.environment.now);
       break;
     }
-    const uint64_t bytes_per_second =
-        std::min(context_.get_bytes_per_second(), session->target_bytes_per_second);
-    if (const auto time = context_.find_resume_time(context_.migration_limiter, bytes_per_second);
-        time && backlog_bytes < max_sent_bytes) {
-      context_.request_wakeup(*time);
+    if (backlog_bytes < max_sent_bytes && !poll_turn(*session)) {
       continue;
     }
-    const size_t paced_bytes =
-        backlog_bytes + std::min(pacer.get_iteration_bytes(session->is_target_busy),
-                                 RateLimiter::compute_burst_bytes(
-                                     bytes_per_second, context_.environment.host.tick_duration));
+    size_t copied_bytes = pacer.get_iteration_bytes(session->is_target_busy);
+    if (const size_t turn_bytes = session->target_turn_bytes; turn_bytes > 0) {
+      copied_bytes = pacer.is_busy() ? std::min(copied_bytes, turn_bytes) : turn_bytes;
+    }
+    const size_t paced_bytes = backlog_bytes + copied_bytes;
     const size_t max_chunk_bytes =
         max_sent_bytes - sent_bytes + std::min(excess_bytes, context_.config.max_window_bytes);
     const size_t max_buffered_bytes = std::min(session->target_window_bytes - previous_bytes,
@@ -168,9 +165,7 @@ void MigrationSource::send_chunks() {
       sealed_jobs.push_back(job);
     }
     const size_t chunk_bytes = session->window.get_unacknowledged_bytes() - previous_bytes;
-    context_.migration_limiter.charge_bytes(
-        context_.environment.now, subtract_saturating(chunk_bytes, backlog_bytes), bytes_per_second,
-        context_.environment.host.tick_duration);
+    pacer.charge_bytes(stream_, subtract_saturating(chunk_bytes, backlog_bytes));
     window_bytes += chunk_bytes;
     sent_bytes += chunk_bytes;
   }
@@ -178,6 +173,14 @@ void MigrationSource::send_chunks() {
   for (const OutgoingMigration* job : sealed_jobs) {
     freeze_slots(*job);
   }
+}
+
+bool MigrationSource::poll_turn(const Session& session) {
+  if (session.target_turn_bytes > 0 && !session.window.is_empty()) {
+    return false;
+  }
+  return context_.poll_deadline(std::max(
+      session.target_turn_time, context_.environment.now + context_.pacer.reserve_turn(stream_)));
 }
 
 bool MigrationSource::send_next_chunk(const OutgoingMigration& job, Session& session,

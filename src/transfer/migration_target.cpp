@@ -13,20 +13,6 @@ uint64_t add_growth_margin(uint64_t offered_bytes) {
   return offered_bytes + offered_bytes / 4 + 64 * kKiB;
 }
 
-MigrationProgress make_progress(const TransferContext& context, const IncomingMigration& job,
-                                bool has_missing_chunks = false) {
-  const uint64_t bytes_per_second = context.get_bytes_per_second();
-  return {job.id,
-          job.attempt,
-          job.state,
-          RetiredField{},
-          job.chunk_count,
-          has_missing_chunks,
-          context.pacer.is_busy() || context.environment.has_lagging_member,
-          bytes_per_second == kUnlimitedRate ? 0 : bytes_per_second,
-          context.budget.get_window_share()};
-}
-
 PullRequest make_pull_request(const IncomingMigration& job, const ImportJob& import_job) {
   return {.request_id = job.id,
           .slots = job.slots,
@@ -84,6 +70,22 @@ const IncomingMigration& MigrationTarget::create_job(IncomingMigration job) {
 MigrationTarget::Session& MigrationTarget::get_session(const IncomingMigration& job) {
   return sessions_.try_emplace(job.number, Session{.last_contact_time = context_.environment.now})
       .first->second;
+}
+
+MigrationProgress MigrationTarget::make_progress(const IncomingMigration& job,
+                                                 bool has_missing_chunks) {
+  TransferPacer& pacer = context_.pacer;
+  return {.id = job.id,
+          .attempt = job.attempt,
+          .state = job.state,
+          .chunk_count = job.chunk_count,
+          .has_missing_chunks = has_missing_chunks,
+          .is_target_busy = pacer.is_busy() || context_.environment.has_lagging_member,
+          .turn_bytes = pacer.needs_turns() ? pacer.get_iteration_bytes() : 0,
+          .max_window_bytes = context_.budget.get_window_share(),
+          .turn_delay = job.state == TargetState::kReceiving
+                            ? pacer.reserve_turn(get_session(job).stream)
+                            : Duration{}};
 }
 
 void MigrationTarget::renew_lease(const IncomingMigration& job) {
@@ -150,8 +152,8 @@ void MigrationTarget::handle_message(const TransferSender& sender, const Migrati
   renew_lease(*job);
   const uint64_t received_count =
       job->chunk_count + get_session(*job).deferred_chunks.count_chunks();
-  context_.messenger.send_to_primary(
-      sender.shard_id, make_progress(context_, *job, offer.chunk_count > received_count));
+  context_.messenger.send_to_primary(sender.shard_id,
+                                     make_progress(*job, offer.chunk_count > received_count));
 }
 
 const IncomingMigration* MigrationTarget::accept_offer(ShardId source,
@@ -236,7 +238,7 @@ StepProgress MigrationTarget::admit_queued_jobs() {
         record.reserved_bytes = std::min(preferred_bytes, available_bytes);
       });
       has_running_job = true;
-      context_.messenger.send_to_primary(job.peer_shard_id, make_progress(context_, job));
+      context_.messenger.send_to_primary(job.peer_shard_id, make_progress(job));
     }
   });
   return progress;
@@ -288,7 +290,7 @@ void MigrationTarget::handle_message(const TransferSender& sender, const Migrati
       context_.environment.has_lagging_member && job->state != TargetState::kPrepared;
   get_session(*job).is_acknowledgement_delayed = is_delayed;
   if (!is_delayed) {
-    context_.messenger.send_to_primary(sender.shard_id, make_progress(context_, *job));
+    context_.messenger.send_to_primary(sender.shard_id, make_progress(*job));
   }
 }
 
@@ -334,7 +336,7 @@ Status MigrationTarget::stage_deferred_chunks(const IncomingMigration& job) {
     chunks.drop_first();
     session.is_acknowledgement_delayed = job.state != TargetState::kPrepared;
     if (!session.is_acknowledgement_delayed) {
-      context_.messenger.send_to_primary(job.peer_shard_id, make_progress(context_, job));
+      context_.messenger.send_to_primary(job.peer_shard_id, make_progress(job));
     }
   }
   return {};
@@ -398,6 +400,7 @@ Result<MigrationTarget::ChunkOutcome> MigrationTarget::stage_chunk(const Incomin
     record.seal_position = chunk.seal ? chunk.seal->position : SealPosition{};
     record.slot_records = chunk.seal ? chunk.seal->slot_records : SlotRecords{};
   });
+  context_.pacer.charge_bytes(get_session(job).stream, chunk.effects.size());
   return ChunkOutcome::kStaged;
 }
 
@@ -477,7 +480,7 @@ void MigrationTarget::run_job_timers(const IncomingMigration& job) {
   }
   if (!context_.environment.has_lagging_member &&
       std::exchange(session.is_acknowledgement_delayed, false)) {
-    context_.messenger.send_to_primary(job.peer_shard_id, make_progress(context_, job));
+    context_.messenger.send_to_primary(job.peer_shard_id, make_progress(job));
   }
   if (!session.retry_timer.poll_timer(context_)) {
     return;
@@ -486,7 +489,7 @@ void MigrationTarget::run_job_timers(const IncomingMigration& job) {
     const ImportJob& import_job = *context_.jobs.imports.find_by_number(*job.import_number);
     context_.messenger.send_to_members(job.peer_shard_id, make_pull_request(job, import_job));
   } else {
-    context_.messenger.send_to_members(job.peer_shard_id, make_progress(context_, job));
+    context_.messenger.send_to_members(job.peer_shard_id, make_progress(job));
   }
 }
 

@@ -68,9 +68,13 @@ class MigrationTarget {
     SlotRecords slot_records;              // Of that handoff.
     ImportReasonCode import_reason_code = ImportReasonCode::kOther;  // For a pull that fails.
     DeferredChunks deferred_chunks;
+    TransferStream stream{StreamKind::kMigrationTarget};
   };
 
   Session& get_session(const IncomingMigration& job);
+  // Also reserves the turn of the next chunk. The source waits for it, so that no message waits
+  // here.
+  MigrationProgress make_progress(const IncomingMigration& job, bool has_missing_chunks = false);
   void renew_lease(const IncomingMigration& job);
   template <typename Modifier>
   void update_job(const IncomingMigration& job, Modifier modifier);

@@ -25,7 +25,7 @@ struct TransferConfig {
   size_t max_window_bytes = 4 * kMiB;
   // The migration data, and the import input, that one loop iteration processes.
   size_t max_bytes_per_iteration = 256 * kKiB;
-  // The bytes per second of all transfers of the busy nodes that share one agent's log.
+  // The bytes per second of all transfers of a busy server. See TransferScheduler.
   size_t host_bytes_per_second = 32 * kMiB;
   // An import whose publication would move more keys between tables is prepared in the background.
   size_t max_unprepared_key_count = 16'384;

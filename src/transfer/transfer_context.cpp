@@ -24,15 +24,6 @@ bool TransferContext::poll_deadline(MonotonicTime deadline) {
   return false;
 }
 
-std::optional<MonotonicTime> TransferContext::find_resume_time(const RateLimiter& limiter,
-                                                               uint64_t bytes_per_second) const {
-  const MonotonicTime time =
-      std::max(limiter.get_ready_time(),
-               environment.now + (environment.host.is_between_ticks ? kNextTickDelay : Duration{}));
-  return bytes_per_second != kUnlimitedRate && time > environment.now ? std::optional(time)
-                                                                      : std::nullopt;
-}
-
 ShardId TransferContext::find_owner(Slot slot) const {
   const SlotStatus& status = keyspace.get_slot_status(slot);
   if (status.state != SlotState::kAbsent) {

@@ -11,8 +11,6 @@
 namespace slotkv {
 
 inline constexpr Milliseconds kMaxClockSkew = 1s;
-// A node that works at the agent's ticks runs a timer of this duration at the next one.
-inline constexpr Duration kNextTickDelay = 1ms;
 
 // The result of an operation that may have to wait. The caller repeats it while it is kPending.
 enum class StepProgress : uint8_t { kDone, kPending };
@@ -27,11 +25,6 @@ struct TransferContext {
   void request_wakeup(MonotonicTime time) { next_wakeup = std::min(next_wakeup, time); }
   // Requests a wakeup for `deadline` if it is still ahead.
   bool poll_deadline(MonotonicTime deadline);
-
-  uint64_t get_bytes_per_second() const { return pacer.get_bytes_per_second(environment.host); }
-  // Returns when to try again, or nothing if data that is subject to `limiter` may pass now.
-  std::optional<MonotonicTime> find_resume_time(const RateLimiter& limiter,
-                                                uint64_t bytes_per_second) const;
 
   // Returns this shard only if its own log says so. Another shard is only a hint. Zero if the owner
   // is unknown.
@@ -60,8 +53,7 @@ struct TransferContext {
   TransferBudget budget;
   TransferMessenger messenger;
   TransferPacer pacer{config};
-  RateLimiter import_limiter;
-  RateLimiter migration_limiter;
+  TransferStream import_stream{StreamKind::kImport};
   MonotonicTime next_wakeup = MonotonicTime::max();
   bool needs_fingerprint_compaction = false;
 };

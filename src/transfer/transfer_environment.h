@@ -5,11 +5,12 @@
 
 #include "util/clock.h"
 #include "util/format_version.h"
-#include "util/host_sharing.h"
 #include "util/identifiers.h"
 #include "util/memory_limits.h"
 
 namespace slotkv {
+
+class TransferScheduler;
 
 // While this control record exists, the shard is leaving the cluster and accepts no slots.
 inline constexpr std::string_view kRetiredRecordName = "topology/retired";
@@ -30,8 +31,8 @@ struct TransferEnvironment {
   uint64_t source_buffer_bytes = 0;   // Input buffered for the connections of import sources.
   uint64_t client_request_count = 0;  // See TransferPacer::measure_load.
   FormatVersion format_version = kLatestFormatVersion;  // Of this shard.
-  HostSharing host;
-  uint64_t next_log_index = 0;  // At the start of the batch.
+  TransferScheduler* scheduler = nullptr;               // The server's. Null without an event loop.
+  uint64_t next_log_index = 0;                          // At the start of the batch.
   uint64_t commit_index = 0;
   std::string outdated_member_address;  // See ShardRegistrar.
 };

@@ -10,9 +10,8 @@
 namespace slotkv {
 namespace {
 
-// From this size on, queued messages wait for the agent's next tick. Those of a handoff are
-// smaller.
-constexpr size_t kMinBulkMessageBytes = kKiB;
+// A server that takes turns runs a timer of this duration at its next tick.
+constexpr Duration kNextTickDelay = 1ms;
 constexpr Duration kCapacityPollInterval = 10ms;
 
 // Calls `visitor` with the slots and the move of each job that keeps transactions off its slots.
@@ -94,7 +93,8 @@ void TransferManager::begin_batch(const TransferEnvironment& environment) {
   context.environment = environment;
   target.trim_deferred_chunks();
   throttled_slots_ = source.list_throttled_slots();
-  context.pacer.measure_load(environment.now, environment.client_request_count);
+  context.pacer.measure_load(environment.now, environment.client_request_count,
+                             environment.scheduler);
   context.budget.recompute_reservations();
   // A replica can apply a rollback and the next job's data faster than it frees in the background.
   while (context.keyspace.get_memory_usage().dropped_staged_bytes > 0 &&
@@ -179,16 +179,11 @@ void TransferManager::process_messages() {
   MigrationSource& source = components_->source;
   MigrationTarget& target = components_->target;
   const size_t initial_bytes = messenger.get_queued_bytes();
-  const uint64_t bytes_per_second = context.get_bytes_per_second();
-  if (const auto time = context.find_resume_time({}, bytes_per_second);
-      time && initial_bytes >= kMinBulkMessageBytes) {
-    return context.request_wakeup(*time);
-  }
   while (messenger.has_queued_messages() &&
          initial_bytes - messenger.get_queued_bytes() < context.config.max_bytes_per_iteration) {
     // More messages may remain, and an acknowledgement lets the next iteration send more.
     context.request_wakeup(context.environment.now +
-                           (bytes_per_second == kUnlimitedRate ? Duration{} : kNextTickDelay));
+                           (context.pacer.needs_turns() ? kNextTickDelay : Duration{}));
     std::string bytes;
     const std::optional<TransferMessage> message = messenger.dequeue_message(bytes);
     if (!message) {
@@ -232,22 +227,15 @@ size_t TransferManager::get_iteration_bytes() const {
   return components_->context.pacer.get_iteration_bytes();
 }
 
+bool TransferManager::reserve_import_turn() {
+  TransferContext& context = components_->context;
+  return context.pacer.reserve_turn(context.import_stream) == Duration{};
+}
+
 std::optional<MonotonicTime> TransferManager::find_import_resume_time() const {
   const TransferContext& context = components_->context;
-  return context.find_resume_time(context.import_limiter, context.get_bytes_per_second());
-}
-
-void TransferManager::charge_import_bytes(size_t byte_count) {
-  TransferContext& context = components_->context;
-  context.import_limiter.charge_bytes(context.environment.now, byte_count,
-                                      context.get_bytes_per_second(),
-                                      context.environment.host.tick_duration);
-}
-
-uint32_t TransferManager::count_transfers() const {
-  const JobTable& jobs = components_->context.jobs;
-  return (jobs.imports.is_empty() ? 0 : 1) +
-         (jobs.outgoing.is_empty() && jobs.incoming.is_empty() ? 0 : 1);
+  const Duration delay = context.pacer.get_delay(context.import_stream);
+  return delay > Duration{} ? std::optional(context.environment.now + delay) : std::nullopt;
 }
 
 uint64_t TransferManager::get_reserved_serving_bytes() const {

@@ -88,12 +88,11 @@ class TransferManager {
   uint64_t get_max_source_buffer_bytes() const;
   // The import input that one loop iteration may accept at the present load.
   size_t get_iteration_bytes() const;
-  // Returns the running time at which an import command should try again, or nothing if it may run
-  // now.
+  // Returns whether an import command may run now. Otherwise it has a turn at
+  // find_import_resume_time.
+  bool reserve_import_turn();
+  // Returns the running time at which an import command should try again, or nothing for now.
   std::optional<MonotonicTime> find_import_resume_time() const;
-  void charge_import_bytes(size_t byte_count);
-  // This node's part of HostSharing::transfer_count: one each for its imports and its migrations.
-  uint32_t count_transfers() const;
   // Serving memory that committing imports and accepted migrations will occupy.
   uint64_t get_reserved_serving_bytes() const;
 

@@ -83,10 +83,12 @@ struct MigrationProgress {
   bool is_target_busy = false;  // See TransferPacer.
 
   static constexpr size_t kVersion1FieldCount = 7;
-  uint64_t max_bytes_per_second = 0;  // Zero if the target sets no limit.
+  // Unless this is zero, the source sends one chunk of this size at a time, after `turn_delay`.
+  uint64_t turn_bytes = 0;
   static constexpr size_t kVersion3FieldCount = 8;
-  uint64_t max_window_bytes =
-      0;  // The unacknowledged chunks of this job that the target can buffer.
+  // The unacknowledged chunks of this job that the target can buffer.
+  uint64_t max_window_bytes = 0;
+  Duration turn_delay{};
 
   bool is_valid() const { return state <= TargetState::kPrepared; }
 };

@@ -58,6 +58,7 @@ def test_migrates_slots_and_imports_into_them(cluster, start_onsale):
     assert totals["imports_committed"] >= 2
     assert totals["migrations"] >= 2
     assert totals["migrated_slots"] == 10 * totals["migrations"]
+    assert totals["migrated_keys"] > 0
 
 
 def test_exits_with_1_when_acknowledged_writes_disappear(start_cluster, start_onsale):

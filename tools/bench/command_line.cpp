@@ -178,9 +178,9 @@ void add_transfer_options(CLI::App& command, TransferConfig& transfers) {
                      "Pause between two moves without an import");
   group.add_parsed("--import-bytes", "SIZE", transfers.import_bytes, parse_byte_size,
                    "Data to import into the moving slots, such as 40gb");
-  group.add_parsed(
-      "--import-job-bytes", "SIZE", transfers.import_job_bytes, parse_byte_size,
-      "Size of a job (default: one second of data, at most\na quarter of the import budget)");
+  group.add_parsed("--import-job-bytes", "SIZE", transfers.import_job_bytes, parse_byte_size,
+                   "Size of a job (default: one second of data, more until its\nslots have moved, "
+                   "at most a quarter of the import budget)");
   group.add_number("--import-value-bytes", transfers.import_value_bytes, kNumberDigits,
                    kMaxValueBytes, "Size of an imported value");
   group.add_number("--import-connections", transfers.import_connection_count, 1, 100'000,

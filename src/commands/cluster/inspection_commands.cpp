@@ -98,7 +98,7 @@ void execute_nodestate(ServerContext& context, ReplyWriter& reply) {
   write_field(reply, "migrating_slot_count", gauges.migrating_slots);
   write_field(reply, "importing_slot_count", gauges.importing_slots);
   write_field(reply, "has_running_job",
-              node.transfers.count_transfers() > 0 || !node.backup.expired());
+              node.transfers.has_unfinished_jobs() || !node.backup.expired());
   write_field(reply, "key_count", counters.key_count);
   write_field(reply, "memory_bytes", counters.memory_bytes);
   write_field(reply, "import_budget_bytes", gauges.import_budget_bytes);

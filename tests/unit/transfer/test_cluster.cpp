@@ -156,7 +156,7 @@ void TestShard::begin_batch() {
                                    .memory_limits = memory_limits,
                                    .client_request_count = request_count_,
                                    .format_version = format_version,
-                                   .host = host,
+                                   .scheduler = member == primary_.get() ? scheduler : nullptr,
                                    .next_log_index = commit_index_ + pending_batches_.size() + 1,
                                    .commit_index = commit_index_});
     EXPECT_LE(member->transfers.get_import_gauges().import_memory_bytes,

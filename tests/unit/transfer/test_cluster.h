@@ -77,7 +77,7 @@ class TestShard : private PeerSender {
   MemoryLimits memory_limits;
   Milliseconds clock_offset{};
   FormatVersion format_version = kLatestFormatVersion;
-  HostSharing host;
+  TransferScheduler* scheduler = nullptr;  // Of the primary's server.
   uint64_t requests_per_iteration = 0;
   size_t max_batch_bytes = 0;  // Of the effects of any batch so far.
 

@@ -109,7 +109,9 @@ std::string format_events(const Statistics& totals) {
   add_row("Not completed", {{kFailedOperations, "failed"},
                             {kUnknownOperations, "with unknown outcome"},
                             {kUnsentOperations, "never sent"}});
-  add_row("Migrations", {{kMigrations, "finished"}, {kMigratedSlots, "slots moved"}});
+  add_row(
+      "Migrations",
+      {{kMigrations, "finished"}, {kMigratedSlots, "slots moved"}, {kMigratedKeys, "keys moved"}});
   add_row("Imports", {{kImportsCommitted, "committed"},
                       {kImportsRolledBack, "rolled back"},
                       {kImportedBytes, "imported"},

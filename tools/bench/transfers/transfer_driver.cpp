@@ -71,6 +71,7 @@ void TransferDriver::record_error(const Error& error) {
 Status TransferDriver::run_cycle() {
   SLOTKV_RETURN_IF_ERROR(context_.retry_until_success([this] { return find_source(); }));
   migration_restart_at_ = {};
+  last_migration_reply_.clear();
   if (count_remaining_bytes() > 0) {
     SLOTKV_RETURN_IF_ERROR(run_import());
   }
@@ -105,29 +106,52 @@ void TransferDriver::request_migration() {
   migration_restart_at_ = read_monotonic_clock() + kMigrationRestartInterval;
 }
 
+Status TransferDriver::poll_migration() {
+  Status ownership = check_ownership(get_target());
+  if (!ownership) {
+    request_migration();
+  }
+  return ownership;
+}
+
+// Beside the load, a paced migration of much data can outlast the operation timeout.
+bool TransferDriver::should_await_migration() const {
+  return !context_.schedule.has_ended() &&
+         last_migration_reply_.find("already migrating") != std::string::npos;
+}
+
 Status TransferDriver::finish_migration() {
-  const Status status = context_.retry_until_success([this] {
-    Status ownership = check_ownership(get_target());
-    if (!ownership) {
-      request_migration();
-    }
-    return ownership;
-  });
+  Status status;
+  do {
+    status = context_.retry_until_success([this] { return poll_migration(); });
+  } while (!status && should_await_migration());
   if (!status) {
     return make_error("the migration has not finished; the last reply to MIGRATESLOTS was: {}",
                       last_migration_reply_);
   }
+  record_migrated_keys();
   source_index_ = 1 - source_index_;
   ++context_.statistics[Metric::kMigrations];
   context_.statistics[Metric::kMigratedSlots] += range_.slots.count_slots();
   return {};
 }
 
+// A migration that ends after the run has had no load beside it.
+void TransferDriver::record_migrated_keys() {
+  if (context_.schedule.has_ended()) {
+    return;
+  }
+  for (const Slot slot : SlotSet{{range_.slots}}.list_slots()) {
+    const Result<client::Reply> reply =
+        get_target().run_command({"CLUSTER", "COUNTKEYSINSLOT", std::to_string(slot.value)});
+    context_.statistics[Metric::kMigratedKeys] += reply ? reply->integer : 0;
+  }
+}
+
 Status TransferDriver::run_import() {
   const TransferConfig& config = context_.config.transfers;
-  const Result<uint64_t> key_count =
-      context_.retry_until_success([this] { return compute_job_key_count(); });
-  SLOTKV_RETURN_IF_ERROR(key_count);
+  const Result<JobSize> size = context_.retry_until_success([this] { return compute_job_size(); });
+  SLOTKV_RETURN_IF_ERROR(size);
   ImportJob job(context_, range_.slots, offered_key_count_, get_target().get_anchor(),
                 range_.import_connection_count);
   SLOTKV_RETURN_IF_ERROR(job.begin_job());
@@ -135,10 +159,12 @@ Status TransferDriver::run_import() {
   // Steps of the golden ratio spread the endings evenly. With independent draws, a range of a few
   // jobs could abort so many that its import does not finish.
   const double ending = last_ending_ = std::fmod(last_ending_ + std::numbers::phi, 1.0);
-  Status status = stream_keys(job, *key_count);
+  Status status = stream_keys(job, *size);
   check_visibility(job.get_keys());
   if (status && ending >= config.import_abandon_share + config.import_abort_share) {
-    status = job.commit_job();
+    do {
+      status = job.commit_job();
+    } while (!status && !poll_migration() && should_await_migration());
   }
   if (!status) {
     record_error(status.get_error());
@@ -147,22 +173,25 @@ Status TransferDriver::run_import() {
   return {};
 }
 
-Result<uint64_t> TransferDriver::compute_job_key_count() {
+Result<TransferDriver::JobSize> TransferDriver::compute_job_size() {
   const TransferConfig& config = context_.config.transfers;
-  uint64_t job_bytes = config.import_job_bytes;
-  if (job_bytes == 0) {
-    const Result<client::Reply> info = get_target().run_command({"INFO", "import"});
-    SLOTKV_RETURN_IF_ERROR(info);
-    const std::string_view budget =
-        client::find_info_field(info->text, "import_budget_bytes").value_or("");
-    job_bytes = std::min<uint64_t>(parse_int64(budget).value_or(0) / kJobsPerBudget,
-                                   std::llround(import_bytes_per_second_ * kJobSeconds));
+  const auto count_keys = [&](uint64_t byte_count) {
+    return std::min(byte_count, count_remaining_bytes()) / config.import_value_bytes + 1;
+  };
+  if (config.import_job_bytes > 0) {
+    return JobSize{count_keys(config.import_job_bytes), count_keys(config.import_job_bytes)};
   }
-  job_bytes = std::min(job_bytes, count_remaining_bytes());
-  return job_bytes / config.import_value_bytes + 1;
+  const Result<client::Reply> info = get_target().run_command({"INFO", "import"});
+  SLOTKV_RETURN_IF_ERROR(info);
+  const std::string_view budget =
+      client::find_info_field(info->text, "import_budget_bytes").value_or("");
+  const uint64_t max_bytes = parse_int64(budget).value_or(0) / kJobsPerBudget;
+  const uint64_t paced_bytes = std::llround(import_bytes_per_second_ * kJobSeconds);
+  return JobSize{count_keys(std::min(max_bytes, paced_bytes)), count_keys(max_bytes)};
 }
 
-Status TransferDriver::stream_keys(ImportJob& job, uint64_t key_count) {
+Status TransferDriver::stream_keys(ImportJob& job, const JobSize& size) {
+  uint64_t key_count = size.min_key_count;
   const RunSchedule& schedule = context_.schedule;
   const uint64_t value_bytes = context_.config.transfers.import_value_bytes;
   // Every source gets at least one batch.
@@ -180,11 +209,15 @@ Status TransferDriver::stream_keys(ImportJob& job, uint64_t key_count) {
         std::max<uint64_t>(std::min(batch_bytes / value_bytes, keys_per_source), 1);
     const uint32_t sent_count = job.get_keys().key_count;
     const uint32_t batch_size = std::min(max_batch_size, key_count - sent_count);
-    if (sent_count <= key_count / 2 && key_count / 2 < sent_count + batch_size) {
+    if (sent_count <= size.min_key_count / 2 && size.min_key_count / 2 < sent_count + batch_size) {
       request_migration();
     }
     offered_key_count_ += batch_size;
     SLOTKV_RETURN_IF_ERROR(job.send_keys(batch_size));
+    // The commit would wait for the migration, and the import would fall below its rate meanwhile.
+    if (job.get_keys().key_count == key_count && is_migrating() && !poll_migration()) {
+      key_count = std::min(key_count + max_batch_size, size.max_key_count);
+    }
   } while (job.get_keys().key_count < key_count && !schedule.has_ended());
   return {};
 }

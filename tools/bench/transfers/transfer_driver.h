@@ -26,6 +26,12 @@ class TransferDriver {
   const std::vector<ImportedKeys>& get_import_jobs() const { return import_jobs_; }
 
  private:
+  // A job grows beyond its minimum while the migration of its slots is running.
+  struct JobSize {
+    uint64_t min_key_count = 0;
+    uint64_t max_key_count = 0;
+  };
+
   bool is_migrating() const { return range_.home_anchor != range_.away_anchor; }
   PrimaryConnection& get_source() { return shards_[source_index_]; }
   PrimaryConnection& get_target() { return shards_[1 - source_index_]; }
@@ -37,11 +43,15 @@ class TransferDriver {
   Status check_ownership(PrimaryConnection& shard) const;
   Status find_source();
   void request_migration();
+  // Succeeds once the target serves the slots, and calls request_migration until then.
+  Status poll_migration();
+  bool should_await_migration() const;
   Status finish_migration();
+  void record_migrated_keys();
 
   Status run_import();
-  Status stream_keys(ImportJob& job, uint64_t key_count);
-  Result<uint64_t> compute_job_key_count();
+  Status stream_keys(ImportJob& job, const JobSize& size);
+  Result<JobSize> compute_job_size();
   void finish_import(ImportJob& job, bool is_abandoned);
   void check_visibility(const ImportedKeys& keys);
 

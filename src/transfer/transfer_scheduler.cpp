@@ -1,0 +1,75 @@
+#include "transfer/transfer_scheduler.h"
+
+#include <algorithm>
+
+namespace slotkv {
+namespace {
+
+constexpr size_t kTurnsPerSecond = 512;
+constexpr size_t kMinTurnBytes = 16 * kKiB;
+// A stream that pauses for this long loses the rest of its turn. Otherwise all streams could resume
+// in the same tick.
+constexpr Duration kMaxPause = 10ms;
+// A server's replicas log as much for other servers' primaries as its primaries cause there.
+constexpr uint64_t kCopyCount = 3;
+constexpr Duration kLoadInterval = 100ms;
+// The event loop is overloaded if it sleeps for less than this fraction of the time.
+constexpr int kMinIdleDivisor = 10;
+constexpr uint64_t kOverloadRateDivisor = 4;
+
+}  // namespace
+
+size_t TransferScheduler::compute_turn_bytes(const TransferConfig& config) {
+  return std::min(std::max(config.host_bytes_per_second / kTurnsPerSecond, kMinTurnBytes),
+                  config.max_bytes_per_iteration);
+}
+
+void TransferScheduler::begin_iteration(MonotonicTime now, size_t node_count) {
+  node_count_ = node_count;
+  now_ = now;
+  busy_threshold_.measure_rate(now, request_count_);
+  if (const Duration duration = now - load_interval_start_; duration >= kLoadInterval) {
+    is_overloaded_ = duration - busy_duration_ < duration / kMinIdleDivisor;
+    load_interval_start_ = now;
+    busy_duration_ = {};
+  }
+}
+
+void TransferScheduler::reserve_turn(TransferStream& stream, const TransferConfig& config) {
+  if (stream.remaining_bytes > 0 && now_ - kMaxPause <= stream.last_charge_time) {
+    return;
+  }
+  const auto turn_bytes = static_cast<int64_t>(compute_turn_bytes(config));
+  // The unused rest of the last turn is refunded only in part, so that turns stay apart.
+  const uint64_t byte_count = std::max(turn_bytes - stream.remaining_bytes, turn_bytes / 2);
+  const uint64_t factor = (stream.kind == StreamKind::kMigrationSource ? 1 : kCopyCount) *
+                          (is_overloaded_ ? kOverloadRateDivisor : 1);
+  const Duration duration(Duration(1s).count() * factor * byte_count /
+                          config.host_bytes_per_second);
+  stream.turn_time = advance_clock(next_migration_time_, duration);
+  if (stream.kind == StreamKind::kImport) {
+    // Imports never wait for migrations, but leave them a quarter of the rate.
+    stream.turn_time = advance_clock(next_import_time_, duration * 4 / 3);
+  }
+  stream.remaining_bytes = turn_bytes;
+  stream.last_charge_time = MonotonicTime::max();
+}
+
+Duration TransferScheduler::get_delay(const TransferStream& stream) const {
+  return is_limiting() ? std::max(stream.turn_time - now_, Duration{}) : Duration{};
+}
+
+void TransferScheduler::charge_bytes(TransferStream& stream, size_t byte_count) const {
+  if (is_limiting() && byte_count > 0) {
+    stream.remaining_bytes -= static_cast<int64_t>(byte_count);
+    stream.last_charge_time = now_;
+  }
+}
+
+MonotonicTime TransferScheduler::advance_clock(MonotonicTime& next_time, Duration duration) const {
+  const MonotonicTime time = std::clamp(next_time, now_, now_ + kMaxDelay);
+  next_time = time + duration;
+  return time;
+}
+
+}  // namespace slotkv
