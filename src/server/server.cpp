@@ -25,7 +25,9 @@ Server::Server(NodeSettings settings, ServerResources resources, ServerControl& 
                  generate_random_seed()),
       disk_(directory_),
       clients_(poller_, resources.tls.clients, resources.max_client_count),
-      peers_(poller_, std::move(resources.peer_socket), std::move(resources.peer_options)),
+      peers_(poller_, std::move(resources.peer_options)),
+      peer_port_(
+          peers_.add_node(settings_.address.get_peer_endpoint(), std::move(resources.peer_socket))),
       client_tls_(resources.tls.clients),
       client_socket_(std::move(resources.client_socket)),
       metrics_socket_(std::move(resources.metrics_socket)) {}
@@ -55,7 +57,8 @@ Status Server::load_node() {
   const auto prefault_handler = std::bind_front(&MemoryPrefaulter::request_prefault, &prefaulter_);
   // The second attempt follows a quarantine, and finds an empty directory.
   for (int attempt = 0; attempt < 2; ++attempt) {
-    node_.emplace(settings_, NodeIo{clients_, peers_, disk_, *this, prefault_handler, &control_},
+    node_.emplace(settings_,
+                  NodeIo{clients_, peer_port_, disk_, *this, prefault_handler, &control_},
                   read_clocks(), generate_random_seed());
     const Result<LoadOutcome> outcome =
         directory_.load_contents(node_->get_loader(), [this](SharedPartitionId id) {
@@ -83,7 +86,7 @@ Status Server::start_serving() {
   watchdog_ = start_loop_watchdog(loop_.get_monitor(), [this] { peers_.send_busy_signals(); });
   SLOTKV_RETURN_IF_ERROR(handle_termination_signals(poller_, settings_.pid_file));
   SLOTKV_RETURN_IF_ERROR(control_.attach_event_loop(poller_, *node_, peers_));
-  SLOTKV_RETURN_IF_ERROR(peers_.start_listening());
+  SLOTKV_RETURN_IF_ERROR(peers_.start_node(peer_port_, *hosted_node_));
   if (monitoring_) {
     SLOTKV_RETURN_IF_ERROR(monitoring_->attach_event_loop(poller_));
   }

@@ -36,9 +36,7 @@ class Server final : private LoopHost, private ProcessMonitor {
   ClockReading read_clocks() override { return slotkv::read_clocks(); }
   Duration read_loop_cpu_time() override { return read_cpu_time(CLOCK_THREAD_CPUTIME_ID); }
   void deliver_disk_completions() override;
-  void deliver_peer_events(MonotonicTime now) override {
-    peers_.handle_events(events_, now, *hosted_node_);
-  }
+  void deliver_peer_events(MonotonicTime now) override { peers_.handle_events(events_, now); }
   void deliver_client_events(MonotonicTime now) override;
   void start_log_write() override {}
   void flush_peer_messages() override { peers_.flush_messages(); }
@@ -52,6 +50,7 @@ class Server final : private LoopHost, private ProcessMonitor {
   DiskThreads disk_;
   ClientTransport clients_;
   PeerTransport peers_;
+  PeerPort& peer_port_;
   MemoryPrefaulter prefaulter_;
   std::optional<Node> node_;
   EventLoop loop_{*this, settings_};

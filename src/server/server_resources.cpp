@@ -27,8 +27,7 @@ Result<ServerResources> acquire_server_resources(const NodeSettings& settings) {
       .poller = std::move(poller),
       .max_client_count = budget.max_client_count,
       .peer_options = {
-          .credentials = {settings.address.get_peer_endpoint(), settings.cluster_secret,
-                          kLatestFormatVersion, settings.accepted_secret},
+          .credentials = {settings.cluster_secret, kLatestFormatVersion, settings.accepted_secret},
           .max_link_count = budget.max_peer_link_count}};
 
   SLOTKV_ASSIGN_OR_RETURN(resources.tls, load_tls_contexts(settings));

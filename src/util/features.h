@@ -39,6 +39,9 @@ inline constexpr Feature kCommittedFeedFeature{"resumable feeds", kFormatVersion
 inline constexpr Feature kSortStoreFeature{"stored results of SORT", kFormatVersion4};
 inline constexpr Feature kStreamsFeature{"streams", kFormatVersion4};
 
+// This one depends on the version of a link.
+inline constexpr Feature kSharedLinksFeature{"links shared by nodes", kFormatVersion4};
+
 // Every serving shard has these. Only a log that an earlier release has stored can lack them.
 inline constexpr Feature kPromptMapRecordsFeature{"prompt map records", kFormatVersion3};
 

@@ -50,7 +50,7 @@ std::string generate_nonce() {
   return nonce;
 }
 
-PeerHandshake::PeerHandshake(const PeerCredentials& credentials,
+PeerHandshake::PeerHandshake(const PeerCredentials& credentials, const Endpoint& local_endpoint,
                              std::optional<PeerChannel> dialed_channel, std::string_view nonce)
     : credentials_(credentials),
       is_dialer_(dialed_channel.has_value()),
@@ -61,7 +61,7 @@ PeerHandshake::PeerHandshake(const PeerCredentials& credentials,
   std::string marked_nonce(kVersionMarker);
   marked_nonce += static_cast<char>(credentials.format_version);
   marked_nonce += nonce;
-  append_value(hello, Hello{credentials.endpoint, dialed_channel, marked_nonce}, kFormatVersion1);
+  append_value(hello, Hello{local_endpoint, dialed_channel, marked_nonce}, kFormatVersion1);
   local_hello_ = hello.get_view();
 }
 

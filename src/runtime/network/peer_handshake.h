@@ -13,9 +13,8 @@ inline constexpr size_t kMaxHandshakeMessageBytes = 512;
 inline constexpr size_t kProofBytes = 32;
 inline constexpr size_t kRenewalBytes = 2 * kProofBytes;
 
-// What a node presents to its peers.
+// What the nodes of a server present to their peers.
 struct PeerCredentials {
-  Endpoint endpoint;  // The announced peer endpoint.
   std::string cluster_secret;
   FormatVersion format_version = kLatestFormatVersion;  // The latest that the node reads.
   std::string accepted_secret;  // Unless it is empty, a dialer may prove it instead.
@@ -37,8 +36,8 @@ std::string generate_nonce();
 class PeerHandshake {
  public:
   // The dialer passes its channel, and the acceptor nullopt. `credentials` must outlive the object.
-  PeerHandshake(const PeerCredentials& credentials, std::optional<PeerChannel> dialed_channel,
-                std::string_view nonce);
+  PeerHandshake(const PeerCredentials& credentials, const Endpoint& local_endpoint,
+                std::optional<PeerChannel> dialed_channel, std::string_view nonce);
 
   // The first message to send.
   std::string_view get_hello() const { return local_hello_; }

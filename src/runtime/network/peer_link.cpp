@@ -4,7 +4,6 @@
 #include <tuple>
 #include <vector>
 
-#include "runtime/socket/tcp_socket.h"
 #include "util/byte_parts.h"
 
 namespace slotkv {
@@ -53,15 +52,18 @@ Status PeerLink::receive_input() {
   return {};
 }
 
-bool PeerLink::send_message(std::span<const std::string_view> parts) {
+bool PeerLink::send_message(std::string_view header, std::span<const std::string_view> parts,
+                            size_t max_queued_bytes) {
   const std::lock_guard lock(*mutex_);
   ByteBuffer& output = session_.get_output();
   const size_t message_bytes = count_part_bytes(parts);
-  if (message_bytes < kMinUncopiedBytes || (is_socket_full_ && message_bytes <= kMaxCopyBytes)) {
-    return enqueue_frame(output, parts);
-  }
-  if (!begin_frame(output, message_bytes)) {
+  if (output.size() >= max_queued_bytes || !begin_frame(output, header.size() + message_bytes)) {
     return false;
+  }
+  output.append(header);
+  if (message_bytes < kMinUncopiedBytes || (is_socket_full_ && message_bytes <= kMaxCopyBytes)) {
+    append_parts(output, parts, message_bytes);
+    return true;
   }
   std::vector<std::string_view> unsent_parts = {output.get_view()};
   unsent_parts.insert(unsent_parts.end(), parts.begin(), parts.end());
@@ -84,6 +86,11 @@ bool PeerLink::send_message(std::span<const std::string_view> parts) {
     output.append(part);
   }
   return true;
+}
+
+void PeerLink::enqueue_frames(std::string_view frames) {
+  const std::lock_guard lock(*mutex_);
+  session_.get_output().append(frames);
 }
 
 bool PeerLink::enqueue_renewal() {

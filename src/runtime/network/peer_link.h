@@ -6,6 +6,7 @@
 #include "runtime/network/peer_session.h"
 #include "runtime/poller.h"
 #include "runtime/socket/socket_stream.h"
+#include "runtime/socket/tcp_socket.h"
 
 namespace slotkv {
 
@@ -28,11 +29,17 @@ class PeerLink {
   // A busy peer reads nothing, and the kernel applies the acknowledgement timeout to its closed
   // receive window too. So the timeout is suspended meanwhile.
   void set_peer_busy(bool is_busy);
+  // Bounds the unsent bytes in the kernel, which a later urgent frame cannot overtake.
+  void limit_unsent_bytes() { set_unsent_byte_limit(stream_.get_socket(), kMiB); }
   // Appends a bounded number of bytes to the session's input. The end of the stream is an error.
   Status receive_input();
-  // Requires a complete handshake. Like enqueue_frame, but a large message is copied only as far as
-  // the socket does not accept it at once.
-  bool send_message(std::span<const std::string_view> parts);
+  // Requires a complete handshake. Like enqueue_frame for `header` and `parts`, but a large message
+  // is copied only as far as the socket does not accept it at once. It also returns false if the
+  // output has `max_queued_bytes`.
+  bool send_message(std::string_view header, std::span<const std::string_view> parts,
+                    size_t max_queued_bytes = SIZE_MAX);
+  // Appends complete frames to the output.
+  void enqueue_frames(std::string_view frames);
   // See PeerSession::enqueue_renewal.
   bool enqueue_renewal();
   // Sends as much of the session's output as the socket accepts. Once the socket is full, it does

@@ -27,11 +27,15 @@ bool enqueue_frame(ByteBuffer& queue, std::span<const std::string_view> parts) {
   if (!begin_frame(queue, message_bytes)) {
     return false;
   }
-  queue.prepare_append(message_bytes);
+  append_parts(queue, parts, message_bytes);
+  return true;
+}
+
+void append_parts(ByteBuffer& queue, std::span<const std::string_view> parts, size_t total_bytes) {
+  queue.prepare_append(total_bytes);
   for (const std::string_view part : parts) {
     queue.append(part);
   }
-  return true;
 }
 
 PeerSession::PeerSession(PeerHandshake handshake) : handshake_(std::move(handshake)) {
@@ -85,6 +89,12 @@ size_t PeerSession::count_missing_bytes() const {
   }
   const size_t frame_bytes = sizeof(uint32_t) + load_fixed<uint32_t>(input_.get_view().data());
   return frame_bytes - std::min(frame_bytes, input_.size());
+}
+
+std::string_view PeerSession::get_partial_message() const {
+  ByteReader reader(input_.get_view());
+  return reader.read_fixed<uint32_t>() == kRenewalMarker ? std::string_view()
+                                                         : reader.get_remaining();
 }
 
 Result<std::optional<std::string_view>> PeerSession::take_frame(size_t max_message_bytes) {

@@ -14,6 +14,7 @@ namespace slotkv {
 bool enqueue_frame(ByteBuffer& queue, std::span<const std::string_view> parts);
 // Appends only the size. If it returns true, the caller must append the message.
 bool begin_frame(ByteBuffer& queue, size_t message_bytes);
+void append_parts(ByteBuffer& queue, std::span<const std::string_view> parts, size_t total_bytes);
 
 // The byte streams of one peer connection: the handshake, then framed messages. Performs no I/O.
 class PeerSession {
@@ -35,6 +36,8 @@ class PeerSession {
   bool enqueue_renewal();
   // The bytes that the first frame of the input lacks. Zero if its size has not arrived.
   size_t count_missing_bytes() const;
+  // The part of the first message of the input that has arrived.
+  std::string_view get_partial_message() const;
 
  private:
   Result<std::optional<std::string_view>> take_frame(size_t max_message_bytes);

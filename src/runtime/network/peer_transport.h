@@ -1,6 +1,5 @@
 #pragma once
 
-#include <array>
 #include <atomic>
 #include <map>
 #include <mutex>
@@ -8,10 +7,7 @@
 #include <vector>
 
 #include "runtime/network/host_resolver.h"
-#include "runtime/network/listener.h"
-#include "runtime/network/peer_link.h"
-#include "util/peer_receiver.h"
-#include "util/retry_backoff.h"
+#include "runtime/network/peer_router.h"
 
 namespace slotkv {
 
@@ -24,27 +20,31 @@ struct PeerTransportOptions {
   Duration idle_timeout = 60s;
 };
 
-// The connections to other nodes: one for each peer and channel, dialed when a message needs it.
-// Both directions share it, so that TCP acknowledgements travel with the replies.
+// The connections of a server's nodes to other nodes: one for each peer server and channel, dialed
+// when a message needs it. Both directions share it, so that TCP acknowledgements travel with the
+// replies. A peer of format 3 gets one for each pair of nodes instead.
 //
 // Each loop iteration calls handle_events, sends messages, and calls flush_messages.
-class PeerTransport final : public PeerSender {
+class PeerTransport {
  public:
-  // `socket` is bound.
-  PeerTransport(Poller& poller, FileDescriptor socket, PeerTransportOptions options);
+  PeerTransport(Poller& poller, PeerTransportOptions options);
 
-  Status start_listening() { return listener_.start_listening(); }
+  // `socket` is bound. The node's messages wait, and connections are refused, until start_node.
+  PeerPort& add_node(Endpoint endpoint, FileDescriptor socket) {
+    return router_.add_node(poller_, std::move(endpoint), std::move(socket));
+  }
+  // Listens on the node's port, and announces the node to the connected servers.
+  Status start_node(PeerPort& node, PeerReceiver& receiver);
+  // Destroys `node` and closes its port. Its peers get a disconnect after the next flush_messages.
+  // A receiver must not call it.
+  void remove_node(PeerPort& node);
 
-  // Handles the peer events among `events`, and the timers.
-  void handle_events(std::span<const PollEvent> events, MonotonicTime now, PeerReceiver& receiver);
-  void send_parts(const Endpoint& recipient, PeerChannel channel,
-                  std::span<const std::string_view> parts) override;
-  std::optional<FormatVersion> find_peer_version(const Endpoint& peer) const override;
-  // Sends the queued messages, with one system call for each link.
+  // Handles the peer events among `events`, the timers, and the messages among local nodes.
+  void handle_events(std::span<const PollEvent> events, MonotonicTime now);
+  // Sends the queued messages, with one system call for each link that is not congested.
   void flush_messages();
-  // Sends an empty frame on each replication link, except one that the event loop is using. Any
-  // thread may call it. It is the only source of empty messages on that
-  // channel.
+  // Sends an empty frame, which stands for all nodes, on each replication link except one that the
+  // event loop is using. Any thread may call it.
   void send_busy_signals();
   // Replaces those of PeerCredentials. Links whose peer has proven neither are then closed a
   // quarter at a time, and those for replication last, each one round after its successor is
@@ -55,76 +55,64 @@ class PeerTransport final : public PeerSender {
   size_t count_links() const { return links_.size(); }
 
  private:
-  struct LinkEntry;
+  class FrameHandler;
 
-  // The destination of the messages for one peer and channel.
-  struct Route {
-    Endpoint endpoint;
-    PeerChannel channel{};
-    LinkEntry* link = nullptr;
-    ByteBuffer backlog;  // The frames that wait for an authenticated link.
-    MonotonicTime activity_time;
-    bool has_failed = false;  // Since its last link was authenticated. One failure causes no delay.
-    bool needs_new_link = false;  // `link` serves until the address for its successor is resolved.
-    RetryBackoff backoff{10ms, 250ms};
-  };
-
-  struct LinkEntry {
-    PeerLink link;
-    Endpoint remote_address;  // For log messages.
-    // Null for an accepted link before its handshake, and for a superseded link, which only drains.
-    Route* route = nullptr;
-    MonotonicTime start_time;
-    MonotonicTime activity_time;
-    std::optional<MonotonicTime> busy_deadline;  // Until then the peer counts as busy.
-    // If the peer announces another endpoint than the dialed one, that was an alias, such as a
-    // seed, or a name with an outdated address. So the link leaves its route at this time.
-    MonotonicTime redial_time = MonotonicTime::max();
-    bool is_flush_scheduled = false;
-    bool is_replaced = false;  // The next round of close_withdrawn_links closes it.
-  };
-
-  Route& get_route(const Endpoint& endpoint, PeerChannel channel);
-  void dial_route(Route& route);
-  Status connect_route(Route& route, const SocketAddress& address);
-  // Drops the backlog, reports the disconnect and delays the next attempt.
-  void fail_route(Route& route);
-  void accept_link(AcceptedSocket accepted);
-  Status add_link(SocketStream stream, Endpoint remote_address, Route* dialed_route);
-  // Removes the link from its route, if it has one.
-  void detach_link(LinkEntry& entry);
-  void close_link(LinkEntry& entry);
-  void fail_link(LinkEntry& entry, const Error& error);
+  void run_dials();
+  // Returns whether the route must wait for the dials in progress.
+  bool defer_dial(const PeerRoute& route);
+  void dial_route(PeerRoute& route);
+  Status connect_route(PeerRoute& route, const SocketAddress& address);
+  std::vector<PeerRoute*> find_waiting_routes(const Endpoint& endpoint, PeerChannel channel);
+  void fail_dial(const Endpoint& endpoint, PeerChannel channel);
+  void accept_links(uint64_t node_index);
+  Status add_link(SocketStream stream, PeerPort& node, Endpoint remote_address,
+                  std::optional<PeerChannel> dialed_channel);
+  void close_link(PeerLinkEntry& entry);
+  void fail_link(PeerLinkEntry& entry, const Error& error);
 
   // Tries the links without an event, since thousands of ready clients may precede their events.
   void serve_replication_links();
   void handle_link_event(const PollEvent& event);
-  Status receive_messages(LinkEntry& entry);
-  void deliver_message(LinkEntry& entry, std::string_view message);
-  // Decides whether the newly authenticated link carries its route's messages.
-  void activate_link(LinkEntry& entry);
-  bool wins_simultaneous_dial(const LinkEntry& entry) const;
-  void schedule_flush(LinkEntry& entry);
+  Status receive_messages(PeerLinkEntry& entry);
+  Status deliver_frame(PeerLinkEntry& entry, std::string_view frame);
+  void report_partial_frame(PeerLinkEntry& entry);
+  void send_control(PeerLinkEntry& entry, const LinkControl& control);
+  void broadcast_control(const LinkControl& control);
+
+  void complete_handshake(PeerLinkEntry& entry);
+  // These decide whether the new link or an existing one carries the messages.
+  void select_plain_link(PeerLinkEntry& entry);
+  void select_shared_link(PeerLinkEntry& entry, const ServerGreeting& greeting);
+  void supersede_link(PeerLinkEntry& entry);
+  void activate_link(PeerLinkEntry& entry);
+  // Attaches the routes that a dialed link has not served by the endpoint that it announces.
+  void attach_alias_routes(PeerLinkEntry& entry);
+  void stop_busy_signals(PeerLinkEntry& entry);
 
   void schedule_timers(MonotonicTime time) { timer_time_ = std::min(timer_time_, time); }
-  void run_busy_timer(LinkEntry& entry);
+  void schedule_dials(MonotonicTime time) { dial_time_ = std::min(dial_time_, time); }
+  void run_timers();
+  void run_busy_timer(PeerLinkEntry& entry);
+  void run_link_timers();
   void adopt_new_secrets();
   void close_withdrawn_links();
-  void withdraw_link(LinkEntry& entry);
-  void run_link_timers();
-  void run_route_timers();
+  void withdraw_link(PeerLinkEntry& entry);
 
   Poller& poller_;
-  Listener listener_;
   PeerTransportOptions options_;
-  PeerReceiver* receiver_ = nullptr;  // Valid during handle_events.
+  PeerRouter router_;
+  uint64_t server_id_;
+  uint64_t link_clock_ = 0;  // See ServerGreeting.
   HostResolver resolver_;
   WarningThrottle warnings_;
   MonotonicTime now_;
   MonotonicTime timer_time_;
+  MonotonicTime dial_time_ = MonotonicTime::max();
+  MonotonicTime sweep_time_;
   bool has_advanced_tls_handshake_ = false;  // In this iteration.
+  bool has_unfinished_flush_ = false;
 
-  // The authenticated links of the replication routes. The event loop locks the mutex only to
+  // The active replication links that are not superseded. The event loop locks the mutex only to
   // change the list, so a stalled loop does not delay send_busy_signals.
   std::mutex signal_mutex_;
   std::vector<PeerLink*> signal_links_;
@@ -134,12 +122,11 @@ class PeerTransport final : public PeerSender {
   std::atomic<bool> has_new_secrets_ = false;
   MonotonicTime withdrawal_time_ = MonotonicTime::max();
 
-  std::array<std::map<Endpoint, Route>, kPeerChannelCount> routes_;
-  std::map<uint64_t, LinkEntry> links_;
+  std::map<uint64_t, PeerLinkEntry> links_;
   uint64_t last_link_id_ = 0;
-  std::set<uint64_t> unauthenticated_link_ids_;  // Accepted links only.
-  std::vector<uint64_t> unflushed_link_ids_;
-  std::vector<std::pair<Endpoint, PeerChannel>> unreported_disconnects_;
+  // These two hold the links that are not yet active.
+  std::set<uint64_t> accepted_link_ids_;
+  std::vector<PeerLinkEntry*> dialed_links_;
 };
 
 }  // namespace slotkv

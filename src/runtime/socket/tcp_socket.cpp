@@ -118,4 +118,8 @@ void set_acknowledgement_timeout(const FileDescriptor& socket, Milliseconds time
   set_option(socket, IPPROTO_TCP, TCP_USER_TIMEOUT, static_cast<int>(timeout.count()));
 }
 
+void set_unsent_byte_limit(const FileDescriptor& socket, size_t byte_count) {
+  set_option(socket, IPPROTO_TCP, TCP_NOTSENT_LOWAT, static_cast<int>(byte_count));
+}
+
 }  // namespace slotkv

@@ -47,4 +47,7 @@ void enable_keepalive(const FileDescriptor& socket, std::chrono::seconds idle_ti
 // Breaks the connection when sent bytes or probes stay unacknowledged for `timeout`.
 void set_acknowledgement_timeout(const FileDescriptor& socket, Milliseconds timeout);
 
+// The socket accepts no more bytes while `byte_count` of them wait for their first transmission.
+void set_unsent_byte_limit(const FileDescriptor& socket, size_t byte_count);
+
 }  // namespace slotkv

@@ -7,15 +7,17 @@
 namespace slotkv {
 namespace {
 
-const PeerCredentials dialer_credentials = {{"dialer", 1}, "s3cr3t"};
-const PeerCredentials acceptor_credentials = {{"acceptor", 2}, "s3cr3t"};
+const Endpoint dialer_endpoint = {"dialer", 1};
+const Endpoint acceptor_endpoint = {"acceptor", 2};
+const PeerCredentials dialer_credentials = {"s3cr3t"};
+const PeerCredentials acceptor_credentials = {"s3cr3t"};
 
 PeerSession make_dialer(const PeerCredentials& credentials = dialer_credentials) {
-  return PeerSession({credentials, PeerChannel::kGossip, generate_nonce()});
+  return PeerSession({credentials, dialer_endpoint, PeerChannel::kGossip, generate_nonce()});
 }
 
 PeerSession make_acceptor() {
-  return PeerSession({acceptor_credentials, std::nullopt, generate_nonce()});
+  return PeerSession({acceptor_credentials, acceptor_endpoint, std::nullopt, generate_nonce()});
 }
 
 std::string take_output(PeerSession& session) {
@@ -46,13 +48,13 @@ TEST_F(PeerSessionTest, ExchangesEndpointsAndChannelWithoutSendingSecret) {
   EXPECT_EQ(run_handshake(dialer, acceptor)->find("s3cr3t"), std::string::npos);
   EXPECT_TRUE(dialer.get_handshake().is_complete());
   EXPECT_TRUE(acceptor.get_handshake().is_complete());
-  EXPECT_EQ(dialer.get_handshake().get_remote_endpoint(), acceptor_credentials.endpoint);
-  EXPECT_EQ(acceptor.get_handshake().get_remote_endpoint(), dialer_credentials.endpoint);
+  EXPECT_EQ(dialer.get_handshake().get_remote_endpoint(), acceptor_endpoint);
+  EXPECT_EQ(acceptor.get_handshake().get_remote_endpoint(), dialer_endpoint);
   EXPECT_EQ(acceptor.get_handshake().get_channel(), PeerChannel::kGossip);
 }
 
 TEST_F(PeerSessionTest, AcceptorSendsNoProofToDialerWithWrongSecret) {
-  const PeerCredentials credentials = {{"dialer", 1}, ""};
+  const PeerCredentials credentials = {""};
   PeerSession other_dialer = make_dialer(credentials);
   EXPECT_EQ(run_handshake(other_dialer, acceptor).get_error().message,
             "the peer has a different cluster secret");
@@ -62,7 +64,7 @@ TEST_F(PeerSessionTest, AcceptorSendsNoProofToDialerWithWrongSecret) {
 TEST_F(PeerSessionTest, AgreesOnTheOlderFormatVersion) {
   for (const FormatVersion version :
        {kMinPeerFormatVersion, kLatestFormatVersion, FormatVersion{99}}) {
-    const PeerCredentials credentials = {{"dialer", 1}, "s3cr3t", version};
+    const PeerCredentials credentials = {"s3cr3t", version};
     PeerSession other_dialer = make_dialer(credentials);
     PeerSession other_acceptor = make_acceptor();
     ASSERT_TRUE(run_handshake(other_dialer, other_acceptor));
@@ -115,7 +117,7 @@ TEST_F(PeerSessionTest, RefusesLargeFrameBeforeAuthentication) {
 
 TEST_F(PeerSessionTest, SendsARenewalOnce) {
   for (const FormatVersion version : {kMinPeerFormatVersion, kLatestFormatVersion}) {
-    const PeerCredentials credentials = {{"dialer", 1}, "s3cr3t", version, "new secret"};
+    const PeerCredentials credentials = {"s3cr3t", version, "new secret"};
     PeerSession other_dialer = make_dialer(credentials);
     PeerSession other_acceptor = make_acceptor();
     ASSERT_TRUE(run_handshake(other_dialer, other_acceptor));

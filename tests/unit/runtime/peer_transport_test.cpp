@@ -6,6 +6,8 @@
 #include <list>
 #include <thread>
 
+#include "unit/runtime/peer_test_node.h"
+
 namespace slotkv {
 namespace {
 
@@ -14,60 +16,20 @@ using testing::IsEmpty;
 
 constexpr PeerChannel kChannel = PeerChannel::kReplication;
 
-FileDescriptor bind_loopback(uint16_t port) {
-  return *bind_socket(*resolve_numeric_endpoint({"127.0.0.1", port}));
-}
-
-Endpoint get_local_endpoint(const FileDescriptor& socket) {
-  SocketAddress address;
-  SLOTKV_CHECK(::getsockname(socket.get(), address.get_pointer(), &address.size) == 0);
-  return to_endpoint(address);
-}
-
-struct TestPeer final : PeerReceiver {
-  TestPeer(FileDescriptor socket, const std::string& secret)
-      : endpoint(get_local_endpoint(socket)),
-        transport(poller, std::move(socket),
-                  {.credentials = {endpoint, secret}, .max_link_count = 16}) {
-    SLOTKV_CHECK(transport.start_listening());
-  }
-
-  void handle_peer_message(const Endpoint& sender, PeerChannel channel,
-                           std::string_view message) override {
-    last_source = {sender, channel};
-    messages.emplace_back(message);
-  }
-  void handle_peer_progress(const Endpoint& /*sender*/, PeerChannel /*channel*/) override {
-    ++progress_count;
-  }
-  void handle_peer_busy(const Endpoint& sender) override { busy_peers.push_back(sender); }
-  void handle_peer_disconnect(const Endpoint& peer, PeerChannel /*channel*/) override {
-    disconnects.push_back(peer);
-  }
-
-  void send_to(const TestPeer& recipient, std::string_view message) {
-    transport.send_message(recipient.endpoint, kChannel, message);
-  }
-  void run_iteration(MonotonicTime now) {
-    transport.handle_events(poller.wait_for_events(100us), now, *this);
-    transport.flush_messages();
-  }
-
-  Poller poller = *Poller::create();
-  Endpoint endpoint;
-  PeerTransport transport;
-  std::pair<Endpoint, PeerChannel> last_source;
-  std::vector<std::string> messages;
-  std::vector<Endpoint> disconnects;
-  std::vector<Endpoint> busy_peers;
-  size_t progress_count = 0;
+// A server with one node.
+struct TestPeer final : PeerTestServer, RecordingPeer {
+  TestPeer(FileDescriptor socket, PeerCredentials credentials)
+      : PeerTestServer({.credentials = std::move(credentials), .max_link_count = 16}),
+        RecordingPeer(transport, std::move(socket)) {}
 };
 
 // The sockets are real, but the transports' clock advances only when a test changes `now`.
-class PeerTransportTest : public testing::Test {
+class PeerPairTest : public testing::Test {
  protected:
+  explicit PeerPairTest(FormatVersion version) : format_version(version) {}
+
   TestPeer& add_peer(uint16_t port = 0, const std::string& secret = "secret") {
-    return peers.emplace_back(bind_loopback(port), secret);
+    return peers.emplace_back(bind_loopback(port), PeerCredentials{secret, format_version});
   }
 
   bool run_until(const std::function<bool()>& condition) {
@@ -97,13 +59,24 @@ class PeerTransportTest : public testing::Test {
            std::exchange(first.disconnects, {}) == std::vector{peer};
   }
 
+  FormatVersion format_version;
   MonotonicTime now{1h};
   std::list<TestPeer> peers;
   TestPeer& first = add_peer();
   TestPeer& second = add_peer();
 };
 
-TEST_F(PeerTransportTest, DeliversQueuedMessagesInOrderAndRepliesOnSameLink) {
+// Format 3 has plain links, and format 4 shared ones.
+const auto format_versions = testing::Values(kFormatVersion3, kFormatVersion4);
+
+class PeerTransportTest : public testing::WithParamInterface<FormatVersion>, public PeerPairTest {
+ protected:
+  PeerTransportTest() : PeerPairTest(GetParam()) {}
+};
+
+INSTANTIATE_TEST_SUITE_P(Formats, PeerTransportTest, format_versions);
+
+TEST_P(PeerTransportTest, DeliversQueuedMessagesInOrderAndRepliesOnSameLink) {
   const std::string large_message(8 * kMiB, 'x');
   first.send_to(second, "first");
   first.send_to(second, large_message);
@@ -114,11 +87,11 @@ TEST_F(PeerTransportTest, DeliversQueuedMessagesInOrderAndRepliesOnSameLink) {
   EXPECT_EQ(first.transport.count_links(), 1);
 }
 
-TEST_F(PeerTransportTest, DialsANameAgainThatHasLedToAnotherNode) {
+TEST_P(PeerTransportTest, DialsANameAgainThatHasLedToAnotherNode) {
   const Endpoint name{"127.1", second.endpoint.port};  // Another spelling of its address.
   TestPeer& third = add_peer();
   for (const size_t count : {1, 2}) {
-    first.transport.send_message(name, kChannel, "message");
+    first.port.send_message(name, kChannel, "message");
     ASSERT_TRUE(run_until([&] { return second.messages.size() == count; }));
     ASSERT_TRUE(deliver_message(first, third, std::to_string(count)));
     EXPECT_EQ(second.transport.count_links(), count);
@@ -130,7 +103,7 @@ TEST_F(PeerTransportTest, DialsANameAgainThatHasLedToAnotherNode) {
   EXPECT_THAT(second.disconnects, IsEmpty());
 }
 
-TEST_F(PeerTransportTest, KeepsOrderWhenSocketAcceptsPartOfLargeMessage) {
+TEST_P(PeerTransportTest, KeepsOrderWhenSocketAcceptsPartOfLargeMessage) {
   ASSERT_TRUE(deliver_message(first, second, "connected"));
   std::vector<std::string> expected = {"connected"};
   for (const size_t part_count : {1, 3, 70, 2000}) {  // The last exceeds IOV_MAX.
@@ -141,15 +114,15 @@ TEST_F(PeerTransportTest, KeepsOrderWhenSocketAcceptsPartOfLargeMessage) {
       for (size_t index = 0; index < part_count; ++index) {
         message += parts.emplace_back(message_bytes / part_count, static_cast<char>(index));
       }
-      first.transport.send_parts(second.endpoint, kChannel,
-                                 std::vector<std::string_view>(parts.begin(), parts.end()));
+      first.port.send_parts(second.endpoint, kChannel,
+                            std::vector<std::string_view>(parts.begin(), parts.end()));
     }
     ASSERT_TRUE(deliver_message(first, second, expected.emplace_back(std::to_string(part_count))));
   }
   EXPECT_TRUE(second.messages == expected);
 }
 
-TEST_F(PeerTransportTest, KeepsSendingWhileItCopiesALargeMessage) {
+TEST_P(PeerTransportTest, KeepsSendingWhileItCopiesALargeMessage) {
   ASSERT_TRUE(deliver_message(first, second, "connected"));
   const std::string message(16 * kMiB, 'x');
   const auto count_reads = [&] {
@@ -161,11 +134,15 @@ TEST_F(PeerTransportTest, KeepsSendingWhileItCopiesALargeMessage) {
   first.send_to(second, message);
   first.transport.flush_messages();  // The socket is now full.
   count_reads();
+  // A shared link is not locked during the copy, so the watchdog's signals resume the output.
   first.send_to(second, message);
+  if (GetParam() == kFormatVersion4) {
+    first.transport.send_busy_signals();
+  }
   EXPECT_GT(count_reads(), 0);
 }
 
-TEST_F(PeerTransportTest, DeliversBusySignalAsNoMessage) {
+TEST_P(PeerTransportTest, DeliversBusySignalAsNoMessage) {
   ASSERT_TRUE(deliver_message(first, second, "before"));
   first.transport.send_busy_signals();
   ASSERT_TRUE(deliver_message(first, second, "after"));
@@ -173,7 +150,7 @@ TEST_F(PeerTransportTest, DeliversBusySignalAsNoMessage) {
   EXPECT_THAT(second.busy_peers, ElementsAre(first.endpoint));
 }
 
-TEST_F(PeerTransportTest, ConcurrentBusySignalsCorruptNoMessageWhileLinksOpenAndClose) {
+TEST_P(PeerTransportTest, ConcurrentBusySignalsCorruptNoMessageWhileLinksOpenAndClose) {
   const std::jthread signal_thread([this](const std::stop_token& stop_token) {
     while (!stop_token.stop_requested()) {
       first.transport.send_busy_signals();
@@ -193,12 +170,12 @@ TEST_F(PeerTransportTest, ConcurrentBusySignalsCorruptNoMessageWhileLinksOpenAnd
   }
 }
 
-TEST_F(PeerTransportTest, UsesOneLinkForEachChannelAndResolvesHostNames) {
+TEST_P(PeerTransportTest, UsesOneLinkForEachChannelAndResolvesHostNames) {
   if (!resolve_endpoint({"localhost", second.endpoint.port})) {
     GTEST_SKIP() << "this system cannot resolve localhost, as in a root without /etc/hosts";
   }
   ASSERT_TRUE(deliver_message(first, second, "replication"));
-  first.transport.send_message({"localhost", second.endpoint.port}, PeerChannel::kGossip, "gossip");
+  first.port.send_message({"localhost", second.endpoint.port}, PeerChannel::kGossip, "gossip");
   ASSERT_TRUE(run_until([&] {
     now += 20us;  // A timer polls the lookup.
     return second.messages.size() == 2;
@@ -207,7 +184,7 @@ TEST_F(PeerTransportTest, UsesOneLinkForEachChannelAndResolvesHostNames) {
   EXPECT_EQ(second.transport.count_links(), 2);
 }
 
-TEST_F(PeerTransportTest, SimultaneousDialsLoseNothingAndConvergeOnOneLink) {
+TEST_P(PeerTransportTest, SimultaneousDialsLoseNothingAndConvergeOnOneLink) {
   // Each bit of `schedule` selects the peer that runs next.
   for (unsigned schedule = 0; schedule < 128; ++schedule) {
     SCOPED_TRACE(schedule);
@@ -237,20 +214,20 @@ TEST_F(PeerTransportTest, SimultaneousDialsLoseNothingAndConvergeOnOneLink) {
   }
 }
 
-TEST_F(PeerTransportTest, ClockJumpClosesNoActiveLink) {
+TEST_P(PeerTransportTest, ClockJumpClosesNoActiveLink) {
   ASSERT_TRUE(deliver_message(first, second, "before"));
   now += 1h;
   first.run_iteration(now);
   EXPECT_EQ(first.transport.count_links(), 1);
 }
 
-TEST_F(PeerTransportTest, ReportsResetAndRefusalThenReachesRestartedPeer) {
+TEST_P(PeerTransportTest, ReportsResetAndRefusalThenReachesRestartedPeer) {
   ASSERT_TRUE(deliver_message(first, second, "before"));
   const Endpoint endpoint = second.endpoint;
   peers.pop_back();
   const FileDescriptor port_reservation = bind_loopback(endpoint.port);
   EXPECT_TRUE(wait_for_disconnect_from(endpoint));
-  first.transport.send_message(endpoint, kChannel, "lost");
+  first.port.send_message(endpoint, kChannel, "lost");
   EXPECT_TRUE(wait_for_disconnect_from(endpoint));
 
   const TestPeer& restarted = add_peer(endpoint.port);
@@ -259,18 +236,18 @@ TEST_F(PeerTransportTest, ReportsResetAndRefusalThenReachesRestartedPeer) {
   EXPECT_THAT(restarted.messages, ElementsAre("after"));
 }
 
-TEST_F(PeerTransportTest, DeliversNothingToPeerWithOtherSecret) {
+TEST_P(PeerTransportTest, DeliversNothingToPeerWithOtherSecret) {
   const TestPeer& foreign_peer = add_peer(0, "other secret");
   first.send_to(foreign_peer, "message");
   EXPECT_TRUE(wait_for_disconnect_from(foreign_peer.endpoint));
   EXPECT_THAT(foreign_peer.messages, IsEmpty());
 }
 
-TEST_F(PeerTransportTest, ClosesAQuarterOfTheLinksOfAWithdrawnSecretAtATime) {
+TEST_P(PeerTransportTest, ClosesAQuarterOfTheLinksOfAWithdrawnSecretAtATime) {
   const std::array<TestPeer*, 4> recipients = {&second, &add_peer(), &add_peer(), &add_peer()};
   for (TestPeer* recipient : recipients) {
     for (const PeerChannel channel : {kChannel, PeerChannel::kGossip, PeerChannel::kPubSub}) {
-      first.transport.send_message(recipient->endpoint, channel, "message");
+      first.port.send_message(recipient->endpoint, channel, "message");
     }
     ASSERT_TRUE(run_until([&] { return recipient->messages.size() == 3; }));
   }
@@ -286,7 +263,7 @@ TEST_F(PeerTransportTest, ClosesAQuarterOfTheLinksOfAWithdrawnSecretAtATime) {
   }
 }
 
-TEST_F(PeerTransportTest, ReplacesAReplicationLinkOfAWithdrawnSecretWithoutADisconnect) {
+TEST_P(PeerTransportTest, ReplacesAReplicationLinkOfAWithdrawnSecretWithoutADisconnect) {
   std::string secret = "secret";
   for (const bool is_withdrawn_by_both : {false, true}) {
     ASSERT_TRUE(deliver_message(first, second, "before"));
@@ -305,7 +282,7 @@ TEST_F(PeerTransportTest, ReplacesAReplicationLinkOfAWithdrawnSecretWithoutADisc
   }
 }
 
-TEST_F(PeerTransportTest, ClosesTheReplicationLinkOfAPeerThatLacksTheNewSecret) {
+TEST_P(PeerTransportTest, ClosesTheReplicationLinkOfAPeerThatLacksTheNewSecret) {
   ASSERT_TRUE(deliver_message(first, second, "message"));
   first.transport.replace_secrets("new secret", "");
   first.run_iteration(now);
@@ -316,8 +293,8 @@ TEST_F(PeerTransportTest, ClosesTheReplicationLinkOfAPeerThatLacksTheNewSecret) 
   EXPECT_EQ(first.transport.count_links(), 0);
 }
 
-TEST_F(PeerTransportTest, RepeatedReloadsDoNotKeepTheLinksOfAWithdrawnSecret) {
-  first.transport.send_message(second.endpoint, PeerChannel::kGossip, "message");
+TEST_P(PeerTransportTest, RepeatedReloadsDoNotKeepTheLinksOfAWithdrawnSecret) {
+  first.port.send_message(second.endpoint, PeerChannel::kGossip, "message");
   ASSERT_TRUE(run_until([&] { return !second.messages.empty(); }));
   for (int index = 0; index < 3; ++index) {
     first.transport.replace_secrets("new secret", "");
@@ -327,8 +304,8 @@ TEST_F(PeerTransportTest, RepeatedReloadsDoNotKeepTheLinksOfAWithdrawnSecret) {
   EXPECT_EQ(first.transport.count_links(), 0);
 }
 
-TEST_F(PeerTransportTest, ClosesALinkWhoseSecretWasWithdrawnDuringItsHandshake) {
-  second.transport.send_message(first.endpoint, PeerChannel::kGossip, "message");
+TEST_P(PeerTransportTest, ClosesALinkWhoseSecretWasWithdrawnDuringItsHandshake) {
+  second.port.send_message(first.endpoint, PeerChannel::kGossip, "message");
   for (TestPeer* peer : {&second, &second, &second, &first, &first, &first}) {
     peer->run_iteration(now);
   }
@@ -342,7 +319,7 @@ TEST_F(PeerTransportTest, ClosesALinkWhoseSecretWasWithdrawnDuringItsHandshake) 
   EXPECT_EQ(first.transport.count_links(), 0);
 }
 
-TEST_F(PeerTransportTest, RepeatedReloadsDoNotKeepAReplicationLinkOfAWithdrawnSecret) {
+TEST_P(PeerTransportTest, RepeatedReloadsDoNotKeepAReplicationLinkOfAWithdrawnSecret) {
   ASSERT_TRUE(deliver_message(first, second, "message"));
   for (int index = 0; index < 5; ++index) {
     now += 1s;
@@ -352,7 +329,7 @@ TEST_F(PeerTransportTest, RepeatedReloadsDoNotKeepAReplicationLinkOfAWithdrawnSe
   EXPECT_TRUE(wait_for_link_count(0));
 }
 
-TEST_F(PeerTransportTest, ClosesAReplicationLinkWhoseSecretWasWithdrawnDuringItsHandshake) {
+TEST_P(PeerTransportTest, ClosesAReplicationLinkWhoseSecretWasWithdrawnDuringItsHandshake) {
   second.send_to(first, "message");
   for (TestPeer* peer : {&second, &second, &second, &first, &first, &first}) {
     peer->run_iteration(now);
@@ -367,23 +344,26 @@ TEST_F(PeerTransportTest, ClosesAReplicationLinkWhoseSecretWasWithdrawnDuringIts
   EXPECT_TRUE(wait_for_link_count(0));
 }
 
-class SecretRotationTest : public PeerTransportTest,
-                           public testing::WithParamInterface<PeerChannel> {
+class SecretRotationTest
+    : public testing::WithParamInterface<std::tuple<FormatVersion, PeerChannel>>,
+      public PeerPairTest {
  protected:
+  SecretRotationTest() : PeerPairTest(std::get<FormatVersion>(GetParam())) {}
+
   bool exchange_messages() {
     const size_t expected_count = first.messages.size() + second.messages.size() + 2;
     first.run_iteration(now);
     second.run_iteration(now);
-    second.transport.send_message(first.endpoint, GetParam(), "request");
+    second.port.send_message(first.endpoint, channel, "request");
     const auto count_messages = [&] { return first.messages.size() + second.messages.size(); };
     run_until([&] { return count_messages() == expected_count - 1; });
-    first.transport.send_message(second.endpoint, GetParam(), "reply");
+    first.port.send_message(second.endpoint, channel, "reply");
     return run_until([&] { return count_messages() == expected_count; });
   }
 
   // `second` is busy meanwhile, and has an unsent message.
   void expect_withdrawal_to_keep_link(const std::string& new_secret) {
-    second.transport.send_message(first.endpoint, GetParam(), "in flight");
+    second.port.send_message(first.endpoint, channel, "in flight");
     first.transport.replace_secrets(new_secret, "");
     for (int index = 0; index < 8; ++index, now += 1s) {
       first.run_iteration(now);
@@ -393,10 +373,14 @@ class SecretRotationTest : public PeerTransportTest,
     EXPECT_THAT(first.disconnects, IsEmpty());
     EXPECT_THAT(second.disconnects, IsEmpty());
   }
+
+  PeerChannel channel = std::get<PeerChannel>(GetParam());
 };
 
 INSTANTIATE_TEST_SUITE_P(Channels, SecretRotationTest,
-                         testing::Values(PeerChannel::kReplication, PeerChannel::kPubSub));
+                         testing::Combine(format_versions,
+                                          testing::Values(PeerChannel::kReplication,
+                                                          PeerChannel::kPubSub)));
 
 TEST_P(SecretRotationTest, WithdrawalsBreakNoLinkOfABusyPeer) {
   ASSERT_TRUE(exchange_messages());
@@ -426,7 +410,7 @@ TEST_P(SecretRotationTest, ProofsOfOtherSecretsKeepNoLink) {
   EXPECT_TRUE(wait_for_link_count(0));
 }
 
-TEST_F(PeerTransportTest, SilentConnectionsTimeOutAndDoNotExcludePeers) {
+TEST_P(PeerTransportTest, SilentConnectionsTimeOutAndDoNotExcludePeers) {
   std::vector<FileDescriptor> sockets(40);
   for (FileDescriptor& socket : sockets) {
     socket = *start_connect(*resolve_numeric_endpoint(second.endpoint));
@@ -436,7 +420,7 @@ TEST_F(PeerTransportTest, SilentConnectionsTimeOutAndDoNotExcludePeers) {
   EXPECT_TRUE(wait_for_link_count(1));
 }
 
-TEST_F(PeerTransportTest, DropsWholeMessagesBeyondQueueLimit) {
+TEST_P(PeerTransportTest, DropsWholeMessagesBeyondQueueLimit) {
   const std::string message(kMiB, 'x');
   for (int count = 0; count < 70; ++count) {
     first.send_to(second, message);
