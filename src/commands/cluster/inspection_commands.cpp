@@ -70,7 +70,7 @@ void execute_nodestate(ServerContext& context, ReplyWriter& reply) {
   const KeyCounters counters = node.keyspace.get_served_counters();
   const ImportGauges gauges = node.transfers.get_import_gauges();
   const ProcessUsage usage = node.control.read_process_usage();
-  reply.write_map_header(38);
+  reply.write_map_header(37);
   write_field(reply, "id", format_identifier(node.log.get_node_id()));
   write_field(reply, "shard_id", format_identifier(node.log.get_shard_id()));
   write_field(reply, "cluster_id", format_identifier(node.cluster_map.get_cluster_id()));
