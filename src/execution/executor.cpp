@@ -123,7 +123,7 @@ void Executor::begin_batch() {
       admission_state_.role == ServingRole::kReplica && !log.is_time_estimate_recent();
   command_time_ = is_time_outdated_ ? log.get_reported_primary_time() : shard_time_;
   state_time_ = log.get_state_time();
-  read_position_ = make_read_position(log.get_recovery_epoch(), log.get_commit_index().value);
+  update_read_position();
   max_primary_time_ = log.compute_max_primary_time().value_or(kNoDeadline - 1ms);
   admission_state_.present_estimate = shard_time_;
   admission_state_.is_time_unconfirmed =
@@ -144,6 +144,11 @@ void Executor::begin_batch() {
     admission_state_.memory = {keyspace_, log.get_shard_memory_limits(),
                                node_.transfers.get_reserved_serving_bytes()};
   }
+}
+
+void Executor::update_read_position() {
+  read_position_ =
+      make_read_position(node_.log.get_recovery_epoch(), node_.log.get_commit_index().value);
 }
 
 UnixTime Executor::bound_request_time(const RequestProgress& progress) const {

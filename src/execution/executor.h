@@ -80,6 +80,8 @@ class Executor {
 
   const AdmissionState& get_admission_state() const { return admission_state_; }
   // Covers all that the replies which this batch releases have observed.
+  // Must precede the release of replies, whose commits it then covers. Part of begin_batch.
+  void update_read_position();
   ReadPosition get_read_position() const { return read_position_; }
   bool is_primary() const { return writer_.has_value(); }
   // Returns a reader of the keys as this batch sees them. No reply may depend on its results.

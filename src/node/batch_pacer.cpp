@@ -15,6 +15,10 @@ constexpr Duration kMaxMissingTime = 4ms;
 constexpr double kMaxMissingRequests = 64;
 // After repeated failures, pacing is tried in one of every 2^kMaxBackoffExponent periods.
 constexpr int kMaxBackoffExponent = 3;
+// After this many successes, a period has a probe only if the rate has fallen to kMinSteadyShare of
+// the previous period's, or if it is one of those in which pacing is always tried.
+constexpr int kStableSuccessCount = 3;
+constexpr double kMinSteadyShare = 0.75;
 
 }  // namespace
 
@@ -25,7 +29,7 @@ void BatchPacer::record_batch(const BatchSummary& batch, Duration interval) {
   period_lockstep_count_ += batch.lockstep_request_count;
   if (batch.gossip_time / kPeriod > period_index_) {
     begin_period(batch.gossip_time / kPeriod);
-  } else if (phase_ == Phase::kPacing) {
+  } else if (phase_ == Phase::kVerifying) {
     check_request_rate(elapsed, batch.request_count);
   } else if (phase_ == Phase::kProbing) {
     probe_request_count_ += batch.request_count;
@@ -34,19 +38,31 @@ void BatchPacer::record_batch(const BatchSummary& batch, Duration interval) {
       finish_probe();
     }
   }
-  const bool should_delay = phase_ == Phase::kPacing && !batch.is_full();
-  next_batch_time_ = should_delay ? batch.start_time + interval_ : batch.start_time;
+  should_delay_ = (phase_ == Phase::kVerifying || phase_ == Phase::kPacing) && !batch.is_full() &&
+                  interval > Duration{};
 }
 
 void BatchPacer::begin_period(int64_t period_index) {
   // After a pause, the requests may come from other clients.
-  const bool follows_pause = period_index != period_index_ + 1;
-  if (std::exchange(phase_, Phase::kProbing) == Phase::kPacing || follows_pause) {
+  const bool follows_pause = period_index != std::exchange(period_index_, period_index) + 1;
+  const uint64_t request_count = std::exchange(period_request_count_, 0);
+  const auto previous_count =
+      static_cast<double>(std::exchange(previous_period_request_count_, request_count));
+  is_in_lockstep_ = 2 * std::exchange(period_lockstep_count_, 0) > request_count;
+  if (phase_ == Phase::kVerifying || follows_pause) {
     failure_count_ = 0;
   }
-  period_index_ = period_index;
-  is_in_lockstep_ =
-      2 * std::exchange(period_lockstep_count_, 0) > std::exchange(period_request_count_, 0);
+  if (follows_pause || is_in_lockstep_ || phase_ == Phase::kSuspended ||
+      static_cast<double>(request_count) < kMinSteadyShare * previous_count) {
+    success_count_ = 0;
+  } else if (phase_ == Phase::kVerifying) {
+    success_count_ = std::min(success_count_ + 1, kStableSuccessCount);
+  }
+  if (success_count_ == kStableSuccessCount && period_index % (1 << kMaxBackoffExponent) != 0) {
+    phase_ = Phase::kPacing;
+    return;
+  }
+  phase_ = Phase::kProbing;
   previous_probe_request_count_ = std::exchange(probe_request_count_, 0);
   probe_batch_count_ = 0;
 }
@@ -58,7 +74,7 @@ void BatchPacer::finish_probe() {
   const bool is_attempt_due = period_index_ % (1 << std::max(failure_count_ - 1, 0)) == 0;
   phase_ =
       has_concurrency && can_merge_batches && is_rate_steady && is_attempt_due && !is_in_lockstep_
-          ? Phase::kPacing
+          ? Phase::kVerifying
           : Phase::kSuspended;
   missing_request_count_ = 0;
 }
@@ -73,8 +89,10 @@ void BatchPacer::check_request_rate(Duration elapsed, uint64_t request_count) {
   missing_request_count_ += count_expected_requests(elapsed) - static_cast<double>(request_count);
   missing_request_count_ = std::max(missing_request_count_, 0.0);
   if (missing_request_count_ > kMaxMissingRequests + count_expected_requests(kMaxMissingTime)) {
-    phase_ = Phase::kSuspended;
-    failure_count_ = std::min(failure_count_, kMaxBackoffExponent) + 1;
+    // One shortfall after many matches is more likely a stall, so the next probe decides.
+    const bool was_stable = std::exchange(success_count_, 0) == kStableSuccessCount;
+    phase_ = was_stable ? Phase::kPacing : Phase::kSuspended;
+    failure_count_ = was_stable ? 0 : std::min(failure_count_, kMaxBackoffExponent) + 1;
   }
 }
 

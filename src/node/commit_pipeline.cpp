@@ -77,19 +77,26 @@ void CommitPipeline::handle_skipped_entries() {
   }
 }
 
+bool CommitPipeline::can_release_batch(const ReplicatedLog& log) const {
+  if (batches_.empty()) {
+    return false;
+  }
+  const Batch& batch = batches_.front();
+  return batch.outcome == Outcome::kConfirmed ||
+         (batch.outcome == Outcome::kPending && batch.round &&
+          *batch.round <= log.get_confirmed_round() &&
+          batch.position.index <= log.get_commit_index());
+}
+
 void CommitPipeline::resolve_batches(const ReplicatedLog& log, const AdmissionState& state,
                                      MonotonicTime now) {
   now_ = now;
   for (; !batches_.empty(); batches_.pop_front()) {
     const Batch& batch = batches_.front();
-    if (batch.outcome == Outcome::kPending) {
-      if (!batch.round || *batch.round > log.get_confirmed_round() ||
-          batch.position.index > log.get_commit_index()) {
-        break;
-      }
+    if (can_release_batch(log)) {
       release_batch(batch);
-    } else if (batch.outcome == Outcome::kConfirmed) {
-      release_batch(batch);
+    } else if (batch.outcome == Outcome::kPending) {
+      break;
     } else {
       orphan_deadline_ = orphan_deadline_.value_or(now + settings_.unknown_outcome_timeout);
       const bool knows_primary =

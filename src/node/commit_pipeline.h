@@ -67,6 +67,9 @@ class CommitPipeline : public PeerSender {
   // Batches that are sealed before the next call count as started at `now`.
   void resolve_batches(const ReplicatedLog& log, const AdmissionState& state, MonotonicTime now);
 
+  // Whether resolve_batches would release the oldest batch with its original output.
+  bool can_release_batch(const ReplicatedLog& log) const;
+
   bool is_empty() const { return batches_.empty(); }
   size_t get_unresolved_entry_bytes() const { return unresolved_entry_bytes_; }
   MonotonicTime get_oldest_held_time() const {

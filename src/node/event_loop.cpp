@@ -8,6 +8,9 @@
 namespace slotkv {
 namespace {
 
+// Deferred work delays a step of a commit by this much, plus one batch.
+constexpr Duration kDeferredSlice = 100us;
+
 std::optional<CommitProgress> find_commit_progress(const NodeServices& services) {
   const ReplicatedLog& log = services.log;
   if (log.get_serving_role() != ServingRole::kPrimary) {
@@ -33,23 +36,30 @@ HostedNode& EventLoop::add_node(Node& node) {
 }
 
 void EventLoop::remove_node(const HostedNode& node) {
+  std::erase(deferred_nodes_, &node);
   std::erase_if(nodes_, [&](const auto& other) { return other.get() == &node; });
 }
 
-// While clients wait for the next batch, so do the timers that are not due yet, except those
-// on which an awaited commit may depend.
+// While clients wait for the next tick, so do the timers and most other inputs.
 PollPlan EventLoop::plan_poll(MonotonicTime host_wakeup) {
-  MonotonicTime wakeup = host_wakeup;
-  for (const auto& node : nodes_) {
-    wakeup = std::min(wakeup, node->get_next_wakeup());
-  }
   const MonotonicTime now = host_.read_clocks().monotonic;
+  const MonotonicTime tick_time = is_ticking() ? std::max(ticks_.get_next_time(), now) : now;
+  is_between_ticks_ = tick_time > now;
+  MonotonicTime wakeup = MonotonicTime::max();
+  for (const auto& node : nodes_) {
+    wakeup = std::min(wakeup, node->has_urgent_input() || node->has_remaining_work()
+                                  ? now
+                                  : std::max(node->get_next_wakeup(), tick_time));
+  }
+  if (is_write_deferred_) {
+    wakeup = std::min(wakeup, ticks_.get_gather_deadline(now));
+  }
+  const MonotonicTime deadline =
+      deferred_nodes_.empty() ? std::max(std::min(wakeup, host_wakeup), now) : now;
   if (const Duration delay = monitor_.get_overdue_time(now); delay >= max_delay_) [[unlikely]] {
     warnings_.write_warning(now, format_text("the event loop was delayed by {} ms", delay / 1ms));
   }
-  monitor_.begin_wait(wakeup == MonotonicTime::min() ? now : wakeup);
-  const MonotonicTime client_time = now + pacer_.get_delay(now);
-  const MonotonicTime deadline = wakeup > now ? std::max(wakeup, client_time) : now;
+  monitor_.begin_wait(deadline);
   delay_meter_.begin_wait(now, deadline);
   transfer_scheduler_.begin_wait(now);
   if (delay_meter_.is_sample_due(now)) {
@@ -58,43 +68,121 @@ PollPlan EventLoop::plan_poll(MonotonicTime host_wakeup) {
       node->set_loop_delays(delays);
     }
   }
-  return {now, deadline, std::max(client_time, commit_pacer_.get_next_batch_time())};
+  return {now, deadline, std::max(tick_time, commit_pacer_.get_next_batch_time())};
 }
 
-void EventLoop::run_iteration() {
+void EventLoop::run_iteration(bool has_polled_clients) {
   const MonotonicTime now = host_.read_clocks().monotonic;
   monitor_.begin_iteration(now);
   delay_meter_.begin_iteration(now);
   transfer_scheduler_.begin_iteration(now, nodes_.size());
+  is_between_ticks_ &= !has_polled_clients;
+  if (has_polled_clients) {
+    record_batch();
+    unrecorded_batch_time_ = now;
+    ticks_.record_tick(now, host_.read_tick_clock(), compute_tick_interval());
+  }
 
   host_.deliver_disk_completions();
   host_.flush_peer_messages();  // A replica acknowledges its write before it applies more entries.
   host_.deliver_peer_events(now);
+  release_commits();
   host_.deliver_client_events(now);
+  run_primaries(now);
+  run_deferred_work(now);
+  host_.flush_peer_messages();
+  start_log_write_unless_gathering();
+  commit_pacer_.record_progress(
+      nodes_.size() == 1 ? find_commit_progress(nodes_.front()->get_services()) : std::nullopt,
+      now);
+  if (deferred_nodes_.empty()) {
+    record_batch();
+  }
+}
 
-  running_nodes_.clear();
+// More nodes share the cost of each tick, but each has fewer requests in it.
+Duration EventLoop::compute_tick_interval() const {
+  Duration interval = nodes_.empty() ? Duration{} : Duration::max();
   for (const auto& node : nodes_) {
-    if (node->get_next_wakeup() <= now) {
-      running_nodes_.push_back(node.get());
-      node->run_batch(monitor_.get_timeout_extension());
+    interval = std::min(interval, node->get_services().settings.batch_interval);
+  }
+  return nodes_.size() > 1 ? 2 * interval : interval;
+}
+
+void EventLoop::release_commits() {
+  for (const auto& node : nodes_) {
+    if (node->run_commit_step()) {
+      replying_nodes_.push_back(node.get());
     }
   }
-  host_.flush_peer_messages();  // The replicas work on this batch while earlier replies are sent.
-  host_.start_log_write();
-  for (HostedNode* node : running_nodes_) {
+  start_log_write_unless_gathering();
+  send_replies();
+}
+
+void EventLoop::run_primaries(MonotonicTime now) {
+  for (const auto& node : nodes_) {
+    if (node->has_urgent_input() ||
+        (node->is_primary() && !is_between_ticks_ && node->get_next_wakeup() <= now)) {
+      node->run_batch(monitor_.get_timeout_extension());
+      replying_nodes_.push_back(node.get());
+    }
+  }
+  host_.flush_peer_messages();  // The replicas work on these batches while replies are sent.
+  start_log_write_unless_gathering();
+  send_replies();
+}
+
+// A slice lasts at least as long as the rest of its iteration, so busy primaries starve no replica.
+void EventLoop::run_deferred_work(MonotonicTime now) {
+  for (const auto& node : nodes_) {
+    const bool is_due =
+        is_between_ticks_ ? node->has_remaining_work() : node->get_next_wakeup() <= now;
+    if (node->defer_work(is_due)) {
+      deferred_nodes_.push_back(node.get());
+    }
+  }
+  if (deferred_nodes_.empty()) {
+    return;
+  }
+  const MonotonicTime start_time = host_.read_clocks().monotonic;
+  const Duration slice =
+      is_between_ticks_ ? kDeferredSlice : std::max(kDeferredSlice, start_time - now);
+  do {
+    HostedNode& node = *deferred_nodes_.front();
+    deferred_nodes_.pop_front();
+    node.run_deferred_work(monitor_.get_timeout_extension());
+  } while (!deferred_nodes_.empty() && host_.read_clocks().monotonic - start_time < slice);
+}
+
+void EventLoop::send_replies() {
+  for (HostedNode* node : replying_nodes_) {
     node->send_replies();
   }
-  host_.flush_peer_messages();  // Closing a connection can produce messages.
-  if (!nodes_.empty()) {
-    pace_next_batch(now);
+  replying_nodes_.clear();
+}
+
+void EventLoop::start_log_write_unless_gathering() {
+  is_write_deferred_ = false;
+  if (is_ticking()) {
+    const MonotonicTime now = host_.read_clocks().monotonic;
+    is_write_deferred_ = now < ticks_.get_gather_deadline(now) &&
+                         std::ranges::any_of(
+                             nodes_,
+                             [&](const auto& node) {
+                               return ticks_.is_append_expected(now, node->get_append_time());
+                             });
+  }
+  if (!is_write_deferred_) {
+    host_.start_log_write();
   }
 }
 
 // Only new input starts a delay. Requests that were left over would otherwise renew it for ever.
-void EventLoop::pace_next_batch(MonotonicTime start_time) {
-  const NodeServices& first = nodes_.front()->get_services();
-  commit_pacer_.record_progress(nodes_.size() == 1 ? find_commit_progress(first) : std::nullopt,
-                                start_time);
+void EventLoop::record_batch() {
+  const std::optional<MonotonicTime> start_time = std::exchange(unrecorded_batch_time_, {});
+  if (!start_time) {
+    return;
+  }
   BatchSummary totals;
   for (const auto& node : nodes_) {
     const NodeStatistics& statistics = node->get_services().statistics;
@@ -103,21 +191,22 @@ void EventLoop::pace_next_batch(MonotonicTime start_time) {
     totals.input_count += statistics.input_count;
     totals.input_bytes += statistics.input_bytes;
   }
-  if (totals.input_bytes == paced_totals_.input_bytes ||
-      totals.request_count == paced_totals_.request_count) {
+  has_batch_had_input_ = totals.input_bytes != paced_totals_.input_bytes &&
+                         totals.request_count != paced_totals_.request_count;
+  if (!has_batch_had_input_) {
     return;
   }
   const BatchSummary previous = std::exchange(paced_totals_, totals);
   if (totals.request_count > previous.request_count) {  // CONFIG RESETSTAT lowers it.
     const BatchSummary batch{
-        .start_time = start_time,
-        .gossip_time = nodes_.front()->get_node().get_gossip_time(start_time),
+        .start_time = *start_time,
+        .gossip_time = nodes_.front()->get_node().get_gossip_time(*start_time),
         .request_count = totals.request_count - previous.request_count,
         .lockstep_request_count = totals.lockstep_request_count - previous.lockstep_request_count,
         .input_count = totals.input_count - previous.input_count,
         .input_bytes = totals.input_bytes - previous.input_bytes};
-    pacer_.record_batch(batch, first.settings.batch_interval);
-    commit_pacer_.record_batch(batch, first.settings.batch_interval);
+    pacer_.record_batch(batch, ticks_.get_interval());
+    commit_pacer_.record_batch(batch, nodes_.front()->get_services().settings.batch_interval);
   }
 }
 

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <deque>
 #include <memory>
 #include <vector>
 
@@ -8,6 +9,7 @@
 #include "node/batch_pacer.h"
 #include "node/commit_pacer.h"
 #include "node/hosted_node.h"
+#include "node/tick_grid.h"
 #include "transfer/transfer_scheduler.h"
 #include "util/warning_throttle.h"
 
@@ -23,6 +25,10 @@ struct PollPlan {
 
 // The order and the timing of the work of a server's nodes. The host alternates between plan_poll,
 // a poll that follows the plan, and run_iteration.
+//
+// What a commit waits for comes first: the primaries' batches, one log write for all nodes, the
+// acknowledgements and the release of replies. Reads on replicas and background jobs are deferred,
+// and run in short slices while the disk and the peers work. See journal/shared-event-loop.md.
 class EventLoop {
  public:
   // The heartbeat interval and the timeouts of `settings` apply to the watchdog of all nodes.
@@ -34,24 +40,41 @@ class EventLoop {
 
   // `host_wakeup` is the host's own next timer.
   PollPlan plan_poll(MonotonicTime host_wakeup = MonotonicTime::max());
-  void run_iteration();
+  // `has_polled_clients` says that the poll has covered the client connections.
+  void run_iteration(bool has_polled_clients);
 
   // The host samples it, concurrently with the iterations.
   LoopMonitor& get_monitor() { return monitor_; }
 
  private:
-  void pace_next_batch(MonotonicTime start_time);
+  bool is_ticking() const { return has_batch_had_input_ && pacer_.should_delay(); }
+  Duration compute_tick_interval() const;
+  // The phases of an iteration, in their order.
+  void release_commits();
+  void run_primaries(MonotonicTime now);
+  void run_deferred_work(MonotonicTime now);
+  // Tells the pacers about the requests of the last poll of the clients, once they have run.
+  void record_batch();
+
+  void send_replies();
+  void start_log_write_unless_gathering();
 
   LoopHost& host_;
   Duration max_delay_;  // A longer one is logged.
   std::vector<std::unique_ptr<HostedNode>> nodes_;
-  std::vector<HostedNode*> running_nodes_;
+  std::vector<HostedNode*> replying_nodes_;
+  std::deque<HostedNode*> deferred_nodes_;
+  TransferScheduler transfer_scheduler_;
+  TickGrid ticks_;
+  bool is_between_ticks_ = false;  // As of the last plan.
+  bool is_write_deferred_ = false;
   LoopMonitor monitor_;
   LoopDelayMeter delay_meter_;
-  TransferScheduler transfer_scheduler_;
   BatchPacer pacer_;
   CommitPacer commit_pacer_;
   BatchSummary paced_totals_;  // The nodes' counters at the last batch that the pacers have seen.
+  std::optional<MonotonicTime> unrecorded_batch_time_;
+  bool has_batch_had_input_ = false;
   WarningThrottle warnings_;
 };
 

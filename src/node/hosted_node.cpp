@@ -12,34 +12,45 @@ HostedNode::HostedNode(Node& node, LoopHost& host)
       port_(services_.settings.address.client_port) {}
 
 Node& HostedNode::modify_node() {
+  has_urgent_input_ = true;
+  return begin_input();
+}
+
+Node& HostedNode::begin_input() {
   has_input_ = true;
   node_.set_time(host_.read_clocks());
   return node_;
 }
 
 ClientReceiver& HostedNode::get_client_receiver() {
-  return (has_input_ ? node_ : modify_node()).get_client_receiver();
+  return (has_input_ ? node_ : begin_input()).get_client_receiver();
 }
 
 void HostedNode::handle_disk_completion(const DiskCompletion& completion) {
   const LogScope scope(port_);
-  modify_node().handle_disk_completion(completion);
+  begin_input().handle_disk_completion(completion);
+  has_commit_input_ |= completion.lane == DiskLane::kLog;
 }
 
 void HostedNode::handle_peer_message(const Endpoint& sender, PeerChannel channel,
                                      std::string_view message) {
   const LogScope scope(port_);
-  modify_node().handle_peer_message(sender, channel, message);
+  begin_input().handle_peer_message(sender, channel, message);
+  if (channel == PeerChannel::kReplication) {
+    has_commit_input_ = true;
+    message_time_ = services_.now.monotonic;
+  }
+  has_urgent_input_ |= channel == PeerChannel::kSnapshot || channel == PeerChannel::kPubSub;
 }
 
 void HostedNode::handle_peer_progress(const Endpoint& sender, PeerChannel channel) {
   const LogScope scope(port_);
-  modify_node().handle_peer_progress(sender, channel);
+  begin_input().handle_peer_progress(sender, channel);
 }
 
 void HostedNode::handle_peer_busy(const Endpoint& sender) {
   const LogScope scope(port_);
-  modify_node().handle_peer_busy(sender);
+  begin_input().handle_peer_busy(sender);
 }
 
 void HostedNode::handle_peer_disconnect(const Endpoint& peer, PeerChannel channel) {
@@ -87,17 +98,47 @@ void HostedNode::handle_client_error(ClientId id) {
   get_client_receiver().handle_client_error(id);
 }
 
+bool HostedNode::run_commit_step() {
+  if (!std::exchange(has_commit_input_, false)) {
+    return false;
+  }
+  const LogScope scope(port_);
+  const CommitStepResult result = node_.run_commit_step();
+  has_urgent_input_ |= result == CommitStepResult::kNeedsBatch;
+  return result == CommitStepResult::kReleasedReplies;
+}
+
 void HostedNode::run_batch(Duration timeout_extension) {
   const LogScope scope(port_);
   node_.set_time(host_.read_clocks());
   node_.set_timeout_extension(timeout_extension);
-  has_input_ = false;
+  has_input_ = has_urgent_input_ = has_commit_input_ = has_deferred_batch_ = false;
+  needs_background_jobs_ = true;
+  batch_time_ = services_.now.monotonic;
+  wakeup_time_ = MonotonicTime::max();  // Until the background jobs have run.
   node_.run_batch();
+  is_primary_ = services_.serving_state == ServingState::kPrimary;
 }
 
 void HostedNode::send_replies() {
   const LogScope scope(port_);
   node_.send_replies();
+}
+
+bool HostedNode::defer_work(bool needs_batch) {
+  has_deferred_batch_ |= needs_batch;
+  return (has_deferred_batch_ || needs_background_jobs_) &&
+         !std::exchange(has_deferred_work_, true);
+}
+
+void HostedNode::run_deferred_work(Duration timeout_extension) {
+  if (has_deferred_batch_) {
+    run_batch(timeout_extension);
+    send_replies();
+  }
+  const LogScope scope(port_);
+  needs_background_jobs_ = has_deferred_work_ = false;
+  node_.run_background_jobs();
   wakeup_time_ = node_.get_next_wakeup();
 }
 

@@ -36,13 +36,30 @@ class HostedNode final : public PeerReceiver, public ClientReceiver {
 
   // For the event loop.
 
+  // The time by which the node needs a batch.
   MonotonicTime get_next_wakeup() const { return has_input_ ? MonotonicTime::min() : wakeup_time_; }
+  // Whether its next batch must not wait for a tick.
+  bool has_urgent_input() const { return has_urgent_input_; }
+  // Whether the last batch has left work for the next one.
+  bool has_remaining_work() const { return wakeup_time_ <= batch_time_; }
+  // As of the last batch.
+  bool is_primary() const { return is_primary_; }
+  // When it may last have added entries: at a primary's batch, or at a message to a replica.
+  MonotonicTime get_append_time() const { return is_primary_ ? batch_time_ : message_time_; }
+
   void set_loop_delays(const LoopDelays& delays) { node_.set_loop_delays(delays); }
+  // See Node. Returns whether send_replies must follow.
+  bool run_commit_step();
   void run_batch(Duration timeout_extension);
-  // Must follow each run_batch before any input.
   void send_replies();
+  // Adds a batch to the deferred work if `needs_batch`. Returns whether the node now has such work,
+  // and had none at the last call. The background jobs of each batch are always deferred.
+  bool defer_work(bool needs_batch);
+  void run_deferred_work(Duration timeout_extension);
 
  private:
+  // Returns the node for an input that needs a batch by the next tick.
+  Node& begin_input();
   ClientReceiver& get_client_receiver();
 
   Node& node_;
@@ -50,7 +67,16 @@ class HostedNode final : public PeerReceiver, public ClientReceiver {
   const NodeServices& services_;
   uint16_t port_;
   MonotonicTime wakeup_time_;
-  bool has_input_ = true;  // Since the last batch.
+  MonotonicTime batch_time_;
+  MonotonicTime message_time_;
+  bool is_primary_ = false;
+  // These three are about the time since the last batch.
+  bool has_input_ = true;
+  bool has_urgent_input_ = true;
+  bool has_commit_input_ = false;  // A commit step clears it too.
+  bool needs_background_jobs_ = false;
+  bool has_deferred_batch_ = false;
+  bool has_deferred_work_ = false;
 };
 
 }  // namespace slotkv

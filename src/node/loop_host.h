@@ -11,6 +11,8 @@ class LoopHost {
   virtual ~LoopHost() = default;
 
   virtual ClockReading read_clocks() = 0;
+  // The wall clock in microseconds, by which the servers align their ticks.
+  virtual Duration read_tick_clock() = 0;
   virtual Duration read_loop_cpu_time() = 0;
   virtual void deliver_disk_completions() = 0;
   virtual void deliver_peer_events(MonotonicTime now) = 0;

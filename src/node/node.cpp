@@ -66,7 +66,11 @@ void Node::run_batch() {
   shared_->gossip.flush_output(replica_->get_log().get_node_id(), get_services().now.monotonic);
 }
 
+CommitStepResult Node::run_commit_step() { return replica_->run_commit_step(); }
+
 void Node::send_replies() { replica_->send_replies(); }
+
+void Node::run_background_jobs() { replica_->run_background_jobs(); }
 
 MonotonicTime Node::get_next_wakeup() const {
   return std::min(replica_->get_next_wakeup(), shared_->gossip.get_next_wakeup());

@@ -4,6 +4,7 @@
 #include <string_view>
 
 #include "config/node_settings.h"
+#include "node/commit_step.h"
 #include "node/node_io.h"
 #include "wal/stored_state.h"
 
@@ -52,9 +53,14 @@ class Node {
 
   // Executes the requests that have arrived, and emits peer messages and disk requests.
   void run_batch();
-  // Ends the iteration: sends the released replies and closes finished connections. Separate from
-  // run_batch so that the caller can first flush the peer messages and disk requests.
+  // The small part of a batch that advances the commits in progress: it acknowledges entries and
+  // releases replies, but runs no timer or request. A batch must follow soon.
+  CommitStepResult run_commit_step();
+  // Sends the released replies and closes finished connections. Must follow run_batch and
+  // kReleasedReplies before any input. The caller can first flush peer messages and log writes.
   void send_replies();
+  // Follows one or more batches, when nothing urgent is left.
+  void run_background_jobs();
 
   // The latest time for the next iteration if no input arrives.
   MonotonicTime get_next_wakeup() const;

@@ -27,10 +27,13 @@ class Notifier {
   void handle_peer_disconnect(const Endpoint& peer);
 
   // Runs before the release of replies and after the requests of each batch.
+  bool is_flush_due() const {
+    return node_.now.monotonic >= get_next_wakeup() ||
+           node_.settings.keyspace_event_flags != event_flags_ ||
+           history_.has_unstamped_entries() || feeds_.is_active() || has_events_;
+  }
   void flush_if_due() {
-    if (node_.now.monotonic >= get_next_wakeup() ||
-        node_.settings.keyspace_event_flags != event_flags_ || history_.has_unstamped_entries() ||
-        feeds_.is_active() || has_events_) [[unlikely]] {
+    if (is_flush_due()) [[unlikely]] {
       flush_output();
     }
   }

@@ -100,6 +100,7 @@ void ShardReplica::run_batch() {
     shutdown_.transfer_leadership(services_.now.monotonic);
   }
   log_.flush_output();
+  grant_import_quota();
 }
 
 // Runs the log's timers, and passes on what it has applied, rolled back or loaded since the last
@@ -147,19 +148,38 @@ void ShardReplica::run_transfers() {
   report_routing_change();
 }
 
-void ShardReplica::send_replies() {
+CommitStepResult ShardReplica::run_commit_step() {
+  const ServingRole role = log_.get_serving_role();
+  const bool is_serving = role == ServingRole::kPrimary || role == ServingRole::kReplica;
+  // A replica's requests may wait for a barrier, and a message precedes the reply to its publisher.
+  if (!is_serving || role != executor_.get_admission_state().role || notifier_.is_flush_due() ||
+      (role == ServingRole::kReplica && wait_queue_.count_connections() > 0)) {
+    return CommitStepResult::kNeedsBatch;
+  }
+  log_.flush_commit_output();
+  if (!pipeline_.can_release_batch(log_)) {
+    return CommitStepResult::kNoReplies;
+  }
+  executor_.update_read_position();
+  pipeline_.resolve_batches(log_, executor_.get_admission_state(), services_.now.monotonic);
+  return CommitStepResult::kReleasedReplies;
+}
+
+void ShardReplica::grant_import_quota() {
   if (ImportFlowController& import_flow = clients_.get_import_flow(); import_flow.needs_quota()) {
     import_flow.grant_quota({.uncommitted_bytes = pipeline_.get_unresolved_entry_bytes(),
                              .has_lagging_member = log_.has_lagging_member(),
                              .paced_iteration_bytes = transfers_.get_iteration_bytes(),
                              .max_iteration_bytes = settings_.transfer.max_bytes_per_iteration});
   }
+}
+
+void ShardReplica::send_replies() {
   for (const ClientId source_id :
        links_.flush_connections({log_.get_shard_id(), executor_.get_read_position(),
                                  services_.now.monotonic, &transfers_})) {
     transfers_.handle_client_closed(source_id);
   }
-  background_jobs_.run_jobs(can_propose());
 }
 
 MonotonicTime ShardReplica::get_next_wakeup() const {

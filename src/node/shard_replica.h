@@ -2,6 +2,7 @@
 
 #include "clients/link_server.h"
 #include "node/background_jobs.h"
+#include "node/commit_step.h"
 #include "node/keyspace_state_machine.h"
 #include "node/replica_shutdown.h"
 #include "node/request_runner.h"
@@ -48,7 +49,9 @@ class ShardReplica final : public ClientReceiver, private NodeControl {
   void handle_disk_completion(const DiskCompletion& completion);
 
   void run_batch();
+  CommitStepResult run_commit_step();
   void send_replies();
+  void run_background_jobs() { background_jobs_.run_jobs(can_propose()); }
   MonotonicTime get_next_wakeup() const;
 
  private:
@@ -69,6 +72,7 @@ class ShardReplica final : public ClientReceiver, private NodeControl {
   void release_replies();
   void run_requests();
   void run_transfers();
+  void grant_import_quota();
 
   void begin_batch();
   void advance_backup();

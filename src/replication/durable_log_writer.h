@@ -25,11 +25,6 @@ class DurableLogWriter {
   bool is_hard_state_durable() const { return durable_version_ == hard_state_version_; }
 
   LogIndex get_durable_index() const { return durable_index_; }
-  // Whether the next request waits only for the one in progress.
-  bool has_queued_work() const {
-    return activation_ || !is_hard_state_durable() ||
-           (inflight_ && inflight_->last_index != entries_.get_last().index);
-  }
   // Records that loading or a snapshot made the whole log durable.
   void mark_log_durable() { durable_index_ = entries_.get_last().index; }
   // The entries after `index` are being replaced.

@@ -51,7 +51,6 @@ class RaftFollower {
   void reset_match() { session_.match_index = session_.reported_index = {}; }
 
   LogIndex get_trim_index() const { return trim_index_; }
-  bool owes_acknowledgement() const { return session_.reported_index < session_.match_index; }
 
   BarrierId request_barrier(BarrierKind kind);
   BarrierId get_completed_barrier(BarrierKind kind) const;

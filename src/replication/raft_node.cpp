@@ -440,6 +440,13 @@ void RaftNode::flush_output() {
                     config_.max_backlog_bytes);
 }
 
+void RaftNode::flush_commit_output() {
+  if (!leader_) {
+    follower_.flush_output(/*is_serving=*/true);
+  }
+  log_.get_writer().submit_early_request(clock_.get_time());
+}
+
 MonotonicTime RaftNode::get_next_wakeup() const {
   return clock_.compute_wakeup(
       std::min({leader_ ? leader_->get_next_wakeup() : election_.get_next_wakeup(),

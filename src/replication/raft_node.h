@@ -41,6 +41,7 @@ class RaftNode {
   void handle_disk_completion(const DiskCompletion& completion);
   void run_timers();
   void flush_output();
+  void flush_commit_output();
   MonotonicTime get_next_wakeup() const;
 
   Status request_bootstrap(ShardId shard_id, NodeId founder_id, std::vector<Member> members,

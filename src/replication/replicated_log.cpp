@@ -75,10 +75,6 @@ bool ReplicatedLog::is_member_slow(NodeId id) const {
   return node_->get_health().get_detector().is_slow(id);
 }
 
-bool ReplicatedLog::is_measuring_delays() const {
-  return node_->get_health().get_detector().is_exchanging_reports();
-}
-
 const PrimaryMoveCounts& ReplicatedLog::get_primary_move_counts() const {
   return node_->get_health().get_move_counts();
 }
@@ -91,15 +87,7 @@ void ReplicatedLog::handle_message(const Endpoint& sender, std::string_view mess
   }
 }
 
-bool ReplicatedLog::awaits_write_completion() const {
-  const ServingRole role = get_serving_role();
-  if (node_->get_log().get_writer().has_queued_work()) {
-    return true;
-  }
-  return role == ServingRole::kPrimary
-             ? node_->find_leader()->is_behind_quorum() || has_single_voter()
-             : role != ServingRole::kReplica || node_->get_follower().owes_acknowledgement();
-}
+void ReplicatedLog::flush_commit_output() { node_->flush_commit_output(); }
 
 void ReplicatedLog::handle_peer_disconnect(const Endpoint& peer) {
   node_->handle_peer_disconnect(peer);

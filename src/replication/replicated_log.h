@@ -75,11 +75,9 @@ class ReplicatedLog : public StoredStateLoader {
   // Converts a deadline in that time to one for an iteration.
   MonotonicTime compute_wakeup(MonotonicTime deadline) const;
 
-  // False if the completion of the log write in progress would cause nothing before the next
-  // message.
-  bool awaits_write_completion() const;
-  // Whether the members compare their delays, so that no message or completion may wait unread.
-  bool is_measuring_delays() const;
+  // The part of flush_output that a commit waits for: the next log write, and a replica's
+  // acknowledgement. A kPrimary or kReplica may call it between iterations.
+  void flush_commit_output();
 
   // Requests of a kPrimary.
 

@@ -1,6 +1,7 @@
 #include "runtime/time_slice.h"
 
 #include <sched.h>
+#include <sys/prctl.h>
 #include <sys/syscall.h>
 #include <unistd.h>
 
@@ -22,6 +23,7 @@ struct SchedulingAttributes {
 }  // namespace
 
 void request_time_slice(Duration time_slice) {
+  ::prctl(PR_SET_TIMERSLACK, 1);
   SchedulingAttributes attributes{};
   if (::syscall(SYS_sched_getattr, 0, &attributes, sizeof(attributes), 0) == 0 &&
       attributes.policy == SCHED_OTHER) {

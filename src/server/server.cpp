@@ -41,8 +41,7 @@ Status Server::run_until_stopped() {
   SLOTKV_RETURN_IF_ERROR(start_serving());
   request_time_slice(kEventLoopTimeSlice);
   while (!node_->is_shutdown_complete()) {
-    wait_for_events();
-    loop_.run_iteration();
+    loop_.run_iteration(wait_for_events());
   }
   log_info("stopped");
   return {};
@@ -95,21 +94,18 @@ Status Server::start_serving() {
   return {};
 }
 
-void Server::wait_for_events() {
+bool Server::wait_for_events() {
   const PollPlan plan =
       loop_.plan_poll(std::min(peers_.get_next_wakeup(), clients_.get_next_wakeup()));
-  events_ = follow_plan(plan);
-}
-
-std::span<const PollEvent> Server::follow_plan(const PollPlan& plan) {
   if (plan.client_time > plan.now) {
     const Duration timeout = prepare_poll(plan.now, std::min(plan.deadline, plan.client_time));
-    const std::span<const PollEvent> events = poller_.wait_for_events(timeout, PollScope::kUrgent);
-    if (timeout == Duration::zero() || !events.empty() || plan.deadline < plan.client_time) {
-      return events;
+    events_ = poller_.wait_for_events(timeout, PollScope::kUrgent);
+    if (timeout == Duration::zero() || !events_.empty() || plan.deadline < plan.client_time) {
+      return false;
     }
   }
-  return poller_.wait_for_events(prepare_poll(plan.client_time, plan.deadline));
+  events_ = poller_.wait_for_events(prepare_poll(plan.client_time, plan.deadline));
+  return true;
 }
 
 void Server::deliver_disk_completions() {

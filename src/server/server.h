@@ -27,14 +27,17 @@ class Server final : private LoopHost, private ProcessMonitor {
  private:
   Status load_node();
   Status start_serving();
-  void wait_for_events();
-  std::span<const PollEvent> follow_plan(const PollPlan& plan);
+  // Returns whether the poll has covered the clients.
+  bool wait_for_events();
   Duration prepare_poll(MonotonicTime now, MonotonicTime deadline);
 
   ProcessUsage read_process_usage() override { return slotkv::read_process_usage(); }
   MonotonicTime read_time() override { return read_monotonic_clock(); }
   ClockReading read_clocks() override { return slotkv::read_clocks(); }
   Duration read_loop_cpu_time() override { return read_cpu_time(CLOCK_THREAD_CPUTIME_ID); }
+  Duration read_tick_clock() override {
+    return std::chrono::floor<Duration>(std::chrono::system_clock::now().time_since_epoch());
+  }
   void deliver_disk_completions() override;
   void deliver_peer_events(MonotonicTime now) override { peers_.handle_events(events_, now); }
   void deliver_client_events(MonotonicTime now) override;

@@ -321,7 +321,7 @@ void Machine::run_iteration() {
     return schedule_iteration({});
   }
   process_->iteration_duration = {};
-  process_->loop->run_iteration();
+  process_->loop->run_iteration(world_.get_elapsed() >= process_->client_poll_time);
   if (request_duration_ > Duration{}) {
     stall_event_loop(process_->iteration_duration, /*is_computing=*/true);
   }

@@ -141,6 +141,7 @@ class Machine final : public SocketServer,
   ProcessUsage read_process_usage() override { return {}; }
   MonotonicTime read_time() override;
   ClockReading read_clocks() override { return clock_.read_clocks(); }
+  Duration read_tick_clock() override { return world_.get_elapsed(); }
   void deliver_disk_completions() override;
   void deliver_peer_events(MonotonicTime now) override;
   void deliver_client_events(MonotonicTime now) override;

@@ -18,7 +18,7 @@ class BatchPacerTest : public testing::Test {
   int64_t run_load(const std::function<uint64_t(Duration)>& count_requests) {
     int64_t batch_count = 0;
     for (const MonotonicTime end_time = now_ + kRunDuration; now_ < end_time;) {
-      const Duration elapsed = std::max(kRoundTrip, pacer_.get_delay(now_));
+      const Duration elapsed = pacer_.should_delay() ? interval_ : kRoundTrip;
       now_ += elapsed;
       if (const uint64_t request_count = count_requests(elapsed); request_count > 0) {
         pacer_.record_batch({.start_time = now_,
@@ -72,7 +72,7 @@ TEST_F(BatchPacerTest, CostsClosedLoopsUnderTwoPercent) {
 }
 
 TEST_F(BatchPacerTest, FollowsChangesBetweenOpenAndClosedLoops) {
-  EXPECT_LT(run_open_loop(), 16'000);  // 9,500 paced batches, and 4,700 in the probes.
+  EXPECT_LT(run_open_loop(), 12'000);  // 9,900 paced batches, and 800 in the probes.
   EXPECT_GT(run_closed_loop(8), kUnpacedBatchCount * 98 / 100);
   EXPECT_LT(run_open_loop(), 24'000);
 }
