@@ -13,6 +13,10 @@ constexpr size_t kWindowBytes = kMiB;
 // An iteration this long can interrupt the shard clock.
 constexpr Duration kSlowIterationDuration = 50ms;
 
+// A shorter start of a request makes no connection an import source. Under memory pressure, the
+// rest of a split IMPORT BEGIN would wait behind all larger partial requests.
+constexpr size_t kMinPartialSourceBytes = kKiB;
+
 bool may_write(const Request& request) {
   const CommandSpec* command = request.command;
   return command != nullptr &&
@@ -152,7 +156,7 @@ void RequestRunner::run_window() {
     if ((index < turn.end_index || turn.has_more_requests) && !connection.has_backlog()) {
       scheduler_.enqueue_connection(connection);
     }
-    if (!connection.input.empty() && !connection.has_backlog() &&
+    if (connection.input.size() >= kMinPartialSourceBytes && !connection.has_backlog() &&
         starts_with_source_command(connection.input.get_view())) [[unlikely]] {
       admit_source(connection);  // The rest of the request must not take serving input memory.
     }
