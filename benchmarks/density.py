@@ -37,6 +37,7 @@ from benchmarks.proxies import LocalProxy, read_packet_counters, run_proxies
 from benchmarks.systems import System
 
 WARMUP_SECONDS = 2
+WINDOW_SECONDS = 10
 # The counters are read this far inside the measured period.
 MARGIN_SECONDS = 0.1
 KERNEL_THREAD_LIST = Path("/proc/2/task/2/children")
@@ -55,7 +56,13 @@ def parse_options() -> argparse.Namespace:
     add("--shard-keys", type=int, default=500_000)
     add("--duration", type=int, default=5, help="seconds of each measurement")
     add("--profiles", nargs="+", default=["multiplexed", "pooled"])
-    add("--transfers", action="store_true", help="move 2.5 slots and import 0.56 MB/s per shard")
+    add(
+        "--transfers",
+        nargs="?",
+        const="repeat",
+        choices=["repeat", "customer"],
+        help="move 2.5 slots per shard and import into them; see docs/benchmark.md",
+    )
     add("--generator-flags", type=shlex.split, default=[], help="as in --generator-flags=--zipf=0")
     add(
         "--links",
@@ -112,6 +119,16 @@ def read_counters(
     return counters
 
 
+def list_transfer_flags(options: argparse.Namespace) -> list[str]:
+    flags = [f"--migrate-slots={options.shards * 5 // 2}"]
+    if options.transfers == "customer":
+        flags += ["--transfer-pattern=sweep", "--import-abort-share=0"]
+        shard_bytes = round(options.duration * REQUIRED_IMPORT_BYTES_PER_SECOND)
+    else:
+        shard_bytes = (WARMUP_SECONDS + options.duration) * 555_000
+    return [*flags, f"--import-bytes={options.shards * shard_bytes}"]
+
+
 def measure_profile(
     options: argparse.Namespace,
     system: System,
@@ -138,13 +155,13 @@ def measure_profile(
             "--random-seed",
             run_index + 1,
         ),
+        *("--interval-ms", 1000 * min(WINDOW_SECONDS, options.duration)),
         *("--process-count", options.generators),
         *("--threads", max(1, len(options.generator_cores) // options.generators)),
         *system.list_generator_flags(profile),
     ]
     if options.transfers and not system.peer:
-        flags += ["--migrate-slots", options.shards * 5 // 2]
-        flags += ["--import-bytes", options.shards * seconds * 555_000]
+        flags += list_transfer_flags(options)
 
     def run_machine(index: int) -> str:
         proxy_flags = ["--proxy", proxies[index].address] if proxies else []
@@ -186,6 +203,11 @@ def measure_profile(
         "Disk bytes": counters["disk_bytes"] / operation_count,
         "p50 ms": max(report["checkout_latency_ms"]["p50"] for report in reports),
         "p99 ms": max(report["checkout_latency_ms"]["p99"] for report in reports),
+        f"Worst {WINDOW_SECONDS} s p99 ms": max(
+            window["checkout_latency_ms"]["p99"]
+            for report in reports
+            for window in report["timeline"]
+        ),
         **(transfer_figures if options.transfers else {}),
     }
 

@@ -52,13 +52,26 @@ def test_follows_a_killed_and_then_a_paused_primary(start_cluster, start_onsale,
 
 
 @pytest.mark.sanitize
-def test_migrates_slots_and_imports_into_them(cluster, start_onsale):
+@pytest.mark.parametrize("pattern", ["repeat", "sweep"])
+def test_migrates_slots_and_imports_into_them(cluster, start_onsale, pattern):
     flags = ["--duration=2", "--migrate-slots=20", "--import-bytes=1mb", "--import-abort-share=0"]
+    flags += [f"--transfer-pattern={pattern}"]
     totals = start_onsale(cluster, *SMALL_LOAD, *flags).wait_for_report()["totals"]
     assert totals["imports_committed"] >= 2
     assert totals["migrations"] >= 2
     assert totals["migrated_slots"] == 10 * totals["migrations"]
-    assert totals["migrated_keys"] > 0
+
+
+def test_counts_the_keys_of_migrations_during_the_run(cluster, start_onsale):
+    flags = [UNTIL_INTERRUPTED, "--migrate-slots=2000", "--transfer-pattern=sweep"]
+    onsale = start_onsale(cluster, "--keys=20000", *SMALL_LOAD[1:], *flags)
+    onsale.wait_until_started()
+    primary = cluster.shards[0].wait_for_primary()
+    wait_until(
+        lambda: len(primary.execute("CLUSTER", "GETSLOTMIGRATIONS")) >= 6,
+        "six migrations have started",
+    )
+    assert stop_onsale(onsale)["totals"]["migrated_keys"] > 0
 
 
 def test_exits_with_1_when_acknowledged_writes_disappear(start_cluster, start_onsale):

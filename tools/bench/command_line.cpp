@@ -174,13 +174,17 @@ void add_transfer_options(CLI::App& command, TransferConfig& transfers) {
   OptionGroup group(command, "Migration and import (totals of all processes)");
   group.add_number("--migrate-slots", transfers.moving_slot_count, 0, kSlotCount,
                    "Slots that migrate back and forth, if there are two shards");
+  group.add_choice(
+      "--transfer-pattern", transfers.pattern,
+      {{"repeat", TransferPattern::kRepeat}, {"sweep", TransferPattern::kSweep}},
+      "Move the same slots again and again (default), or\nthe next ones after each round trip");
   group.add_duration("--migration-pause-ms", transfers.migration_pause, 1ms, 0ms,
                      "Pause between two moves without an import");
   group.add_parsed("--import-bytes", "SIZE", transfers.import_bytes, parse_byte_size,
                    "Data to import into the moving slots, such as 40gb");
-  group.add_parsed("--import-job-bytes", "SIZE", transfers.import_job_bytes, parse_byte_size,
-                   "Size of a job (default: one second of data, more until its\nslots have moved, "
-                   "at most a quarter of the import budget)");
+  group.add_parsed(
+      "--import-job-bytes", "SIZE", transfers.import_job_bytes, parse_byte_size,
+      "Size of a job (default: seconds of data, at most\na quarter of the import budget)");
   group.add_number("--import-value-bytes", transfers.import_value_bytes, kNumberDigits,
                    kMaxValueBytes, "Size of an imported value");
   group.add_number("--import-connections", transfers.import_connection_count, 1, 100'000,

@@ -89,6 +89,10 @@ struct LoadConfig {
   Duration report_interval = 1s;
 };
 
+// kRepeat moves the same slots, with all keys imported so far, in each short job. kSweep proceeds
+// to the next slots after each round trip, and imports at a constant rate.
+enum class TransferPattern : uint8_t { kRepeat, kSweep };
+
 struct TransferConfig {
   size_t moving_slot_count = 0;
   Duration migration_pause = 200ms;
@@ -99,6 +103,7 @@ struct TransferConfig {
   double import_flap_share = 0.2;
   double import_abort_share = 0.2;
   double import_abandon_share = 0;
+  TransferPattern pattern = TransferPattern::kRepeat;
 };
 
 // Counts and intervals that are zero above get defaults that depend on the profile and the cluster.

@@ -49,20 +49,31 @@ TEST(TransferPlanTest, SpreadsSlotsBytesAndConnectionsOverTheShards) {
       .moving_slot_count = 301, .import_bytes = 1000, .import_connection_count = 9};
   EXPECT_EQ(
       plan_transfers(make_two_shards(), WorkloadConfig().slots, config),
-      (std::vector<TransferRange>{{{Slot{0}, Slot{150}}, Slot{8191}, Slot{16383}, 500, 5},
-                                  {{Slot{8192}, Slot{8341}}, Slot{16383}, Slot{8191}, 500, 4}}));
+      (std::vector<TransferRange>{
+          {{Slot{0}, Slot{150}}, Slot{8191}, Slot{16383}, 500, 5, {Slot{0}, Slot{8190}}},
+          {{Slot{8192}, Slot{8341}}, Slot{16383}, Slot{8191}, 500, 4, {Slot{8192}, Slot{16382}}}}));
 }
 
 TEST(TransferPlanTest, MovesOnlyWorkloadSlotsAndNeverAnAnchor) {
   EXPECT_EQ(
       plan_transfers(make_two_shards(), *parse_slot_set("8000-8191"), {.moving_slot_count = 300}),
-      (std::vector<TransferRange>{{{Slot{8000}, Slot{8190}}, Slot{8191}, Slot{16383}, 0, 17}}));
+      (std::vector<TransferRange>{
+          {{Slot{8000}, Slot{8190}}, Slot{8191}, Slot{16383}, 0, 17, {Slot{8000}, Slot{8190}}}}));
+}
+
+TEST(TransferPlanTest, SweepWrapsAroundWithinTheMovableSlots) {
+  TransferRange range{.slots = {Slot{10}, Slot{12}}, .movable_slots = {Slot{10}, Slot{17}}};
+  range.advance_slots();
+  EXPECT_EQ(range.slots, (SlotRange{Slot{13}, Slot{15}}));
+  range.advance_slots();
+  EXPECT_EQ(range.slots, (SlotRange{Slot{10}, Slot{12}}));
 }
 
 TEST(TransferPlanTest, SingleShardImportsIntoItsOwnSlots) {
   EXPECT_EQ(plan_transfers(make_slot_map({{0, 16383, {1}}}), WorkloadConfig().slots,
                            {.moving_slot_count = 10, .import_bytes = 5}),
-            (std::vector<TransferRange>{{{Slot{0}, Slot{9}}, Slot{16383}, Slot{16383}, 5, 17}}));
+            (std::vector<TransferRange>{
+                {{Slot{0}, Slot{9}}, Slot{16383}, Slot{16383}, 5, 17, {Slot{0}, Slot{16382}}}}));
 }
 
 }  // namespace

@@ -3,6 +3,7 @@
 
 #include <gtest/gtest.h>
 
+#include "transfer/transfer_scheduler.h"
 #include "unit/transfer/test_cluster.h"
 
 namespace slotkv::transfer_test {
@@ -56,6 +57,15 @@ class RandomizedRun {
                                                                     << random_.draw_below(4);
     }
     cluster_.run_step();
+  }
+
+  // Puts the first two shards on one busy server, which admits a turn about every 2 ms.
+  void share_server() {
+    cluster_.config.host_bytes_per_second = 1500 * cluster_.config.max_bytes_per_iteration;
+    for (size_t index = 0; index < 2; ++index) {
+      cluster_.get_shard(index).scheduler = &scheduler_;
+      cluster_.get_shard(index).requests_per_iteration = 10;
+    }
   }
 
   void run_scenario() {
@@ -258,6 +268,7 @@ class RandomizedRun {
   }
 
   Random random_;
+  TransferScheduler scheduler_;
   TestCluster cluster_;
   Coverage& coverage_;
   std::map<std::string, ModelValue> model_;
@@ -273,7 +284,11 @@ TEST(RandomizedTransferTest, KeepsOneOwnerAndEveryKeyUnderFaults) {
   Coverage coverage;
   for (uint64_t seed = first_seed; seed < first_seed + kSeedCount; ++seed) {
     SCOPED_TRACE(format_text("seed={}", seed));
-    RandomizedRun(seed, coverage).run_scenario();
+    RandomizedRun run(seed, coverage);
+    if (seed % 2 == 1) {
+      run.share_server();
+    }
+    run.run_scenario();
     ASSERT_FALSE(testing::Test::HasFailure());
   }
   EXPECT_GT(coverage.handoff_count, (kUsedSlotCount + 5) * kSeedCount);

@@ -2,6 +2,7 @@
 
 #include <gtest/gtest.h>
 
+#include "transfer/transfer_scheduler.h"
 #include "util/recovery_epoch.h"
 #include "util/serialization.h"
 
@@ -135,6 +136,9 @@ std::vector<Packet> TestShard::run_iteration(MonotonicTime now) {
   replica_->keyspace.run_maintenance(16);
   now_ = now;
   request_count_ += requests_per_iteration;
+  if (scheduler != nullptr) {
+    scheduler->begin_iteration(now, /*node_count=*/2);
+  }
   begin_batch();
   for (Packet& packet : speculative_sender_.packets) {
     packet.sender = primary_->endpoint;

@@ -149,7 +149,6 @@ class ScheduledTransferTest : public testing::Test {
     return cluster.run_until(
         [&] {
           scheduler.add_requests(requests_per_tick);
-          scheduler.begin_iteration(cluster.get_time(), /*node_count=*/2);
           return condition();
         },
         timeout);

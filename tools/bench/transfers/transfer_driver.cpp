@@ -11,18 +11,25 @@ namespace {
 
 constexpr Duration kMigrationRestartInterval = 500ms;
 constexpr Duration kFailurePause = 100ms;
+constexpr Duration kMaxSweepDelay = 140ms;
 constexpr uint64_t kMinBatchBytes = 64 * kKiB;
 constexpr uint64_t kMaxBatchBytes = kMiB;
 constexpr double kJobSeconds = 1;
+// At the customer's ratios, a sweep with jobs of this mean duration moves an imported byte about
+// once.
+constexpr double kSweepJobSeconds = 4;
 // The rest of the budget is for per-key overhead, migrations and memory that is not yet freed.
 constexpr uint64_t kJobsPerBudget = 4;
 // The import is paced to end after this share of the run, which leaves time for delays.
 constexpr double kImportDurationShare = 0.8;
+constexpr double kSweepImportDurationShare = 0.97;
 
 double compute_import_rate(const OnsaleConfig& config, const TransferRange& range) {
   const TransferConfig& transfers = config.transfers;
   const double commit_share = 1 - transfers.import_abort_share - transfers.import_abandon_share;
-  const double seconds = kImportDurationShare * to_seconds(config.load.duration);
+  const double seconds = (transfers.pattern == TransferPattern::kSweep ? kSweepImportDurationShare
+                                                                       : kImportDurationShare) *
+                         to_seconds(config.load.duration);
   return static_cast<double>(range.import_bytes) / std::max(commit_share * seconds, 0.1);
 }
 
@@ -45,7 +52,10 @@ TransferDriver::TransferDriver(const OnsaleConfig& config, const RunSchedule& sc
 
 void TransferDriver::run_transfers() {
   const RunSchedule& schedule = context_.schedule;
-  schedule.sleep_until(schedule.measurement_start);
+  // The sources of a sweep are independent, so their batches have random phases.
+  start_time_ = schedule.measurement_start +
+                Duration(is_sweeping() ? context_.random.draw_below(kMaxSweepDelay.count()) : 0);
+  schedule.sleep_until(start_time_);
   while (!schedule.has_ended() && (is_migrating() || count_remaining_bytes() > 0)) {
     // An import has its own pace.
     Duration pause = count_remaining_bytes() > 0 ? 0s : context_.config.transfers.migration_pause;
@@ -75,7 +85,13 @@ Status TransferDriver::run_cycle() {
   if (count_remaining_bytes() > 0) {
     SLOTKV_RETURN_IF_ERROR(run_import());
   }
-  return is_migrating() ? finish_migration() : Status();
+  if (is_migrating()) {
+    SLOTKV_RETURN_IF_ERROR(finish_migration());
+  }
+  if (is_sweeping() && source_index_ == 0) {
+    range_.advance_slots();
+  }
+  return {};
 }
 
 Status TransferDriver::check_ownership(PrimaryConnection& shard) const {
@@ -186,8 +202,11 @@ Result<TransferDriver::JobSize> TransferDriver::compute_job_size() {
   const std::string_view budget =
       client::find_info_field(info->text, "import_budget_bytes").value_or("");
   const uint64_t max_bytes = parse_int64(budget).value_or(0) / kJobsPerBudget;
-  const uint64_t paced_bytes = std::llround(import_bytes_per_second_ * kJobSeconds);
-  return JobSize{count_keys(std::min(max_bytes, paced_bytes)), count_keys(max_bytes)};
+  const double seconds =
+      is_sweeping() ? kSweepJobSeconds * (0.5 + context_.random.draw_fraction()) : kJobSeconds;
+  const uint64_t key_count =
+      count_keys(std::min<uint64_t>(max_bytes, std::llround(import_bytes_per_second_ * seconds)));
+  return JobSize{key_count, is_sweeping() ? count_keys(max_bytes) : key_count};
 }
 
 Status TransferDriver::stream_keys(ImportJob& job, const JobSize& size) {
@@ -198,10 +217,10 @@ Status TransferDriver::stream_keys(ImportJob& job, const JobSize& size) {
   const uint64_t keys_per_source = key_count / range_.import_connection_count;
   do {
     const auto offered_bytes = static_cast<double>(offered_key_count_ * value_bytes);
-    schedule.sleep_until(schedule.measurement_start +
+    schedule.sleep_until(start_time_ +
                          Duration(std::llround(1e6 * offered_bytes / import_bytes_per_second_)));
     // One batch is in flight at a time, so batches grow when round trips would limit the rate.
-    const double elapsed_seconds = to_seconds(read_monotonic_clock() - schedule.measurement_start);
+    const double elapsed_seconds = to_seconds(read_monotonic_clock() - start_time_);
     const auto batch_bytes = static_cast<uint64_t>(
         std::clamp<double>(elapsed_seconds * import_bytes_per_second_ - offered_bytes,
                            kMinBatchBytes, kMaxBatchBytes));
@@ -215,7 +234,8 @@ Status TransferDriver::stream_keys(ImportJob& job, const JobSize& size) {
     offered_key_count_ += batch_size;
     SLOTKV_RETURN_IF_ERROR(job.send_keys(batch_size));
     // The commit would wait for the migration, and the import would fall below its rate meanwhile.
-    if (job.get_keys().key_count == key_count && is_migrating() && !poll_migration()) {
+    if (job.get_keys().key_count == key_count && key_count < size.max_key_count && is_migrating() &&
+        !poll_migration()) {
       key_count = std::min(key_count + max_batch_size, size.max_key_count);
     }
   } while (job.get_keys().key_count < key_count && !schedule.has_ended());

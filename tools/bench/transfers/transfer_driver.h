@@ -11,7 +11,7 @@
 
 namespace slotkv::bench {
 
-// Moves one slot range back and forth until the run ends. While import data remains, each move has
+// Moves a slot range back and forth until the run ends. While import data remains, each move has
 // an import job on its target, which begins before the migration starts and commits afterwards.
 class TransferDriver {
  public:
@@ -33,6 +33,7 @@ class TransferDriver {
   };
 
   bool is_migrating() const { return range_.home_anchor != range_.away_anchor; }
+  bool is_sweeping() const { return context_.config.transfers.pattern == TransferPattern::kSweep; }
   PrimaryConnection& get_source() { return shards_[source_index_]; }
   PrimaryConnection& get_target() { return shards_[1 - source_index_]; }
 
@@ -59,6 +60,7 @@ class TransferDriver {
   TransferRange range_;
   std::array<PrimaryConnection, 2> shards_;
   size_t source_index_ = 0;
+  MonotonicTime start_time_;
   MonotonicTime migration_restart_at_;
   std::string last_migration_reply_;
   double import_bytes_per_second_;

@@ -32,6 +32,14 @@ uint64_t compute_share(uint64_t total, size_t index, size_t part_count) {
 
 }  // namespace
 
+void TransferRange::advance_slots() {
+  const size_t slot_count = slots.count_slots();
+  const size_t first_index = slots.last.value + slot_count <= movable_slots.last.value
+                                 ? slots.last.value + 1
+                                 : movable_slots.first.value;
+  slots = {make_slot(first_index), make_slot(first_index + slot_count - 1)};
+}
+
 std::vector<TransferRange> plan_transfers(const client::SlotMap& map, const SlotSet& workload_slots,
                                           const TransferConfig& config) {
   const bool migrates = config.moving_slot_count > 0;
@@ -45,7 +53,10 @@ std::vector<TransferRange> plan_transfers(const client::SlotMap& map, const Slot
   for (size_t index = 0; index < shards.size() && ranges.size() < slot_count; ++index) {
     if (const std::optional<SlotRange> slots = find_movable_slots(shards[index], workload_slots)) {
       const size_t away_index = migrates ? (index + 1) % shards.size() : index;
-      ranges.push_back({*slots, get_anchor(shards[index]), get_anchor(shards[away_index])});
+      ranges.push_back({.slots = *slots,
+                        .home_anchor = get_anchor(shards[index]),
+                        .away_anchor = get_anchor(shards[away_index]),
+                        .movable_slots = *slots});
     }
   }
   const size_t connection_count = config.import_connection_count > 0

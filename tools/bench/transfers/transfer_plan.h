@@ -17,6 +17,10 @@ struct TransferRange {
   Slot away_anchor;  // Equals `home_anchor` if the range does not migrate.
   uint64_t import_bytes = 0;
   size_t import_connection_count = 0;
+  SlotRange movable_slots;  // They start with the initial `slots`.
+
+  // Selects as many slots after the present ones, or from the start of `movable_slots`.
+  void advance_slots();
 
   friend bool operator==(const TransferRange&, const TransferRange&) = default;
 };
