@@ -488,15 +488,9 @@ void LinkServer::push_slot_owners(Link& link, const SlotSet& slots) {
   if (owners.empty()) {
     return;
   }
-  for (size_t first = 0, end = 0; first < kSlotCount; first = end) {
-    const SlotAssignment assignment = map_.get_assignment(make_slot(first));
-    while (end < kSlotCount && map_.get_assignment(make_slot(end)) == assignment) {
-      ++end;
-    }
-    if (owners.contains(assignment.owner)) {
-      delta.assignments.push_back({{make_slot(first), make_slot(end - 1)}, assignment});
-    }
-  }
+  std::ranges::copy_if(
+      map_.get_assigned_ranges(), std::back_inserter(delta.assignments),
+      [&](const AssignedRange& range) { return owners.contains(range.assignment.owner); });
   push_delta(link, std::move(delta));
 }
 

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <array>
 #include <cstring>
+#include <ranges>
 #include <set>
 #include <unordered_set>
 
@@ -53,9 +54,14 @@ size_t sum_excess_bytes(const Keyspace& keyspace, const ExcessLimits& limits) {
 
 SlotSet make_full_slot_set() { return {{{make_slot(0), make_slot(kSlotCount - 1)}}}; }
 
-SlotSet list_owned_slots(const Keyspace& keyspace) {
-  return filter_all_slots(
-      [&](Slot slot) { return keyspace.get_slot_state(slot) != SlotState::kAbsent; });
+// Examines only the slots in `slot_sets`, since a scan of all slots would dominate a small job.
+SlotSet list_owned_slots(const Keyspace& keyspace, const std::ranges::range auto& slot_sets) {
+  SlotSet candidates;
+  for (const SlotSet& slots : slot_sets) {
+    candidates.insert_set(slots);
+  }
+  return filter_slots(
+      candidates, [&](Slot slot) { return keyspace.get_slot_state(slot) != SlotState::kAbsent; });
 }
 
 std::string make_fingerprint(std::string_view id) {
@@ -152,7 +158,8 @@ void store_unscoped_fingerprints(Keyspace& keyspace, std::string_view fingerprin
 }
 
 void store_fingerprints(Keyspace& keyspace, std::span<const EndedImport* const> jobs) {
-  const SlotSet owned_slots = list_owned_slots(keyspace);
+  const SlotSet owned_slots =
+      list_owned_slots(keyspace, std::views::transform(jobs, &EndedImport::slots));
   std::string unscoped_fingerprints;
   for (const EndedImport* job : jobs) {
     if (!owned_slots.overlaps(job->slots)) {
@@ -295,10 +302,8 @@ std::vector<ImportFingerprintPage> read_import_fingerprints(const Keyspace& keys
 std::vector<ImportFingerprintPage> extract_import_fingerprints(Keyspace& keyspace,
                                                                const SlotSet& slots) {
   std::vector<ImportFingerprintPage> pages = read_import_fingerprints(keyspace, slots);
-  if (pages.empty()) {
-    return {};
-  }
-  const SlotSet owned_slots = list_owned_slots(keyspace);
+  const SlotSet owned_slots =
+      list_owned_slots(keyspace, std::views::transform(pages, &ImportFingerprintPage::slots));
   for (const ImportFingerprintPage& page : pages) {
     if (!owned_slots.overlaps(page.slots)) {
       delete_records_with_prefix(keyspace, format_page_prefix(page.slots));
