@@ -41,7 +41,6 @@ WINDOW_SECONDS = 10
 # The counters are read this far inside the measured period.
 MARGIN_SECONDS = 0.1
 KERNEL_THREAD_LIST = Path("/proc/2/task/2/children")
-PROXY_FLAGS = {"direct": [], "node": ["--use-agents=no"], "host": ["--use-agents=yes"]}
 # The customer imports 333 MB per shard in 12 minutes.
 REQUIRED_IMPORT_BYTES_PER_SECOND = 333e6 / 720
 Figures = dict[str, float]
@@ -67,9 +66,9 @@ def parse_options() -> argparse.Namespace:
     add(
         "--links",
         nargs="+",
-        choices=PROXY_FLAGS,
+        choices=["direct", "proxy"],
         default=["direct"],
-        help="direct clients, or proxies with a link to each node or host; peers are always direct",
+        help="direct clients, or a proxy for each generator; peers are always direct",
     )
     add("--generators", type=int, default=1, help="application machines, each with one proxy")
     add("--proxy-cores", type=parse_cores, help="default: those of the generators")
@@ -244,9 +243,9 @@ def measure_system(
                 cluster,
                 0 if link == "direct" else options.generators,
                 options.proxy_cores or options.generator_cores,
-                PROXY_FLAGS[link] + options.proxy_flags,
+                options.proxy_flags,
             ) as proxies:
-                name = f"{system.name}, {link} links" if proxies else system.name
+                name = f"{system.name}, proxies" if proxies else system.name
                 for profile in options.profiles:
                     figures = measure_profile(options, system, cluster, proxies, profile, run_index)
                     yield profile, name, figures

@@ -4,6 +4,7 @@
 
 #include "topology/map_update.h"
 #include "util/log.h"
+#include "util/partial_input.h"
 #include "util/serialization.h"
 
 namespace slotkv {
@@ -31,31 +32,20 @@ void LinkServer::receive_input(ClientId id, std::string_view bytes) {
     return;
   }
   Link& link = get_link(session);
-  link.relay_connection_id = {};
-  finish_input(link, link.index < kMaxLinkCount &&
-                         link.channel.receive_from_socket(
-                             bytes, [&](const Frame& frame) { return handle_frame(link, frame); }));
-}
-
-void LinkServer::receive_segment(ClientId relay_connection_id, const Segment& segment) {
-  if (const auto entry = links_by_token_.find(segment.header.token);
-      entry != links_by_token_.end()) {
-    Link& link = *entry->second;
-    link.relay_connection_id = relay_connection_id;
-    finish_input(link, link.channel.receive_segment(
-                           segment, [&](const Frame& frame) { return handle_frame(link, frame); }));
-  }
-}
-
-void LinkServer::finish_input(Link& link, bool is_valid) {
   link.last_input_time = state_.now;
-  if (link.channel.needs_socket()) [[unlikely]] {
-    schedule_flush(link);
-  }
+  const bool is_valid = link.index < kMaxLinkCount &&
+                        consume_input(
+                            link.input, bytes,
+                            [&](std::string_view& input) {
+                              while (const std::optional<Frame> frame = take_frame(input)) {
+                                if (!handle_frame(link, *frame)) [[unlikely]] {
+                                  return false;
+                                }
+                              }
+                              return input.size() < sizeof(FrameHeader) + kCircuitWindowBytes;
+                            });
   // Only the answers to pings and closes can take the output this far.
-  if (!is_valid || link.channel.count_unsent_bytes() >= 32 * kMaxLinkOutputBytes ||
-      link.channel.count_partial_frame_bytes() >= sizeof(FrameHeader) + kCircuitWindowBytes)
-      [[unlikely]] {
+  if (!is_valid || link.output.size() >= 32 * kMaxLinkOutputBytes) [[unlikely]] {
     log_warning("closing the link of the proxy at {}: it sent an invalid frame",
                 link.remote_address);
     abort_link(link);
@@ -63,7 +53,6 @@ void LinkServer::finish_input(Link& link, bool is_valid) {
 }
 
 void LinkServer::abort_link(Link& link) {
-  links_by_token_.erase(std::exchange(link.token, 0));
   clients_.abort_connection(link.socket_id);
   abort_circuits(link);
 }
@@ -76,8 +65,7 @@ void LinkServer::abort_circuits(const Link& link) {
   }
 }
 
-// The proxy has given up the requests of its earlier links, which an agent or the network may still
-// deliver.
+// The proxy has given up the requests of its earlier links, which the network may still deliver.
 bool LinkServer::identify_link(Link& link, std::string_view encoded_identity) {
   const std::optional<LinkIdentity> identity = decode_value<LinkIdentity>(encoded_identity);
   if (!identity || link.identity.is_valid()) {
@@ -140,7 +128,6 @@ bool LinkServer::handle_frame(Link& link, const Frame& frame) {
       return true;
     case FrameKind::kPing:
       send_frame(link, {.kind = FrameKind::kPing, .value = header.value});
-      link.channel.require_socket();
       return true;
     case FrameKind::kUser:
       return add_user(link, frame.payload);
@@ -149,11 +136,6 @@ bool LinkServer::handle_frame(Link& link, const Frame& frame) {
       schedule_flush(link);
       return true;
     case FrameKind::kToken:
-      if (link.token != 0 || header.value == 0 || links_by_token_.contains(header.value)) {
-        return false;
-      }
-      link.token = header.value;
-      links_by_token_[link.token] = &link;
       return true;
     case FrameKind::kIdentity:
       return identify_link(link, frame.payload);
@@ -168,8 +150,6 @@ bool LinkServer::handle_frame(Link& link, const Frame& frame) {
     case FrameKind::kEndpoint:
     case FrameKind::kMap:
     case FrameKind::kSchedule:
-    case FrameKind::kSegmentCopy:
-    case FrameKind::kResendRequest:
       break;
   }
   return false;
@@ -241,7 +221,7 @@ size_t LinkServer::send_to_client(ClientId id, std::string_view bytes) {
   }
   const CircuitAddress address = get_address(id);
   Circuit& circuit = address.get_circuit();
-  if (address.link.channel.count_unsent_bytes() >= kMaxLinkOutputBytes) [[unlikely]] {
+  if (address.link.output.size() >= kMaxLinkOutputBytes) [[unlikely]] {
     if (!std::exchange(circuit.is_blocked, true)) {
       address.link.blocked_circuit_indexes.push_back(address.index);
     }
@@ -257,14 +237,8 @@ size_t LinkServer::send_to_client(ClientId id, std::string_view bytes) {
 }
 
 size_t LinkServer::send_parts_to_client(ClientId id, std::span<const std::string_view> parts) {
-  if (!is_circuit_id(id)) {
-    return sockets_.send_parts_to_client(id, parts);
-  }
-  size_t total_bytes = 0;
-  for (const std::string_view part : parts) {
-    total_bytes += send_to_client(id, part);  // After a short count, it accepts nothing more.
-  }
-  return total_bytes;
+  return is_circuit_id(id) ? send_parts_singly(id, parts)
+                           : sockets_.send_parts_to_client(id, parts);
 }
 
 void LinkServer::set_client_reading(ClientId id, bool is_enabled) {
@@ -300,14 +274,16 @@ void LinkServer::close_client(ClientId id) {
   if (is_circuit_id(id)) {
     return close_circuit(get_address(id));
   }
-  sockets_.close_client(id);
+  const ClientConnection& connection = clients_.get_connection(id);
+  connection.session.is_multiplexed && !connection.is_aborted && !connection.has_hung_up
+      ? sockets_.multiplex_client(id, connection.session.remote_address)
+      : sockets_.close_client(id);
   const auto entry = links_by_socket_.find(id);
   if (entry == links_by_socket_.end()) {
     return;
   }
   Link& link = *entry->second;
   links_by_socket_.erase(entry);
-  links_by_token_.erase(link.token);
   link.is_closed = true;
   schedule_flush(link);
   abort_circuits(link);
@@ -326,7 +302,7 @@ void LinkServer::close_circuit(CircuitAddress address) {
 }
 
 void LinkServer::send_frame(Link& link, FrameHeader header, std::string_view payload) {
-  link.channel.add_frame(header, payload);
+  append_frame(link.output, header, payload);
   schedule_flush(link);
 }
 
@@ -367,12 +343,13 @@ void LinkServer::flush_link(Link& link) {
         link.subscribed_digest->get_root() != map_.get_digest().get_root()) [[unlikely]] {
       push_changed_buckets(link);
     }
-    if (link.channel.has_frames() || link.channel.needs_socket()) {
-      send_output(link);
+    if (!link.output.empty()) {
+      link.output.consume_front(sockets_.send_to_client(link.socket_id, link.output.get_view()));
+      link.is_socket_full = !link.output.empty();
     }
   }
   link.is_scheduled = false;
-  if (link.channel.count_unsent_bytes() >= kMaxLinkOutputBytes) {
+  if (link.output.size() >= kMaxLinkOutputBytes) {
     return;
   }
   for (const uint16_t index : link.blocked_circuit_indexes) {
@@ -382,28 +359,6 @@ void LinkServer::flush_link(Link& link) {
     }
   }
   link.blocked_circuit_indexes.clear();
-}
-
-void LinkServer::send_output(Link& link) {
-  const TickSchedule ticks =
-      relay_ != nullptr ? relay_->get_tick_schedule(state_.now) : TickSchedule{};
-  const bool is_ticked = ticks.interval > Duration{};
-  if (std::exchange(link.has_announced_ticks, is_ticked) || is_ticked) {
-    const LinkSchedule schedule{static_cast<uint32_t>(ticks.interval.count()),
-                                static_cast<uint32_t>(ticks.next_tick_delay.count()),
-                                ticks.relay_port, settings_.address.peer_port};
-    link.channel.add_frame({.kind = FrameKind::kSchedule},
-                           {reinterpret_cast<const char*>(&schedule), sizeof(schedule)});
-  }
-  if (is_ticked && link.relay_connection_id && link.channel.can_send_segment() &&
-      relay_->send_segment(link.relay_connection_id,
-                           link.channel.create_segment(link.token, settings_.address.peer_port))) {
-    return;
-  }
-  if (ByteBuffer& output = link.channel.prepare_socket_output(); !output.empty()) {
-    output.consume_front(sockets_.send_to_client(link.socket_id, output.get_view()));
-    link.is_socket_full = !output.empty();
-  }
 }
 
 void LinkServer::push_map_changes() {
@@ -450,7 +405,6 @@ void LinkServer::push_departures(Link& link) {
   }
   settled_slots.erase_set(link.announced_slots);
   push_slot_owners(link, settled_slots);
-  link.channel.require_socket();
   send_frame(link, {.kind = FrameKind::kDepartures}, encode_value(departures_));
 }
 
@@ -495,7 +449,6 @@ void LinkServer::push_slot_owners(Link& link, const SlotSet& slots) {
 }
 
 void LinkServer::push_delta(Link& link, MapDelta delta, bool is_complete) {
-  link.channel.require_socket();  // The proxy would not notice its loss.
   send_frame(link, {.kind = FrameKind::kMap},
              encode_value(
                  MapUpdate{map_.get_cluster_id(), state_.shard_id, is_complete, std::move(delta)}));

@@ -5,7 +5,7 @@
 #include <vector>
 
 #include "clients/client_table.h"
-#include "protocol/link_channel.h"
+#include "protocol/link_frame.h"
 #include "topology/cluster_map.h"
 #include "topology/map_update.h"
 
@@ -41,9 +41,6 @@ class LinkServer final : public ClientIo {
   // Whether the link on that connection has a user with any permission.
   bool has_verified_user(ClientId id) const;
 
-  void set_relay(SegmentRelay& relay) { relay_ = &relay; }
-  void receive_segment(ClientId relay_connection_id, const Segment& segment);
-
   // Like ClientTable::flush_connections. Also pushes the changes of the map.
   std::vector<ClientId> flush_connections(const LinkedNodeState& state);
   // Whether the last flush has made room for replies that need another.
@@ -75,21 +72,19 @@ class LinkServer final : public ClientIo {
     ClientId socket_id;
     size_t index = 0;  // In `links_`.
     std::string remote_address;
-    LinkChannel channel;
+    ByteBuffer input;  // An incomplete frame.
+    ByteBuffer output;
     MonotonicTime last_input_time;
-    uint64_t token = 0;
     LinkIdentity identity;
     std::shared_ptr<const ProxyView> view;  // The latest.
     bool needs_departures = false;
-    SlotSet announced_slots;       // Of the departures that it has received.
-    ClientId relay_connection_id;  // Zero unless the last input came through the agent.
-    bool has_announced_ticks = false;
+    SlotSet announced_slots;  // Of the departures that it has received.
     bool is_socket_full = false;
     bool needs_own_shard = true;
     bool is_scheduled = false;  // For the next flush.
     bool is_closed = false;     // It is destroyed once its circuits are closed.
     std::vector<Circuit> circuits;
-    std::vector<uint16_t> blocked_circuit_indexes;  // They wait for room in `channel`.
+    std::vector<uint16_t> blocked_circuit_indexes;  // They wait for room in `output`.
     std::vector<User> users;
     size_t credential_bytes = 0;
     std::optional<MapDigest> subscribed_digest;       // Of the map as it was last pushed.
@@ -104,7 +99,6 @@ class LinkServer final : public ClientIo {
 
   Link& get_link(const Session& session);
   CircuitAddress get_address(ClientId circuit_id);
-  void finish_input(Link& link, bool is_valid);
   // These return false if the proxy violates the protocol.
   bool handle_frame(Link& link, const Frame& frame);
   bool handle_data(CircuitAddress address, const Frame& frame);
@@ -123,7 +117,6 @@ class LinkServer final : public ClientIo {
   void return_credit(CircuitAddress address);
   void close_circuit(CircuitAddress address);
   void flush_link(Link& link);
-  void send_output(Link& link);
 
   void push_map_changes();
   void update_departures();
@@ -137,7 +130,6 @@ class LinkServer final : public ClientIo {
   NodeStatistics& statistics_;
   const ClusterMap& map_;
   ClientIo& sockets_;
-  SegmentRelay* relay_ = nullptr;
   LinkedNodeState state_;
   uint64_t opened_circuit_count_ = 0;
   bool has_resumed_circuits_ = false;
@@ -150,7 +142,6 @@ class LinkServer final : public ClientIo {
 
   std::vector<std::unique_ptr<Link>> links_;  // Null where an index is free.
   boost::unordered_flat_map<ClientId, Link*> links_by_socket_;
-  boost::unordered_flat_map<uint64_t, Link*> links_by_token_;
   std::vector<Link*> scheduled_links_;
   ClientTable clients_{settings_, statistics_, *this};
 };

@@ -38,6 +38,7 @@ struct Session {
   bool allows_replica_reads = false;  // READONLY.
   bool is_closing = false;            // Close once the replies so far are sent.
   bool is_link = false;               // Its input is a proxy's frames.
+  bool is_multiplexed = false;        // Closing passes it to the LinkMultiplexer.
   bool is_proxied = false;            // It is a circuit of a link.
   bool has_unordered_script = false;  // See kUnorderedScriptValue.
   ReadPosition min_read_position;     // A replica that is behind it first catches up.

@@ -10,6 +10,8 @@ namespace {
 
 // Deferred work delays a step of a commit by this much, plus one batch.
 constexpr Duration kDeferredSlice = 100us;
+// Replies to proxies share a send with those of the deferred work, unless that takes this long.
+constexpr Duration kMaxClientFlushInterval = 1ms;
 
 std::optional<CommitProgress> find_commit_progress(const NodeServices& services) {
   const ReplicatedLog& log = services.log;
@@ -92,6 +94,9 @@ void EventLoop::run_iteration(bool has_polled_clients) {
   run_deferred_work(now);
   host_.flush_peer_messages();
   start_log_write_unless_gathering();
+  if (deferred_nodes_.empty() || now - client_flush_time_ >= kMaxClientFlushInterval) {
+    flush_client_output();
+  }
   commit_pacer_.record_progress(
       nodes_.size() == 1 ? find_commit_progress(nodes_.front()->get_services()) : std::nullopt,
       now);
@@ -116,7 +121,10 @@ void EventLoop::release_commits() {
     }
   }
   start_log_write_unless_gathering();
-  send_replies();
+  if (!replying_nodes_.empty()) {
+    send_replies();
+    flush_client_output();
+  }
 }
 
 void EventLoop::run_primaries(MonotonicTime now) {
@@ -159,6 +167,12 @@ void EventLoop::send_replies() {
     node->send_replies();
   }
   replying_nodes_.clear();
+}
+
+void EventLoop::flush_client_output() {
+  client_flush_time_ = host_.read_clocks().monotonic;
+  host_.flush_client_output(
+      {pacer_.should_delay() ? ticks_.get_interval() : Duration{}, ticks_.get_next_time()});
 }
 
 void EventLoop::start_log_write_unless_gathering() {

@@ -57,6 +57,7 @@ class EventLoop {
   void record_batch();
 
   void send_replies();
+  void flush_client_output();
   void start_log_write_unless_gathering();
 
   LoopHost& host_;
@@ -75,6 +76,7 @@ class EventLoop {
   BatchSummary paced_totals_;  // The nodes' counters at the last batch that the pacers have seen.
   std::optional<MonotonicTime> unrecorded_batch_time_;
   bool has_batch_had_input_ = false;
+  MonotonicTime client_flush_time_;
   WarningThrottle warnings_;
 };
 

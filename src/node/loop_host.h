@@ -1,6 +1,6 @@
 #pragma once
 
-#include "util/clock.h"
+#include "util/tick_schedule.h"
 
 namespace slotkv {
 
@@ -20,6 +20,8 @@ class LoopHost {
   virtual void deliver_client_events(MonotonicTime now) = 0;
   // Must not deliver anything: a message to a node of the same loop waits for deliver_peer_events.
   virtual void flush_peer_messages() = 0;
+  // Sends the nodes' output for proxies. May deliver handle_client_writable.
+  virtual void flush_client_output(const TickSchedule& schedule) = 0;
   // Starts one group commit of the submitted log writes, unless there are none or one is running.
   virtual void start_log_write() = 0;
 };

@@ -15,6 +15,8 @@
 namespace slotkv {
 
 inline constexpr int64_t kLinkVersion = 2;
+// The start of the reply to CLIENT LINK with an unknown version.
+inline constexpr std::string_view kLinkVersionError = "ERR this node supports only link version";
 
 // The bytes that either end may send on a circuit before the other returns credit.
 inline constexpr size_t kCircuitWindowBytes = 256 * kKiB;
@@ -48,15 +50,13 @@ enum class FrameKind : uint8_t {
   // Each end sends one, after which the index is free. From a node, a `value` of one says that no
   // unanswered request has run.
   kClose,
-  kPing,         // The node returns it.
-  kUser,         // From a proxy: the LinkUser with the next index.
-  kSubscribe,    // From a proxy: a `value` of one requests all changes of the map, zero ends that.
-  kMap,          // From a node: a MapUpdate.
-  kToken,        // From a proxy: `value` is the token of the link's segments.
-  kSchedule,     // From a node: a LinkSchedule.
-  kSegmentCopy,  // The payload of the segment whose sequence is `value`.
-  kResendRequest,  // A segment is missing.
-  kIdentity,       // From a proxy, as its first frame: a LinkIdentity.
+  kPing,       // The node returns it.
+  kUser,       // From a proxy: the LinkUser with the next index.
+  kSubscribe,  // From a proxy: a `value` of one requests all changes of the map, zero ends that.
+  kMap,        // From a node: a MapUpdate.
+  kToken,      // From a proxy of 0.3.0. It is ignored.
+  kSchedule,   // From a node of 0.3.0. It is ignored.
+  kIdentity = 11,  // From a proxy, as its first frame: a LinkIdentity.
   kView,           // From a proxy: the ProxyView of the following kData frames.
   kDepartures,     // From a node: a vector of all SlotDepartures of its shard.
   // From a node, after a kUser and after a change: `value` is one if `user_index` may read.
@@ -78,18 +78,12 @@ struct FrameHeader {
 };
 static_assert(sizeof(FrameHeader) == 16);
 
-struct Frame {
-  FrameHeader header;
+template <typename Header>
+struct BasicFrame {
+  Header header;
   std::string_view payload;
 };
-
-// Accompanies each flush while the node reads its clients only at ticks, and the first one after.
-struct LinkSchedule {
-  uint32_t interval_us = 0;
-  uint32_t next_tick_delay_us = 0;
-  uint16_t relay_port = 0;
-  uint16_t peer_port = 0;
-};
+using Frame = BasicFrame<FrameHeader>;
 
 // The node decides what a credential permits. Only a node without credentials adopts `role_name`.
 struct LinkUser {
@@ -98,7 +92,8 @@ struct LinkUser {
   std::string role_name;
 };
 
-inline void append_frame(ByteBuffer& output, FrameHeader header, std::string_view payload = {}) {
+template <typename Header = FrameHeader>
+void append_frame(ByteBuffer& output, Header header, std::string_view payload = {}) {
   header.payload_bytes = payload.size();
   char* cursor = output.prepare_append(sizeof(header) + payload.size());
   std::memcpy(cursor, &header, sizeof(header));
@@ -107,17 +102,18 @@ inline void append_frame(ByteBuffer& output, FrameHeader header, std::string_vie
 }
 
 // Removes the first frame from `input`, unless it is incomplete.
-inline std::optional<Frame> take_frame(std::string_view& input) {
-  Frame frame;
-  if (input.size() < sizeof(FrameHeader)) {
+template <typename Header = FrameHeader>
+std::optional<BasicFrame<Header>> take_frame(std::string_view& input) {
+  BasicFrame<Header> frame;
+  if (input.size() < sizeof(Header)) {
     return std::nullopt;
   }
-  std::memcpy(&frame.header, input.data(), sizeof(FrameHeader));
-  if (input.size() - sizeof(FrameHeader) < frame.header.payload_bytes) {
+  std::memcpy(&frame.header, input.data(), sizeof(Header));
+  if (input.size() - sizeof(Header) < frame.header.payload_bytes) {
     return std::nullopt;
   }
-  frame.payload = {input.data() + sizeof(FrameHeader), frame.header.payload_bytes};
-  input.remove_prefix(sizeof(FrameHeader) + frame.payload.size());
+  frame.payload = {input.data() + sizeof(Header), frame.header.payload_bytes};
+  input.remove_prefix(sizeof(Header) + frame.payload.size());
   return frame;
 }
 

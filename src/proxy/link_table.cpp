@@ -6,18 +6,13 @@ namespace slotkv {
 namespace {
 
 constexpr Duration kRemovalInterval = 1s;
-
-template <typename Link>
-Link* find_link(const boost::unordered_flat_map<LinkId, Link*>& links, LinkId id) {
-  const auto entry = links.find(id);
-  return entry != links.end() && entry->second->get_id() == id ? entry->second : nullptr;
-}
+constexpr Duration kMinTickedDuration = 20ms;
 
 }  // namespace
 
 LinkTable::LinkTable(const ProxySettings& settings, ProxyStatistics& statistics, LinkIo& io,
                      const MonotonicTime& now, uint64_t random_seed)
-    : environment_{settings, statistics, io, *this, ticks_, now},
+    : environment_{settings, statistics, io, *this, now},
       random_(random_seed),
       routes_(settings.common.profile.zone, std::bind_front(&LinkTable::get_link, this),
               random_()) {
@@ -30,52 +25,60 @@ NodeLink& LinkTable::get_link(const Endpoint& endpoint) {
   return links_.try_emplace(endpoint, environment_, endpoint).first->second;
 }
 
-std::shared_ptr<HostLink> LinkTable::get_host_link(const Endpoint& endpoint) {
-  std::shared_ptr<HostLink>& link = host_links_[endpoint];
-  if (!link) {
-    link = std::make_shared<HostLink>(environment_.io, environment_.statistics, endpoint);
-  }
-  return link;
+ServerConnection& LinkTable::open_connection(NodeLink& link) {
+  auto connection = std::make_unique<ServerConnection>(environment_, link);
+  const LinkId id = connection->get_id();
+  return *(connections_[id] = std::move(connection));
 }
 
-void LinkTable::index_link(NodeLink& link) {
-  links_by_id_[link.get_id()] = links_by_token_[link.get_token()] = &link;
+ServerConnection& LinkTable::select_shared_connection(ServerConnection& connection,
+                                                      uint64_t server_id) {
+  ServerConnection*& shared = connections_by_server_[server_id];
+  if (shared == nullptr || !shared->is_shareable()) {
+    shared = &connection;
+  }
+  return *shared;
+}
+
+ServerConnection* LinkTable::find_connection(LinkId id) {
+  const auto entry = connections_.find(id);
+  return entry != connections_.end() && !entry->second->is_closed() ? entry->second.get() : nullptr;
+}
+
+size_t LinkTable::count_connections() const {
+  return std::ranges::count_if(connections_,
+                               [](const auto& entry) { return !entry.second->is_closed(); });
+}
+
+void LinkTable::remove_closed_connections() {
+  const auto has_closed_connection = [](const auto& entry) { return entry.second->is_closed(); };
+  std::erase_if(scheduled_connections_, std::mem_fn(&ServerConnection::is_closed));
+  erase_if(connections_by_server_, has_closed_connection);
+  erase_if(connections_, has_closed_connection);
 }
 
 void LinkTable::handle_link_input(LinkId id, std::string_view bytes) {
-  if (NodeLink* link = find_link(links_by_id_, id)) {
-    link->receive_input(bytes);
-  } else if (HostLink* host_link = find_link(host_links_by_id_, id)) {
-    host_link->receive_input(bytes, environment_.now, [this](const Segment& segment) {
-      const auto entry = links_by_token_.find(segment.header.token);
-      if (entry != links_by_token_.end() && entry->second->get_token() == entry->first &&
-          entry->second->is_ready()) {
-        entry->second->receive_segment(segment);
-      }
-    });
+  if (ServerConnection* connection = find_connection(id)) {
+    connection->receive_input(bytes);
   }
 }
 
 void LinkTable::handle_link_writable(LinkId id) {
-  if (NodeLink* link = find_link(links_by_id_, id)) {
-    link->resume_sending();
-  } else if (HostLink* host_link = find_link(host_links_by_id_, id)) {
-    host_link->resume_sending();
+  if (ServerConnection* connection = find_connection(id)) {
+    connection->resume_sending();
   }
 }
 
 void LinkTable::handle_link_error(LinkId id, std::string_view reason) {
-  if (NodeLink* link = find_link(links_by_id_, id)) {
-    link->disconnect(reason);
-  } else if (HostLink* host_link = find_link(host_links_by_id_, id)) {
-    host_link->disconnect(environment_.now);
+  if (ServerConnection* connection = find_connection(id)) {
+    connection->disconnect(reason);
   }
 }
 
-void LinkTable::schedule_flush(NodeLink& link, bool is_new) {
-  next_flush_time_ = std::min(next_flush_time_, link.get_flush_time());
+void LinkTable::schedule_flush(ServerConnection& connection, bool is_new) {
+  next_flush_time_ = std::min(next_flush_time_, connection.get_flush_time());
   if (is_new) {
-    scheduled_links_.push_back(&link);
+    scheduled_connections_.push_back(&connection);
   }
 }
 
@@ -102,17 +105,11 @@ void LinkTable::maintain_links() {
     next_removal_time_ = environment_.now + kRemovalInterval;
     remove_unlisted_links();
     disconnect_wrong_nodes();
+    remove_closed_connections();
   }
   for (auto& [endpoint, link] : links_) {
     link.run_timers();
-    if (!link.get_id()) {
-      link.connect_if_due();
-      index_link(link);
-    }
-  }
-  for (const auto& [endpoint, link] : host_links_) {
-    link->run_timers(environment_.now);
-    host_links_by_id_[link->get_id()] = link.get();
+    link.connect_if_due();
   }
   for (const auto& [id, shard] : routes_.get_shards()) {
     if (shard->primary != nullptr && shard->primary->serves_shard(id)) {
@@ -133,24 +130,12 @@ void LinkTable::remove_unlisted_links() {
       endpoints.insert(node.address.get_client_endpoint());
     }
   }
-  std::erase_if(host_links_, [this](const auto& entry) {
-    const bool is_unused = entry.second.use_count() == 1;
-    if (is_unused) {
-      entry.second->disconnect(environment_.now);
-    }
-    return is_unused;
-  });
-  host_links_by_id_.clear();
-  links_by_token_.clear();
-  links_by_id_.clear();
   for (auto entry = links_.begin(); entry != links_.end();) {
     NodeLink& link = entry->second;
     if (endpoints.contains(entry->first) || (link.is_usable() && link.has_open_copiers())) {
-      index_link(link);
       ++entry;
     } else {
       link.disconnect("the node has left the cluster");
-      std::erase(scheduled_links_, &link);
       entry = links_.erase(entry);
     }
   }
@@ -212,20 +197,21 @@ void LinkTable::flush_links() {
     return;
   }
   next_flush_time_ = MonotonicTime::max();
-  std::erase_if(scheduled_links_, [this](NodeLink* link) {
-    if (environment_.now < link->get_flush_time()) {
-      next_flush_time_ = std::min(next_flush_time_, link->get_flush_time());
+  const MonotonicTime now = environment_.now;
+  MonotonicTime client_time = MonotonicTime::max();
+  std::erase_if(scheduled_connections_, [&](ServerConnection* connection) {
+    client_time = std::min(client_time, connection->get_client_time());
+    if (now < connection->get_flush_time()) {
+      next_flush_time_ = std::min(next_flush_time_, connection->get_flush_time());
       return false;
     }
-    if (HostLink* host_link = link->flush_output()) {
-      scheduled_host_links_.push_back(host_link);
-    }
+    unticked_flush_time_ = connection->is_held_until_tick() ? unticked_flush_time_ : now;
+    connection->flush_output();
     return true;
   });
-  for (HostLink* link : scheduled_host_links_) {
-    link->flush_output();
-  }
-  scheduled_host_links_.clear();
+  const bool is_ticked =
+      client_time != MonotonicTime::max() && now - unticked_flush_time_ >= kMinTickedDuration;
+  client_time_ = is_ticked ? client_time : now;
 }
 
 }  // namespace slotkv

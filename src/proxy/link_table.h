@@ -16,9 +16,11 @@ class LinkTable final : public LinkReceiver, private LinkObserver {
   LinkTable(const ProxySettings& settings, ProxyStatistics& statistics, LinkIo& io,
             const MonotonicTime& now, uint64_t random_seed);
 
-  const TickTracker& get_ticks() const { return ticks_; }
   RoutingTable& get_routes() { return routes_; }
   std::map<Endpoint, NodeLink>& get_links() { return links_; }
+  size_t count_connections() const;
+  // While all requests wait for ticks, clients need not be read before this time.
+  MonotonicTime get_client_time() const { return client_time_; }
 
   void handle_link_input(LinkId id, std::string_view bytes) override;
   void handle_link_writable(LinkId id) override;
@@ -46,30 +48,31 @@ class LinkTable final : public LinkReceiver, private LinkObserver {
   MonotonicTime get_next_flush_time() const { return next_flush_time_; }
 
  private:
-  void schedule_flush(NodeLink& link, bool is_new) override;
-  std::shared_ptr<HostLink> get_host_link(const Endpoint& endpoint) override;
+  ServerConnection& open_connection(NodeLink& link) override;
+  ServerConnection& select_shared_connection(ServerConnection& connection,
+                                             uint64_t server_id) override;
+  void schedule_flush(ServerConnection& connection, bool is_new) override;
   void handle_usability_change(NodeLink& link) override;
   void handle_departure_change() override;
   void handle_denied_user() override { has_denied_user_ = true; }
   Status handle_map_update(const MapUpdate& update) override;
 
   NodeLink& get_link(const Endpoint& endpoint);
-  void index_link(NodeLink& link);
+  ServerConnection* find_connection(LinkId id);
+  void remove_closed_connections();
   void remove_unlisted_links();
   void disconnect_wrong_nodes();
   void select_subscription();
 
-  TickTracker ticks_;
   LinkEnvironment environment_;
   Random random_;
   std::map<Endpoint, NodeLink> links_;
-  std::map<Endpoint, std::shared_ptr<HostLink>> host_links_;
-  // These three may have outdated entries.
-  boost::unordered_flat_map<LinkId, NodeLink*> links_by_id_;
-  boost::unordered_flat_map<uint64_t, NodeLink*> links_by_token_;
-  boost::unordered_flat_map<LinkId, HostLink*> host_links_by_id_;
-  std::vector<NodeLink*> scheduled_links_;
-  std::vector<HostLink*> scheduled_host_links_;
+  // These three may have closed connections.
+  boost::unordered_flat_map<LinkId, std::unique_ptr<ServerConnection>> connections_;
+  boost::unordered_flat_map<uint64_t, ServerConnection*> connections_by_server_;
+  std::vector<ServerConnection*> scheduled_connections_;
+  MonotonicTime client_time_;
+  MonotonicTime unticked_flush_time_;  // Of the last connection that does not wait for ticks.
   MonotonicTime next_flush_time_ = MonotonicTime::max();
   NodeLink* subscribed_link_ = nullptr;
   bool has_route_changed_ = false;

@@ -54,6 +54,7 @@ void add_proxy_section(ProxyServices& proxy, ProxyInfoText& info) {
   const ProxyStatistics& statistics = proxy.statistics;
   info.begin_section("Proxy");
   info.add_field("proxy_links", proxy.links.get_links().size());
+  info.add_field("proxy_server_connections", proxy.links.count_connections());
   info.add_field("proxy_usable_links", count_usable_links(proxy));
   info.add_field("proxy_primary_requests", statistics.primary_request_count);
   info.add_field("proxy_replica_requests", statistics.replica_request_count);
@@ -63,7 +64,6 @@ void add_proxy_section(ProxyServices& proxy, ProxyInfoText& info) {
   info.add_field("proxy_timed_out_requests", statistics.timed_out_request_count);
   info.add_field("proxy_unknown_outcomes", statistics.unknown_outcome_count);
   info.add_field("proxy_link_sends", statistics.link_send_count);
-  info.add_field("proxy_agent_sends", statistics.agent_send_count);
   info.add_field("proxy_link_failures", statistics.link_failure_count);
   info.add_field("proxy_map_updates", statistics.map_update_count);
 }

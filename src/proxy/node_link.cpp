@@ -2,6 +2,7 @@
 
 #include "proxy/resp_text.h"
 #include "util/log.h"
+#include "util/partial_input.h"
 #include "util/serialization.h"
 
 namespace slotkv {
@@ -15,13 +16,8 @@ constexpr Duration kIdlePingInterval = 100ms;
 constexpr Duration kUnusedPingInterval = 5s;
 constexpr Duration kMaxResponsiveSilence = 20ms;
 
-constexpr Duration kScheduleLifetime = 100ms;
-// For the least delay of a schedule, the proxy's wake-up and its sends. See journal/proxy.md.
-constexpr Duration kTickMargin = 300us;
-// Without ticks, sends are this fraction of a request's latency apart. So a client that is alone
-// never waits, and others lose little.
-constexpr int kLatencyDivisor = 8;
-constexpr Duration kMaxSendSpacing = 2ms;
+// So much output fills packets, and does not wait for more.
+constexpr size_t kMaxHeldBytes = 32 * kKiB;
 
 }  // namespace
 
@@ -49,7 +45,9 @@ void NodeLink::send_data(LinkCircuit& circuit, FrameHeader header, std::string_v
   header.circuit_index = circuit.index;
   header.user_index += environment_.settings.retired_user_count;
   last_request_time_ = environment_.now;
-  environment_.ticks.record_request(environment_.now, environment_.now < ticked_until_);
+  if (connection_ != nullptr) [[likely]] {
+    connection_->record_request();
+  }
   first_send_time_ = first_send_time_.value_or(environment_.now);
   if (bytes.size() <= circuit.send_credit) [[likely]] {
     circuit.send_credit -= bytes.size();
@@ -126,101 +124,75 @@ void NodeLink::set_subscribed(bool is_subscribed) {
 }
 
 void NodeLink::send_frame(FrameHeader header, std::string_view payload) {
-  channel_.add_frame(header, payload);
-  if (channel_.count_unsent_bytes() > kMaxSegmentPayloadBytes) [[unlikely]] {
-    schedule_flush(environment_.now);
-  } else if (flush_time_ == MonotonicTime::max()) {
-    schedule_flush(select_flush_time());
+  if (connection_ == nullptr) [[unlikely]] {  // An owner has closed a circuit during `disconnect`.
+    return;
+  }
+  if (output_.empty()) {
+    connection_->schedule_output(*this);
+  }
+  append_frame(output_, header, payload);
+  if (output_.size() > kMaxHeldBytes) [[unlikely]] {
+    connection_->request_immediate_flush();
   }
 }
 
-MonotonicTime NodeLink::select_flush_time() const {
-  return environment_.now < ticked_until_ && environment_.ticks.is_loaded(environment_.now)
-             ? environment_.ticks.get_next_deadline(environment_.now)
-             : last_flush_time_ + std::min(latency_ / kLatencyDivisor, kMaxSendSpacing);
-}
-
-void NodeLink::schedule_flush(MonotonicTime time) {
-  if (time < flush_time_) {
-    const bool is_new = std::exchange(flush_time_, time) == MonotonicTime::max();
-    environment_.observer.schedule_flush(*this, is_new);
-  }
-}
-
-// The agent may be the cause of the silence. The ping and its answer repair all that it has lost.
 void NodeLink::send_ping() {
   const MonotonicTime now = environment_.now;
-  if (channel_.has_unacknowledged_segments() && host_link_ &&
-      now - host_link_->get_last_input_time() >= kBusyPingInterval) {
-    if (now - 1s > relay_backoff_.get_retry_time()) {
-      relay_backoff_.clear_failures();
-    }
-    relay_backoff_.record_failure(now);
-  }
   ping_time_ = now;
-  channel_.add_frame(
+  send_frame(
       {.kind = FrameKind::kPing, .value = static_cast<uint64_t>(now.time_since_epoch().count())});
-  channel_.require_socket();
-  schedule_flush(now);
+  connection_->request_immediate_flush();
 }
 
-void NodeLink::resume_sending() {
-  is_socket_full_ = false;
-  schedule_flush(environment_.now);
-}
-
-HostLink* NodeLink::flush_output() {
-  const MonotonicTime now = environment_.now;
-  flush_time_ = MonotonicTime::max();
-  last_flush_time_ = now;
-  if (is_socket_full_) {
-    return nullptr;
-  }
-  if (host_link_ && now < ticked_until_ && now >= relay_backoff_.get_retry_time() &&
-      channel_.can_send_segment() && host_link_->request_use()) {
-    host_link_->add_segment(channel_.create_segment(token_, peer_port_));
-    return host_link_.get();
-  }
-  ByteBuffer& output =
-      state_ == State::kAuthenticating ? handshake_output_ : channel_.prepare_socket_output();
-  if (!output.empty()) {
-    ++environment_.statistics.link_send_count;
-    output.consume_front(environment_.io.send_on_link(id_, output.get_view()));
-    is_socket_full_ = !output.empty();
-  }
-  return nullptr;
-}
-
-// One credential that the node accepts is enough, so that passwords can be replaced in any order.
 void NodeLink::connect_if_due() {
   if (state_ != State::kDisconnected || environment_.now < backoff_.get_retry_time()) {
     return;
   }
-  state_ = State::kAuthenticating;
-  id_ = environment_.io.open_link(endpoint_);
+  connection_ = &environment_.observer.open_connection(*this);
+  id_ = connection_->get_id();
   last_input_time_ = environment_.now;
+  series_id_ = series_id_ != 0 ? series_id_ : environment_.io.generate_token() | 1;
+  send_handshake(State::kDialing);
+}
+
+void NodeLink::move_to_connection(ServerConnection& connection, uint64_t node_number) {
+  const uint32_t number = connection.add_link(*this, node_number);
+  std::exchange(connection_, &connection)->remove_link(*this, std::exchange(number_, number));
+  output_.clear();
+  send_handshake(State::kAuthenticating);
+}
+
+// One credential that the node accepts is enough, so that passwords can be replaced in any order.
+void NodeLink::send_handshake(State state) {
+  state_ = state;
+  if (output_.empty()) {
+    connection_->schedule_output(*this);
+  }
   const std::vector<UserCredential>& credentials = environment_.settings.common.credentials;
   for (const UserCredential& credential : credentials) {
-    handshake_output_.append(encode_command({"AUTH", credential.user_name, credential.password}));
+    output_.append(encode_command({"AUTH", credential.user_name, credential.password}));
   }
-  missing_reply_count_ = credentials.size();
-  token_ = environment_.io.generate_token() | 1;
-  series_id_ = series_id_ != 0 ? series_id_ : environment_.io.generate_token() | 1;
-  handshake_output_.append(encode_command({"CLIENT", "LINK", std::to_string(kLinkVersion)}));
-  ++missing_reply_count_;
-  schedule_flush(environment_.now);
+  const int64_t version = state == State::kDialing ? kMultiplexedLinkVersion : kLinkVersion;
+  output_.append(encode_command({"CLIENT", "LINK", std::to_string(version)}));
+  missing_reply_count_ = credentials.size() + 1;
+  connection_->request_immediate_flush();
+}
+
+void NodeLink::disconnect_after_timeout() {
+  connection_->record_timeout(kHandshakeTimeout);
+  disconnect("the node does not answer");
 }
 
 void NodeLink::run_timers() {
   const MonotonicTime now = environment_.now;
   if (!is_ready()) {
     if (state_ != State::kDisconnected && now - last_input_time_ >= kHandshakeTimeout) {
-      disconnect("the node does not answer");
+      disconnect_after_timeout();
     }
     return;
   }
   if (get_silence() >= std::max(2 * environment_.settings.retry_timeout, kHandshakeTimeout)) {
-    return disconnect("the node does not answer");
+    return disconnect_after_timeout();
   }
   if (now - trim_time_ >= kTrimInterval) {
     close_unused_circuits();
@@ -237,81 +209,76 @@ void NodeLink::run_timers() {
   }
 }
 
-// The node sends its first frame only in answer to one.
 void NodeLink::receive_input(std::string_view bytes) {
-  record_input();
-  if (state_ != State::kAuthenticating) [[likely]] {
-    return finish_input(channel_.receive_from_socket(
-        bytes, [this](const Frame& frame) { return accept_frame(frame); }));
-  }
-  const Status status = consume_input(handshake_input_, bytes, [this](std::string_view& input) {
-    return receive_handshake_replies(input);
-  });
-  if (!status) {
-    disconnect(status.get_error().message);
-  }
-}
-
-void NodeLink::receive_segment(const Segment& segment) {
-  record_input();
-  finish_input(channel_.receive_segment(
-      segment, [this](const Frame& frame) { return accept_frame(frame); }));
-}
-
-void NodeLink::record_input() {
   last_input_time_ = environment_.now;
   first_send_time_ = ping_time_ = std::nullopt;
   if (std::exchange(is_unresponsive_, false)) [[unlikely]] {
     environment_.observer.handle_usability_change(*this);
   }
-}
-
-bool NodeLink::accept_frame(const Frame& frame) {
-  const Status status = handle_frame(frame);
+  if (state_ < State::kAwaitingMap) [[unlikely]] {
+    return receive_handshake_input(bytes);
+  }
+  const Status status = consume_input(input_, bytes, [this](std::string_view& input) -> Status {
+    while (const std::optional<Frame> frame = take_frame(input)) {
+      SLOTKV_RETURN_IF_ERROR(handle_frame(*frame));
+    }
+    return {};
+  });
   if (!status) [[unlikely]] {
-    input_error_ = status.get_error().message;
+    disconnect(status.get_error().message);
   }
-  return static_cast<bool>(status);
 }
 
-void NodeLink::finish_input(bool is_valid) {
-  if (!is_valid) [[unlikely]] {
-    disconnect(input_error_.empty() ? "it sent a partial frame" : std::exchange(input_error_, {}));
-  } else if (channel_.needs_socket()) [[unlikely]] {
-    schedule_flush(environment_.now);
+// Only a greeting can follow the replies at once. A node sends its first frame in answer to one.
+void NodeLink::receive_handshake_input(std::string_view bytes) {
+  const Result<std::optional<std::string>> reply = consume_input(
+      input_, bytes, [this](std::string_view& input) { return take_handshake_reply(input); });
+  if (!reply) {
+    return disconnect(reply.get_error().message);
   }
+  if (!*reply) {
+    return;
+  }
+  const std::string& line = **reply;
+  if (line == "+OK") {
+    return state_ == State::kDialing
+               ? connection_->start_multiplexing(std::exchange(input_, {}).get_view())
+               : identify_link();
+  }
+  if (state_ == State::kDialing && line.find(kLinkVersionError) == 1) {  // A node of 0.3.0.
+    return send_handshake(State::kAuthenticating);
+  }
+  const std::string_view advice =
+      line.starts_with("-NOAUTH")
+          ? " (it accepts no password of this proxy's password-file or users-file)"
+      : line.starts_with("-ERR") ? " (a proxy links only to nodes of 0.3.0 and later)"
+                                 : "";
+  disconnect(format_text("it answered {}{}", sanitize_text(line), advice));
 }
 
 // Each reply is one line.
-Status NodeLink::receive_handshake_replies(std::string_view& bytes) {
+Result<std::optional<std::string>> NodeLink::take_handshake_reply(std::string_view& bytes) {
   constexpr size_t kMaxLineBytes = 4 * kKiB;
-  while (state_ == State::kAuthenticating) {
-    const size_t line_end = bytes.find("\r\n");
-    if (line_end == std::string_view::npos) {
-      return bytes.size() < kMaxLineBytes ? Status() : make_error("its reply is not RESP");
-    }
+  for (size_t line_end = 0; (line_end = bytes.find("\r\n")) != std::string_view::npos;) {
     const std::string_view line = bytes.substr(0, line_end);
     bytes.remove_prefix(line_end + 2);
-    if (--missing_reply_count_ > 0) {
-      continue;
+    if (--missing_reply_count_ == 0) {
+      return std::optional<std::string>(line);
     }
-    if (line != "+OK") {
-      const std::string_view advice =
-          line.starts_with("-NOAUTH")
-              ? " (it accepts no password of this proxy's password-file or users-file)"
-          : line.starts_with("-ERR") ? " (a proxy links only to nodes of 0.3.0 and later)"
-                                     : "";
-      return make_error("it answered {}{}", sanitize_text(line), advice);
-    }
-    state_ = State::kAwaitingMap;
-    send_frame({.kind = FrameKind::kIdentity}, encode_value(LinkIdentity{series_id_, id_.value}));
-    send_frame({.kind = FrameKind::kToken, .value = token_});
-    for (size_t index = 0; index < environment_.settings.retired_user_count; ++index) {
-      send_frame({.kind = FrameKind::kUser}, encode_value(LinkUser{}));
-    }
-    send_users();
   }
-  return {};
+  if (bytes.size() >= kMaxLineBytes) {
+    return make_error("its reply is not RESP");
+  }
+  return std::optional<std::string>();
+}
+
+void NodeLink::identify_link() {
+  state_ = State::kAwaitingMap;
+  send_frame({.kind = FrameKind::kIdentity}, encode_value(LinkIdentity{series_id_, id_.value}));
+  for (size_t index = 0; index < environment_.settings.retired_user_count; ++index) {
+    send_frame({.kind = FrameKind::kUser}, encode_value(LinkUser{}));
+  }
+  send_users();
 }
 
 void NodeLink::send_users() {
@@ -327,10 +294,21 @@ void NodeLink::send_users() {
 }
 
 Status NodeLink::handle_frame(const Frame& frame) {
-  if (frame.header.kind == FrameKind::kMap) [[unlikely]] {
+  if (frame.header.kind > FrameKind::kClose) [[unlikely]] {
+    return handle_control_frame(frame);
+  }
+  if (frame.header.circuit_index >= circuits_.size()) [[unlikely]] {
+    return make_error("it sent a frame for the unknown circuit {}", frame.header.circuit_index);
+  }
+  handle_circuit_frame(circuits_[frame.header.circuit_index], frame);
+  return {};
+}
+
+Status NodeLink::handle_control_frame(const Frame& frame) {
+  if (frame.header.kind == FrameKind::kMap) {
     return handle_map_frame(frame.payload);
   }
-  if (frame.header.kind == FrameKind::kUserAccess) [[unlikely]] {
+  if (frame.header.kind == FrameKind::kUserAccess) {
     if (const size_t user_index = frame.header.user_index; frame.header.value != 0) {
       denied_user_indexes_.erase(user_index);
     } else {
@@ -339,17 +317,17 @@ Status NodeLink::handle_frame(const Frame& frame) {
     }
     return {};
   }
-  if (frame.header.kind == FrameKind::kDepartures) [[unlikely]] {
+  if (frame.header.kind == FrameKind::kDepartures) {
     return handle_departures(frame.payload);
   }
-  if (frame.header.kind == FrameKind::kEndpoint) [[unlikely]] {
+  if (frame.header.kind == FrameKind::kEndpoint) {
     is_alias_ = decode_value<Endpoint>(frame.payload) != endpoint_;
     return {};
   }
   if (frame.header.kind == FrameKind::kSchedule) {
-    return handle_schedule(frame.payload);
+    return {};
   }
-  if (frame.header.kind == FrameKind::kPing) [[unlikely]] {
+  if (frame.header.kind == FrameKind::kPing) {
     if (std::cmp_greater(frame.header.value, environment_.now.time_since_epoch().count())) {
       return make_error("it answered a ping with the future time {}", frame.header.value);
     }
@@ -358,13 +336,10 @@ Status NodeLink::handle_frame(const Frame& frame) {
     round_trip_ = std::min(sample, round_trip_ + round_trip_ / 4 + 100us);
     return {};
   }
-  if (frame.header.circuit_index >= circuits_.size()) [[unlikely]] {
-    return make_error("it sent a frame for the unknown circuit {}", frame.header.circuit_index);
-  }
-  return handle_circuit_frame(circuits_[frame.header.circuit_index], frame);
+  return make_error("it sent a frame of kind {}", static_cast<int>(frame.header.kind));
 }
 
-Status NodeLink::handle_circuit_frame(LinkCircuit& circuit, const Frame& frame) {
+void NodeLink::handle_circuit_frame(LinkCircuit& circuit, const Frame& frame) {
   if (frame.header.kind == FrameKind::kData) [[likely]] {
     circuit.uncredited_bytes += frame.payload.size();
     if (circuit.owner != nullptr) {
@@ -374,37 +349,9 @@ Status NodeLink::handle_circuit_frame(LinkCircuit& circuit, const Frame& frame) 
   } else if (frame.header.kind == FrameKind::kCredit) {
     circuit.send_credit += frame.header.value;
     send_unsent(circuit);
-  } else if (frame.header.kind == FrameKind::kClose) {
-    handle_close(circuit, frame.header.value != 0);
   } else {
-    return make_error("it sent a frame of kind {}", static_cast<int>(frame.header.kind));
+    handle_close(circuit, frame.header.value != 0);
   }
-  return {};
-}
-
-Status NodeLink::handle_schedule(std::string_view payload) {
-  LinkSchedule schedule;
-  if (payload.size() != sizeof(schedule)) {
-    return make_error("it sent a schedule of {} bytes", payload.size());
-  }
-  std::memcpy(&schedule, payload.data(), sizeof(schedule));
-  tick_interval_ = Duration(schedule.interval_us);
-  if (schedule.interval_us == 0) {
-    ticked_until_ = {};
-    schedule_flush(environment_.now);
-    return {};
-  }
-  ticked_until_ = environment_.now + kScheduleLifetime;
-  environment_.ticks.record_deadline(
-      environment_.now + Duration(schedule.next_tick_delay_us) - min_round_trip_ - kTickMargin,
-      tick_interval_);
-  peer_port_ = schedule.peer_port;
-  if (!environment_.settings.uses_agents || schedule.relay_port == 0) {
-    host_link_.reset();
-  } else if (!host_link_ || host_link_->get_endpoint().port != schedule.relay_port) [[unlikely]] {
-    host_link_ = environment_.observer.get_host_link({endpoint_.host, schedule.relay_port});
-  }
-  return {};
 }
 
 Status NodeLink::handle_map_frame(std::string_view payload) {
@@ -422,7 +369,7 @@ Status NodeLink::handle_map_frame(std::string_view payload) {
       log_info("the link to {} works again", format_endpoint(endpoint_));
     }
     backoff_.clear_failures();
-    round_trip_ = min_round_trip_ = environment_.io.read_min_round_trip(id_);
+    round_trip_ = environment_.io.read_min_round_trip(connection_->get_id());
     environment_.observer.handle_usability_change(*this);
   }
   return {};
@@ -462,12 +409,13 @@ void NodeLink::disconnect(std::string_view reason) {
   }
   if (std::exchange(logged_reason_, reason) != reason) {
     const bool has_closed_silently =
-        state_ == State::kAuthenticating && handshake_output_.empty() && missing_reply_count_ > 0;
+        state_ == State::kDialing && connection_->is_output_sent() && missing_reply_count_ > 0;
     log_warning("no link to {}: {}{}", format_endpoint(endpoint_), reason,
                 has_closed_silently ? " (check that --tls-cluster matches the node)" : "");
   }
   ++environment_.statistics.link_failure_count;
-  environment_.io.close_link(std::exchange(id_, {}));
+  std::exchange(connection_, nullptr)->remove_link(*this, std::exchange(number_, 0));
+  id_ = {};
   state_ = State::kDisconnected;
   backoff_.record_failure(environment_.now);
   for (LinkCircuit& circuit : circuits_) {
@@ -483,11 +431,9 @@ void NodeLink::disconnect(std::string_view reason) {
   denied_user_indexes_.clear();
   departures_.clear();
   removed_shard_ids_.clear();
-  channel_ = {};
-  handshake_input_ = {};
-  handshake_output_ = {};
-  ticked_until_ = {};
-  is_unresponsive_ = is_socket_full_ = is_alias_ = false;
+  input_ = {};
+  output_ = {};
+  is_unresponsive_ = is_alias_ = false;
   first_send_time_ = ping_time_ = std::nullopt;
   environment_.observer.handle_usability_change(*this);
 }

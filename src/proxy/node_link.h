@@ -6,18 +6,13 @@
 #include <set>
 #include <vector>
 
-#include "protocol/link_channel.h"
 #include "protocol/link_records.h"
-#include "proxy/host_link.h"
-#include "proxy/proxy_settings.h"
-#include "proxy/tick_tracker.h"
-#include "topology/map_update.h"
+#include "proxy/server_connection.h"
 #include "util/read_position.h"
 #include "util/retry_backoff.h"
 
 namespace slotkv {
 
-class NodeLink;
 struct LinkCircuit;
 
 // The user of a circuit. It may release or close any circuit during either call.
@@ -57,34 +52,6 @@ struct ViewVersion {
   friend bool operator==(const ViewVersion&, const ViewVersion&) = default;
 };
 
-class LinkObserver {
- public:
-  // The result of get_flush_time has decreased. `is_new` says that there was no output before.
-  virtual void schedule_flush(NodeLink& link, bool is_new) = 0;
-  virtual std::shared_ptr<HostLink> get_host_link(const Endpoint& endpoint) = 0;
-  // The result of is_usable has changed.
-  virtual void handle_usability_change(NodeLink& link) = 0;
-  // The result of get_departures has changed.
-  virtual void handle_departure_change() = 0;
-  // The result of denies_reads has become true.
-  virtual void handle_denied_user() = 0;
-  // An error closes the link.
-  virtual Status handle_map_update(const MapUpdate& update) = 0;
-
- protected:
-  ~LinkObserver() = default;
-};
-
-// What all links of a proxy share.
-struct LinkEnvironment {
-  const ProxySettings& settings;
-  ProxyStatistics& statistics;
-  LinkIo& io;
-  LinkObserver& observer;
-  TickTracker& ticks;
-  const MonotonicTime& now;
-};
-
 // The proxy's end of its link to the node at one endpoint. It reconnects by itself.
 class NodeLink {
  public:
@@ -96,7 +63,6 @@ class NodeLink {
   const Endpoint& get_endpoint() const { return endpoint_; }
   // Changes with each connection, and is zero between them.
   LinkId get_id() const { return id_; }
-  uint64_t get_token() const { return token_; }
   // Whether the node has accepted the link.
   bool is_ready() const { return state_ == State::kReady; }
   // Whether the first attempt to connect has neither succeeded nor failed.
@@ -117,9 +83,12 @@ class NodeLink {
   // For how much longer than two round trips a ping has gone unanswered.
   Duration get_silence() const;
   // What a healthy node needs for a request, with the waits for ticks.
-  Duration get_expected_latency() const { return 2 * (round_trip_ + tick_interval_); }
+  Duration get_expected_latency() const {
+    return 2 *
+           (round_trip_ + (connection_ != nullptr ? connection_->get_tick_interval() : Duration{}));
+  }
   bool has_open_copiers() const { return count_open_circuits() > 0; }
-  size_t count_unsent_bytes() const { return channel_.count_unsent_bytes(); }
+  size_t count_unsent_bytes() const { return output_.size(); }
   // The Script::id of each script that the node is known to have.
   boost::unordered_flat_set<uint64_t>& get_loaded_scripts() { return loaded_scripts_; }
 
@@ -153,42 +122,43 @@ class NodeLink {
                                          credential_index);
   }
   // Takes the time from a request to its reply.
-  void record_latency(Duration sample) {
-    latency_ = std::min(sample, latency_ + latency_ / 16 + 1us);
-  }
+  void record_latency(Duration sample) { connection_->record_latency(sample); }
 
   void connect_if_due();
   // The node is known to run, so the next attempt need not wait.
   void clear_backoff() { backoff_.clear_failures(); }
   void run_timers();
-  void receive_input(std::string_view bytes);
-  void receive_segment(const Segment& segment);
-  void resume_sending();
-  // The maximum while there is no output.
-  MonotonicTime get_flush_time() const { return flush_time_; }
-  // Returns the host link that has taken the output and needs a flush, or null.
-  HostLink* flush_output();
-  // Closes the connection and its circuits.
+  // Closes the link and its circuits.
   void disconnect(std::string_view reason);
 
- private:
-  enum class State : uint8_t { kDisconnected, kAuthenticating, kAwaitingMap, kReady };
+  // For its ServerConnection.
 
-  Status receive_handshake_replies(std::string_view& bytes);
-  void record_input();
-  bool accept_frame(const Frame& frame);
-  void finish_input(bool is_valid);
+  uint32_t get_number() const { return number_; }
+  ByteBuffer& get_output() { return output_; }
+  void receive_input(std::string_view bytes);
+  // Repeats the handshake, as a link among those of `connection`.
+  void move_to_connection(ServerConnection& connection, uint64_t node_number);
+  void mark_as_unresponsive() { is_unresponsive_ = true; }
+
+ private:
+  // kDialing requests kMultiplexedLinkVersion, and kAuthenticating requests kLinkVersion.
+  enum class State : uint8_t { kDisconnected, kDialing, kAuthenticating, kAwaitingMap, kReady };
+
+  void send_handshake(State state);
+  void receive_handshake_input(std::string_view bytes);
+  // Returns the reply to CLIENT LINK, once `bytes` has it.
+  Result<std::optional<std::string>> take_handshake_reply(std::string_view& bytes);
+  void identify_link();
+  void disconnect_after_timeout();
   Status handle_frame(const Frame& frame);
-  Status handle_schedule(std::string_view payload);
-  Status handle_circuit_frame(LinkCircuit& circuit, const Frame& frame);
+  Status handle_control_frame(const Frame& frame);
+  void handle_circuit_frame(LinkCircuit& circuit, const Frame& frame);
   Status handle_map_frame(std::string_view payload);
   Status handle_departures(std::string_view payload);
   void handle_close(LinkCircuit& circuit, bool is_clean);
   void send_unsent(LinkCircuit& circuit);
   void return_credit(LinkCircuit& circuit);
   void send_frame(FrameHeader header, std::string_view payload = {});
-  MonotonicTime select_flush_time() const;
-  void schedule_flush(MonotonicTime time);
   void send_ping();
   void close_unused_circuits();
   size_t count_open_circuits() const {
@@ -198,18 +168,15 @@ class NodeLink {
   const LinkEnvironment& environment_;
   State state_ = State::kDisconnected;
   bool is_unresponsive_ = false;
-  bool is_socket_full_ = false;
   bool is_alias_ = false;
   ShardId shard_id_;
   LinkId id_;
   ViewVersion view_version_;  // Of the last view sent on this connection.
   std::vector<SlotDeparture> departures_;
-  MonotonicTime flush_time_ = MonotonicTime::max();
-  MonotonicTime last_flush_time_;
-  MonotonicTime ticked_until_;  // The node has recently said that it reads only at ticks.
-  Duration latency_{};
-  Duration tick_interval_{};
-  LinkChannel channel_;
+  ServerConnection* connection_ = nullptr;  // Null while it is disconnected.
+  uint32_t number_ = 0;                     // Within that.
+  ByteBuffer output_;
+  ByteBuffer input_;  // An incomplete frame, or reply of the handshake.
   std::deque<LinkCircuit> circuits_;
   std::vector<LinkCircuit*> idle_circuits_;    // The most recently used is last.
   std::vector<LinkCircuit*> closed_circuits_;  // The node has no connection for them.
@@ -220,19 +187,10 @@ class NodeLink {
   std::optional<MonotonicTime> first_send_time_;  // Since the last input.
   std::optional<MonotonicTime> ping_time_;        // Likewise.
   MonotonicTime last_request_time_;
-  Duration round_trip_{};      // With the delays of the node.
-  Duration min_round_trip_{};  // Of the network alone.
+  Duration round_trip_{};  // With the delays of the node.
 
-  std::shared_ptr<HostLink> host_link_;
-  uint64_t token_ = 0;
   uint64_t series_id_ = 0;  // See LinkIdentity.
-  uint16_t peer_port_ = 0;
-  RetryBackoff relay_backoff_{50ms, 5s};
-
   Endpoint endpoint_;
-  ByteBuffer handshake_input_;  // An incomplete reply.
-  ByteBuffer handshake_output_;
-  std::string input_error_;
   std::set<ShardId> removed_shard_ids_;  // That the node has named on this connection.
   std::set<NodeId> member_ids_;          // That the map has last listed at `endpoint_`.
   size_t missing_reply_count_ = 0;       // Of the handshake.

@@ -37,7 +37,7 @@ class Proxy final : public ClientReceiver, private ClientIo, private ClientDirec
   // The latest time for the next iteration if no input arrives.
   MonotonicTime get_next_wakeup() const;
   // Until this time, the events of clients need be neither awaited nor delivered.
-  MonotonicTime get_client_time() const { return links_.get_ticks().get_client_time(now_); }
+  MonotonicTime get_client_time() const { return links_.get_client_time(); }
 
   // Closes the connections of the users that it removes or gives another role.
   Status replace_credentials(std::vector<UserCredential> credentials);

@@ -17,8 +17,6 @@ struct ProxySettings {
   Duration retry_timeout = 5s;
   // How long a replica may take before its reads go to another member. Zero disables that.
   Duration hedge_delay = 20ms;
-  // Whether requests go through the agents while those tick.
-  bool uses_agents = true;
 };
 
 }  // namespace slotkv

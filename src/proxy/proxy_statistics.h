@@ -14,7 +14,6 @@ struct ProxyStatistics {
   uint64_t unknown_outcome_count = 0;
   uint64_t overtaken_request_count = 0;
   uint64_t link_send_count = 0;
-  uint64_t agent_send_count = 0;
   uint64_t link_failure_count = 0;
   uint64_t map_update_count = 0;
 };

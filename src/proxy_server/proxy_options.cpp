@@ -118,10 +118,7 @@ void define_proxy_flags(CLI::App& app, ProxyOptions& options) {
   app.add_option("--tls-clients", options.uses_client_tls,
                  "Whether port accepts only TLS (default: yes with tls-cert-file)")
       ->type_name("yes|no");
-  app.add_option("--use-agents", options.settings.uses_agents,
-                 "Whether requests under load share one link to each host, through its agent")
-      ->type_name("yes|no")
-      ->default_str("yes");
+  app.add_option("--use-agents", "Has no effect")->expected(1)->group("");
   define_duration_flag(app, "--retry-timeout-ms", options.settings.retry_timeout,
                        "How long a request waits for a node that accepts it");
   define_duration_flag(app, "--hedge-delay-ms", options.settings.hedge_delay,

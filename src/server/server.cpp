@@ -57,7 +57,7 @@ Status Server::load_node() {
   // The second attempt follows a quarantine, and finds an empty directory.
   for (int attempt = 0; attempt < 2; ++attempt) {
     node_.emplace(settings_,
-                  NodeIo{clients_, peer_port_, disk_, *this, prefault_handler, &control_},
+                  NodeIo{client_io_, peer_port_, disk_, *this, prefault_handler, &control_},
                   read_clocks(), generate_random_seed());
     const Result<LoadOutcome> outcome =
         directory_.load_contents(node_->get_loader(), [this](SharedPartitionId id) {
@@ -80,6 +80,7 @@ Status Server::load_node() {
 Status Server::start_serving() {
   hosted_node_ = &loop_.add_node(*node_);
   SLOTKV_RETURN_IF_ERROR(clients_.add_listener(std::move(client_socket_), *hosted_node_));
+  client_io_.start_links(*hosted_node_);
   block_termination_signals();
   SLOTKV_RETURN_IF_ERROR(disk_.start_threads(poller_));
   watchdog_ = start_loop_watchdog(loop_.get_monitor(), [this] { peers_.send_busy_signals(); });

@@ -2,6 +2,7 @@
 
 #include <optional>
 
+#include "clients/link_multiplexer.h"
 #include "node/event_loop.h"
 #include "runtime/cpu_control.h"
 #include "runtime/disk_threads.h"
@@ -41,6 +42,9 @@ class Server final : private LoopHost, private ProcessMonitor {
   void deliver_disk_completions() override;
   void deliver_peer_events(MonotonicTime now) override { peers_.handle_events(events_, now); }
   void deliver_client_events(MonotonicTime now) override;
+  void flush_client_output(const TickSchedule& schedule) override {
+    multiplexer_.flush_output(schedule, read_monotonic_clock());
+  }
   void start_log_write() override {}
   void flush_peer_messages() override { peers_.flush_messages(); }
 
@@ -52,6 +56,9 @@ class Server final : private LoopHost, private ProcessMonitor {
   DataDirectory directory_;
   DiskThreads disk_;
   ClientTransport clients_;
+  LinkMultiplexer multiplexer_{clients_, std::bind_front(&ClientTransport::set_receiver, &clients_),
+                               generate_random_seed()};
+  MultiplexedClientIo client_io_{multiplexer_};
   PeerTransport peers_;
   PeerPort& peer_port_;
   MemoryPrefaulter prefaulter_;

@@ -52,8 +52,23 @@ class ClientIo {
   virtual bool has_unread_input(ClientId /*id*/) { return false; }
   // Called exactly once for each connection. No input for `id` may follow.
   virtual void close_client(ClientId id) = 0;
+  // Replaces close_client for a proxy's connection that is to carry links to all nodes of the
+  // server. See LinkMultiplexer.
+  virtual void multiplex_client(ClientId id, const std::string& /*remote_address*/) {
+    close_client(id);
+  }
   // The number of connections that the descriptor limit allows.
   virtual size_t get_max_connection_count() const { return SIZE_MAX; }
+
+ protected:
+  // Implements send_parts_to_client where send_to_client accepts nothing after a short count.
+  size_t send_parts_singly(ClientId id, std::span<const std::string_view> parts) {
+    size_t total_bytes = 0;
+    for (const std::string_view part : parts) {
+      total_bytes += send_to_client(id, part);
+    }
+    return total_bytes;
+  }
 };
 
 }  // namespace slotkv

@@ -30,6 +30,7 @@ FuzzTarget get_hyperloglog_target();
 FuzzTarget get_shared_log_target();
 FuzzTarget get_link_request_target();
 FuzzTarget get_link_reply_target();
-FuzzTarget get_link_segment_target();
+FuzzTarget get_link_request_chunk_target();
+FuzzTarget get_link_reply_chunk_target();
 
 }  // namespace slotkv::fuzz

@@ -1,7 +1,8 @@
-// The inputs are the bytes of a proxy link: toward the node, toward the proxy, and as segments.
+// The inputs are the bytes of a proxy link: toward the node and toward the proxy, as frames or as
+// chunks.
 
 #include "fuzz/fuzz_target.h"
-#include "protocol/link_channel.h"
+#include "protocol/link_chunk.h"
 #include "proxy/proxy.h"
 #include "simulation/cluster.h"
 #include "util/serialization.h"
@@ -22,20 +23,21 @@ std::string encode_request_frames() {
   append_frame(frames, {.is_resp3 = true}, kRequests);
   append_frame(frames, {.kind = FrameKind::kPing});
   append_frame(frames, {.kind = FrameKind::kCredit, .value = 10});
-  append_frame(frames, {.kind = FrameKind::kResendRequest});
   return std::string(frames.get_view());
 }
 
 // Sends `inputs` in turn on a link to a new shard's primary, and returns the output for each.
-std::vector<std::string> exchange_with_node(std::initializer_list<std::string_view> inputs) {
+std::vector<std::string> exchange_with_node(std::initializer_list<std::string_view> inputs,
+                                            int64_t version = kLinkVersion) {
   simulation::Cluster cluster({});
   simulation::Machine& primary = *cluster.find_owner(Slot{});
   const auto socket = simulation::Socket::connect_to(cluster.get_world(), primary);
-  socket->send_commands({{"CLIENT", "LINK", std::to_string(kLinkVersion)}},
-                        [](const auto& replies) { SLOTKV_CHECK(replies.at(0).text == "OK"); });
-  cluster.get_world().run_for(10ms);
-  std::vector<std::string> outputs;
+  std::vector<std::string> outputs(1);
   socket->set_byte_handler([&](std::string_view bytes) { outputs.back() += bytes; });
+  socket->send_bytes(format_text("CLIENT LINK {}\r\n", version), /*reply_count=*/0, {});
+  cluster.get_world().run_for(10ms);
+  SLOTKV_CHECK(outputs.back().starts_with("+OK\r\n"));
+  outputs.clear();
   for (const std::string_view input : inputs) {
     outputs.emplace_back();
     socket->send_bytes(input, /*reply_count=*/0, {});
@@ -50,7 +52,7 @@ void run_request_input(std::string_view input) { exchange_with_node({input}); }
 
 std::vector<std::string> make_request_corpus() {
   ByteBuffer frames;
-  append_frame(frames, {.kind = FrameKind::kSegmentCopy}, encode_request_frames());
+  frames.append(encode_request_frames());
   append_frame(frames, {.kind = FrameKind::kIdentity}, encode_value(LinkIdentity{1, 1}));
   append_frame(frames, {.kind = FrameKind::kView}, encode_value(ProxyView{1, {{kAllSlots, 1}}}));
   append_frame(frames, {.circuit_index = 1, .allows_replica_reads = true, .value = 99},
@@ -88,6 +90,7 @@ class DiscardingIo final : public ClientIo, public LinkIo, public ProcessMonitor
 };
 
 // A client's requests wait for the input's map, and the frames after it answer them.
+template <typename Header>
 void run_reply_input(std::string_view input) {
   static const Endpoint seed =
       simulation::Cluster({}).find_owner(Slot{})->get_address().get_client_endpoint();
@@ -102,10 +105,15 @@ void run_reply_input(std::string_view input) {
   proxy.handle_client_input(ClientId{1}, kRequests);
   proxy.handle_client_input(ClientId{1}, "SCAN 0\r\nDBSIZE\r\nKEYS *\r\n");
   run_iteration();
+  if constexpr (std::is_same_v<Header, FrameHeader>) {
+    proxy.get_link_receiver().handle_link_input(DiscardingIo::kSeedLinkId,
+                                                format_text("-{}\r\n", kLinkVersionError));
+  }
   proxy.get_link_receiver().handle_link_input(DiscardingIo::kSeedLinkId, "+OK\r\n");
   while (!input.empty() && io.is_seed_link_open()) {
     std::string_view remainder = input;
-    const size_t frame_bytes = input.size() - (take_frame(remainder) ? remainder.size() : 0);
+    const size_t frame_bytes =
+        input.size() - (take_frame<Header>(remainder) ? remainder.size() : 0);
     proxy.get_link_receiver().handle_link_input(DiscardingIo::kSeedLinkId,
                                                 input.substr(0, frame_bytes));
     input.remove_prefix(frame_bytes);
@@ -128,40 +136,49 @@ std::vector<std::string> make_reply_corpus() {
             encode_frame({}, "MULTI\r\nCLUSTER MYSLOTS\r\nKEYS *\r\nEXEC\r\nQUIT\r\n")})) {
     input += output;
   }
-  const LinkSchedule schedule{1000, 500, 1, 2};
   return {encode_frame({.kind = FrameKind::kPing, .value = INT64_MAX}, {}) + input,
-          input + encode_frame({.kind = FrameKind::kSchedule},
-                               {reinterpret_cast<const char*>(&schedule), sizeof(schedule)})};
+          input + encode_frame({.kind = FrameKind::kSchedule}, {})};
 }
 
-void run_segment_input(std::string_view input) {
-  LinkChannel channel;
-  while (const std::optional<Segment> segment = take_segment(input)) {
-    const auto echo_frame = [&](const Frame& frame) {
-      channel.add_frame(frame.header, frame.payload);
-      return true;
-    };
-    if (!channel.receive_segment(*segment, echo_frame)) {
-      return;
-    }
-    // A duplicate delivers no frame.
-    SLOTKV_CHECK(channel.receive_segment(*segment, [](const Frame& /*frame*/) { return false; }));
-    if (channel.can_send_segment()) {
-      channel.create_segment(kToken, /*node_port=*/1);
-    }
-  }
-  LinkChannel().receive_from_socket(channel.prepare_socket_output().get_view(),
-                                    [](const Frame& /*frame*/) { return true; });
+std::string encode_chunk(ChunkKind kind, uint32_t link_number, std::string_view payload = {}) {
+  ByteBuffer chunk;
+  append_frame(chunk, ChunkHeader{.kind = kind, .link_number = link_number}, payload);
+  return std::string(chunk.get_view());
 }
 
-std::vector<std::string> make_segment_corpus() {
-  LinkChannel channel;
-  std::string input;
-  for (uint16_t index = 0; index < 3; ++index) {
-    channel.add_frame({.circuit_index = index}, "GET a\r\n");
-    input += channel.create_segment(kToken, /*node_port=*/1);
+// The node answers the first two chunks, which can hold a handshake, before the others arrive.
+void run_request_chunk_input(std::string_view input) {
+  std::string_view remainder = input;
+  take_frame<ChunkHeader>(remainder);
+  take_frame<ChunkHeader>(remainder);
+  exchange_with_node({input.substr(0, input.size() - remainder.size()), remainder},
+                     kMultiplexedLinkVersion);
+}
+
+std::vector<std::string> make_request_chunk_corpus() {
+  const std::string node_number = encode_value(uint64_t{1});
+  return {encode_chunk(ChunkKind::kOpen, 1, node_number) +
+          encode_chunk(ChunkKind::kData, 1, "CLIENT LINK 2\r\n") +
+          encode_chunk(ChunkKind::kData, 1, encode_request_frames()) +
+          encode_chunk(ChunkKind::kOpen, 2, node_number) +
+          encode_chunk(ChunkKind::kData, 2, "GET a\r\nCLIENT LINK 3\r\n") +
+          encode_chunk(ChunkKind::kOpen, 3, encode_value(uint64_t{2})) +
+          encode_chunk(ChunkKind::kClose, 1)};
+}
+
+std::vector<std::string> make_reply_chunk_corpus() {
+  std::string input =
+      encode_chunk(ChunkKind::kGreeting, 0, encode_value(MultiplexerGreeting{1, 1})) +
+      encode_chunk(ChunkKind::kData, 1, "+OK\r\n");
+  const ScheduleAnnouncement schedule{1000, 500};
+  input += encode_chunk(ChunkKind::kSchedule, 0,
+                        {reinterpret_cast<const char*>(&schedule), sizeof(schedule)});
+  const std::string frames = make_reply_corpus().back();
+  constexpr size_t kPayloadBytes = 100;
+  for (size_t offset = 0; offset < frames.size(); offset += kPayloadBytes) {
+    input += encode_chunk(ChunkKind::kData, 1, frames.substr(offset, kPayloadBytes));
   }
-  return {input};
+  return {input + encode_chunk(ChunkKind::kClose, 1)};
 }
 
 }  // namespace
@@ -169,9 +186,14 @@ std::vector<std::string> make_segment_corpus() {
 FuzzTarget get_link_request_target() {
   return {"link_request", run_request_input, make_request_corpus, 300};
 }
-FuzzTarget get_link_reply_target() { return {"link_reply", run_reply_input, make_reply_corpus}; }
-FuzzTarget get_link_segment_target() {
-  return {"link_segment", run_segment_input, make_segment_corpus};
+FuzzTarget get_link_reply_target() {
+  return {"link_reply", run_reply_input<FrameHeader>, make_reply_corpus};
+}
+FuzzTarget get_link_request_chunk_target() {
+  return {"link_request_chunk", run_request_chunk_input, make_request_chunk_corpus, 300};
+}
+FuzzTarget get_link_reply_chunk_target() {
+  return {"link_reply_chunk", run_reply_input<ChunkHeader>, make_reply_chunk_corpus};
 }
 
 }  // namespace slotkv::fuzz

@@ -186,18 +186,18 @@ def test_agent_faults_fail_no_request(start_cluster, start_proxy, tmp_path, uses
         round_count += 4
         time.sleep(0.003)
 
-    def wait_for_agent_sends():
-        count = proxy.get_info()["proxy_agent_sends"]
-        wait_until(lambda: proxy.get_info()["proxy_agent_sends"] > count + 50, "agents relay", 90)
+    def wait_for_sends():
+        count = proxy.get_info()["proxy_link_sends"]
+        wait_until(lambda: proxy.get_info()["proxy_link_sends"] > count + 50, "the proxy sends", 90)
 
     with proxy.connect() as client:
         with repeat_in_background(send_round):
-            wait_for_agent_sends()
+            wait_for_sends()
             cluster.agents[0].kill()
             cluster.agents[1].pause()
             time.sleep(0.3)
             cluster.agents[1].resume()
-            wait_for_agent_sends()
+            wait_for_sends()
         for index in range(round_count * len(commands)):
             assert client.read_reply() == index // len(commands) + 1
 

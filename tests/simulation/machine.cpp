@@ -57,6 +57,7 @@ void Machine::start_process() {
   }
   process_->hosted_node =
       &process_->loop.emplace(static_cast<LoopHost&>(*this), settings_).add_node(*process_->node);
+  process_->client_io->start_links(*process_->hosted_node);
   schedule_watchdog_sample(read_clocks().monotonic, settings_.replication.heartbeat_interval);
   schedule_iteration({});
 }
@@ -165,7 +166,7 @@ void Machine::post_client_input(ClientId id, std::function<void(ClientReceiver&)
   process_->client_inputs.emplace_back(
       [this, id, input = std::move(input)](ClientReceiver& receiver) {
         if (process_->sockets.contains(id)) {
-          input(receiver);
+          input(process_->multiplexed_socket_ids.contains(id) ? *process_->multiplexer : receiver);
         }
       });
   wake_event_loop(std::max(process_->client_poll_time - world_.get_elapsed(), Duration{}));
@@ -196,6 +197,7 @@ bool Machine::has_unread_input(ClientId id) {
 void Machine::close_client(ClientId id) {
   process_->sockets.at(id)->close_from_server();
   process_->sockets.erase(id);
+  process_->multiplexed_socket_ids.erase(id);
 }
 
 void Machine::send_parts(const Endpoint& recipient, PeerChannel channel,
@@ -259,10 +261,14 @@ Status Machine::load_node() {
                            .max_recycled_segment_count = 2,
                            .min_large_batch_bytes = 400};
   process_->directory.emplace(disk_, marker_store_, options, random());
-  random();
+  const auto set_receiver = [this](ClientId id, ClientReceiver& /*multiplexer*/) {
+    process_->multiplexed_socket_ids.insert(id);
+  };
+  process_->client_io.emplace(
+      process_->multiplexer.emplace(static_cast<ClientIo&>(*this), set_receiver, random()));
   for (LoadOutcome outcome = LoadOutcome::kQuarantined; outcome != LoadOutcome::kLoaded;) {
-    process_->node.emplace(settings_, NodeIo{*this, *this, *this, *this}, clock_.read_clocks(),
-                           random());
+    process_->node.emplace(settings_, NodeIo{*process_->client_io, *this, *this, *this},
+                           clock_.read_clocks(), random());
     const Result<LoadOutcome> result =
         process_->directory->load_contents(process_->node->get_loader());
     SLOTKV_RETURN_IF_ERROR(result);

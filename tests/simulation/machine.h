@@ -5,8 +5,10 @@
 #include <functional>
 #include <map>
 #include <memory>
+#include <set>
 #include <vector>
 
+#include "clients/link_multiplexer.h"
 #include "commands/server_context.h"
 #include "node/event_loop.h"
 #include "replication/replicated_log.h"
@@ -113,6 +115,9 @@ class Machine final : public SocketServer,
  private:
   struct Process {
     std::optional<DataDirectory> directory;
+    std::optional<LinkMultiplexer> multiplexer;
+    std::optional<MultiplexedClientIo> client_io;
+    std::set<ClientId> multiplexed_socket_ids;
     std::optional<Node> node;
     std::optional<EventLoop> loop;
     HostedNode* hosted_node = nullptr;
@@ -146,6 +151,9 @@ class Machine final : public SocketServer,
   void deliver_peer_events(MonotonicTime now) override;
   void deliver_client_events(MonotonicTime now) override;
   void flush_peer_messages() override {}
+  void flush_client_output(const TickSchedule& schedule) override {
+    process_->multiplexer->flush_output(schedule, read_clocks().monotonic);
+  }
   void start_log_write() override {}
   Duration read_loop_cpu_time() override { return cpu_time_ += is_cpu_busy_ ? 1s : 0s; }
 

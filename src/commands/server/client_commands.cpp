@@ -8,7 +8,7 @@
 #include "commands/connection_context.h"
 #include "commands/server/client_attribute.h"
 #include "commands/server/server_flags.h"
-#include "protocol/link_frame.h"
+#include "protocol/link_chunk.h"
 
 namespace slotkv {
 namespace {
@@ -291,11 +291,15 @@ void execute_ignored_switch(ConnectionContext& context, ReplyWriter& reply) {
 
 // CLIENT LINK version. The proxy sends its first frame after the reply.
 void execute_link(ConnectionContext& context, ReplyWriter& reply) {
-  if (parse_int64(context.arguments[2]) != kLinkVersion) {
-    return reply.write_error(make_error(
-        "ERR this node supports only link version {}, which a proxy has from 0.3.0", kLinkVersion));
+  const std::optional<int64_t> version = parse_int64(context.arguments[2]);
+  if (version == kLinkVersion) {
+    context.session.is_link = true;
+  } else if (version == kMultiplexedLinkVersion) {
+    context.session.is_multiplexed = context.session.is_closing = true;
+  } else {
+    return reply.write_error(make_error("{}s {} and {}, which a proxy has from 0.3.0",
+                                        kLinkVersionError, kLinkVersion, kMultiplexedLinkVersion));
   }
-  context.session.is_link = true;
   reply.write_ok();
 }
 

@@ -20,6 +20,10 @@ class ClientTransport final : public ClientIo {
 
   // Accepts clients for `receiver` on the bound `socket`. A Unix domain socket has no TLS.
   Status add_listener(FileDescriptor socket, ClientReceiver& receiver);
+  // Passes the further events of a connection to `receiver`.
+  void set_receiver(ClientId id, ClientReceiver& receiver) {
+    connections_.at(id).receiver = &receiver;
+  }
   // Closes the listeners and the connections of `receiver`, without calling it.
   void remove_receiver(const ClientReceiver& receiver);
 
