@@ -34,6 +34,10 @@ void Poller::change_interest(const FileDescriptor& descriptor, PollToken token, 
   SLOTKV_CHECK(control_descriptor(EPOLL_CTL_MOD, descriptor, token, interest) == 0);
 }
 
+void Poller::remove_descriptor(const FileDescriptor& descriptor, EventSource source) {
+  SLOTKV_CHECK(control_descriptor(EPOLL_CTL_DEL, descriptor, {source}, 0) == 0);
+}
+
 std::span<const PollEvent> Poller::wait_for_events(Duration timeout, PollScope scope) {
   const bool has_timeout = timeout != Duration::max();
   timeout = std::clamp(timeout, Duration::zero(), kMaxTimeout);

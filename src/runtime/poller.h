@@ -49,12 +49,13 @@ struct PollEvent {
 class Poller {
  public:
   // Bounds the work of one iteration. The kernel reports the remaining descriptors first next time.
-  static constexpr size_t kMaxEventCount = 256;
+  static constexpr size_t kMaxEventCount = 1024;
 
   static Result<Poller> create(EventSource deferrable_source = EventSource::kClient);
 
   Status add_descriptor(const FileDescriptor& descriptor, PollToken token, uint32_t interest);
   void change_interest(const FileDescriptor& descriptor, PollToken token, uint32_t interest);
+  void remove_descriptor(const FileDescriptor& descriptor, EventSource source);
 
   // The result is valid until the next call.
   std::span<const PollEvent> wait_for_events(Duration timeout, PollScope scope = PollScope::kAll);

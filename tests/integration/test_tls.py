@@ -6,6 +6,7 @@ import signal
 import socket
 import ssl
 import time
+from collections import Counter
 from contextlib import suppress
 from pathlib import Path
 
@@ -23,6 +24,13 @@ def format_flags(settings):
 def connect_with_tls(node, context, session=None):
     connection = socket.create_connection(("127.0.0.1", node.port), timeout=30)
     return context.wrap_socket(connection, server_hostname="127.0.0.1", session=session)
+
+
+def read_thread_cpu_times(node):
+    threads = Path(f"/proc/{node.get_info()['process_id']}/task").iterdir()
+    return Counter(
+        {int(path.name): int((path / "schedstat").read_text().split()[0]) for path in threads}
+    )
 
 
 def reload_certificates(node, expected_message):
@@ -73,7 +81,7 @@ def test_neither_port_answers_in_plain_text(start_cluster, tls_settings):
     assert node.execute("PING") == "PONG"
 
 
-def test_each_iteration_advances_only_one_handshake(start_cluster, tls_settings, cleanup):
+def test_handshakes_do_not_run_on_the_event_loop(start_cluster, tls_settings, cleanup):
     [node] = start_cluster(0, tls_settings).start_spare_nodes(1)
     output = ssl.MemoryBIO()
     session = node.tls_context.wrap_bio(ssl.MemoryBIO(), output, server_hostname="127.0.0.1")
@@ -82,14 +90,27 @@ def test_each_iteration_advances_only_one_handshake(start_cluster, tls_settings,
     client_hello = output.read()
     address = ("127.0.0.1", node.port)
     connections = [cleanup.enter_context(socket.create_connection(address, 30)) for _ in range(200)]
-    start_count = node.get_info()["eventloop_cycles"]
+    start_times = read_thread_cpu_times(node)
 
     node.pause()
     for connection in connections:
         connection.sendall(client_hello)
     node.resume()
     assert all(connection.recv(1) for connection in connections)
-    assert node.get_info()["eventloop_cycles"] - start_count >= len(connections)
+    used_times = read_thread_cpu_times(node) - start_times
+    assert used_times[node.get_info()["process_id"]] < used_times.total() / 2
+
+
+def test_silent_connections_delay_no_handshake_and_are_closed(start_cluster, tls_settings, cleanup):
+    [node] = start_cluster(0, tls_settings).start_spare_nodes(1)
+    address = ("127.0.0.1", node.port)
+    connections = [cleanup.enter_context(socket.create_connection(address, 30)) for _ in range(200)]
+    for connection in connections[::2]:
+        connection.sendall(b"\x16\x03")  # The start of a handshake record.
+    with connect_with_tls(node, node.tls_context) as stream:
+        stream.sendall(b"PING\r\n")
+        assert stream.recv(64) == b"+PONG\r\n"
+    assert all(connection.recv(1) == b"" for connection in connections)
 
 
 def test_client_certificate_is_required_on_request(start_cluster, tls_settings):

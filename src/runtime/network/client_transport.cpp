@@ -15,11 +15,15 @@ constexpr size_t kMaxIterationInputBytes = 512 * kKiB;
 constexpr size_t kMaxConnectionInputBytes = 128 * kKiB;
 constexpr std::chrono::seconds kKeepaliveTime = 60s;
 constexpr Duration kLingerTime = 5s;
+constexpr uint64_t kTlsAcceptorId = 0;  // No listener has it.
 
 }  // namespace
 
 ClientTransport::ClientTransport(Poller& poller, TlsContext tls, size_t max_connection_count)
-    : poller_(poller), tls_(std::move(tls)), max_connection_count_(max_connection_count) {}
+    : poller_(poller),
+      has_tls_(tls.is_enabled()),
+      tls_acceptor_(poller, {EventSource::kClientListener, kTlsAcceptorId}, std::move(tls)),
+      max_connection_count_(max_connection_count) {}
 
 Status ClientTransport::add_listener(FileDescriptor socket, ClientReceiver& receiver) {
   enable_keepalive(socket, kKeepaliveTime);
@@ -44,7 +48,6 @@ void ClientTransport::remove_receiver(const ClientReceiver& receiver) {
 
 void ClientTransport::handle_events(std::span<const PollEvent> events, MonotonicTime now) {
   now_ = now;
-  has_advanced_tls_handshake_ = false;
   in_place_input_bytes_ = 0;
   for (auto& [id, entry] : listeners_) {
     entry.listener.run_timers(now);
@@ -61,8 +64,13 @@ void ClientTransport::handle_events(std::span<const PollEvent> events, Monotonic
                listeners_.contains(event.token.id)) {
       ListenerEntry& entry = listeners_.at(event.token.id);
       entry.listener.accept_connections(now, [&](AcceptedSocket accepted) {
-        add_connection(std::move(accepted), entry.receiver);
+        accept_connection(event.token.id, std::move(accepted));
       });
+    } else if (event.token.source == EventSource::kClientListener &&
+               event.token.id == kTlsAcceptorId) {
+      for (IncomingConnection& incoming : tls_acceptor_.take_connections()) {
+        add_connection(std::move(incoming));
+      }
     }
   }
 }
@@ -135,28 +143,50 @@ void ClientTransport::close_oldest_lingering_connection() {
   linger_deadlines_.pop_front();
 }
 
-void ClientTransport::add_connection(AcceptedSocket accepted, ClientReceiver& receiver) {
-  while (connections_.size() >= max_connection_count_ && !linger_deadlines_.empty()) {
+void ClientTransport::accept_connection(uint64_t listener_id, AcceptedSocket accepted) {
+  const auto is_full = [this] {
+    return connections_.size() + tls_acceptor_.count_handshakes() >= max_connection_count_;
+  };
+  while (is_full() && !linger_deadlines_.empty()) {
     close_oldest_lingering_connection();
   }
-  const bool is_unix = accepted.remote_address.storage.ss_family == AF_UNIX;
-  SocketStream stream(std::move(accepted.socket), is_unix ? nullptr : tls_.create_server_session());
-  if (connections_.size() >= max_connection_count_) {
-    std::ignore = stream.send_bytes("-ERR max number of clients reached\r\n");
-    return warnings_.write_warning(
+  const bool has_tls = has_tls_ && accepted.remote_address.storage.ss_family != AF_UNIX;
+  if (is_full()) {
+    if (!has_tls) {
+      std::ignore = SocketStream(std::move(accepted.socket), nullptr)
+                        .send_bytes("-ERR max number of clients reached\r\n");
+    }
+    warnings_.write_warning(
         now_, format_text("refusing clients: the descriptor limit (ulimit -n) allows only {}",
                           max_connection_count_));
+  } else if (!has_tls) {
+    add_connection({listener_id, accepted.remote_address, {std::move(accepted.socket), nullptr}});
+  } else if (const Status status = tls_acceptor_.start_handshake(listener_id, std::move(accepted));
+             !status) {
+    warnings_.write_warning(now_, "refusing clients: " + status.get_error().message);
   }
+}
+
+void ClientTransport::add_connection(IncomingConnection incoming) {
+  const auto listener = listeners_.find(incoming.listener_id);
+  if (listener == listeners_.end()) {
+    return;  // Its node has stopped during the handshake.
+  }
+  ClientReceiver& receiver = listener->second.receiver;
   const ClientId id = {++last_id_.value};
-  Connection connection{.stream = std::move(stream), .receiver = &receiver};
+  Connection connection{.stream = std::move(incoming.stream), .receiver = &receiver};
   const Status status = poller_.add_descriptor(
       connection.stream.get_socket(), {EventSource::kClient, id.value}, connection.interest);
   if (!status) {
     return warnings_.write_warning(now_, "refusing clients: " + status.get_error().message);
   }
   connections_.emplace(id, std::move(connection));
+  const SocketAddress& address = incoming.remote_address;
   receiver.handle_client_connected(
-      id, is_unix ? "unix:0" : format_endpoint(to_endpoint(accepted.remote_address)));
+      id, address.storage.ss_family == AF_UNIX ? "unix:0" : format_endpoint(to_endpoint(address)));
+  if (is_open(id)) {
+    deliver_input(id, connections_.at(id), incoming.input.get_view(), incoming.has_input_ended);
+  }
 }
 
 // Each call into a receiver may close connections, so no reference is kept across one.
@@ -188,10 +218,6 @@ void ClientTransport::handle_connection_event(const PollEvent& event, size_t max
 
 void ClientTransport::receive_input(ClientId id, Connection& connection, size_t max_bytes,
                                     ClientReceiver& receiver) {
-  if (connection.stream.is_tls_handshake_pending() &&
-      std::exchange(has_advanced_tls_handshake_, true)) {
-    return;  // The next poll reports it again.
-  }
   if (connection.stream.is_send_waiting_for_input()) [[unlikely]] {
     set_interest_flag(id, connection, EPOLLOUT, true);
   }
@@ -205,13 +231,18 @@ void ClientTransport::receive_input(ClientId id, Connection& connection, size_t 
     return receiver.handle_client_error(id);
   }
   connection.has_filled_share = input_.size() >= max_bytes;
-  const bool has_input_ended = *state == StreamState::kEndOfInput;
+  deliver_input(id, connection, input_.get_view(), *state == StreamState::kEndOfInput);
+}
+
+void ClientTransport::deliver_input(ClientId id, Connection& connection, std::string_view bytes,
+                                    bool has_input_ended) {
+  ClientReceiver& receiver = *connection.receiver;
   if (has_input_ended) {
     connection.has_input_ended = true;
     set_interest_flag(id, connection, EPOLLIN | EPOLLRDHUP, false);
   }
-  if (!input_.empty()) {
-    receiver.handle_client_input(id, input_.get_view());
+  if (!bytes.empty()) {
+    receiver.handle_client_input(id, bytes);
   }
   if (has_input_ended && is_open(id)) {
     receiver.handle_client_end_of_input(id);

@@ -5,7 +5,7 @@
 #include <map>
 
 #include "runtime/network/listener.h"
-#include "runtime/socket/socket_stream.h"
+#include "runtime/network/tls_acceptor.h"
 #include "util/client_io.h"
 
 namespace slotkv {
@@ -61,7 +61,8 @@ class ClientTransport final : public ClientIo {
 
   // False once the node has closed the connection.
   bool is_open(ClientId id) const;
-  void add_connection(AcceptedSocket accepted, ClientReceiver& receiver);
+  void accept_connection(uint64_t listener_id, AcceptedSocket accepted);
+  void add_connection(IncomingConnection incoming);
   void close_oldest_lingering_connection();
   void handle_connection_event(const PollEvent& event, size_t max_input_bytes);
   void receive_input(ClientId id, Connection& connection, size_t max_bytes,
@@ -69,19 +70,21 @@ class ClientTransport final : public ClientIo {
   // Returns whether it has received a part of a large request, possibly more than `share_bytes`.
   bool try_receive_in_place(ClientId id, Connection& connection, size_t share_bytes,
                             ClientReceiver& receiver);
+  void deliver_input(ClientId id, Connection& connection, std::string_view bytes,
+                     bool has_input_ended);
   void discard_input(ClientId id, const Connection& connection);
   void set_interest_flag(ClientId id, Connection& connection, uint32_t flag, bool is_set);
 
   Poller& poller_;
   std::map<uint64_t, ListenerEntry> listeners_;
   uint64_t last_listener_id_ = 0;
-  TlsContext tls_;
+  bool has_tls_;
+  TlsAcceptor tls_acceptor_;
   size_t max_connection_count_;
   boost::unordered_flat_map<ClientId, Connection> connections_;
   std::deque<LingerDeadline> linger_deadlines_;
   MonotonicTime now_;
-  bool has_advanced_tls_handshake_ = false;  // In this iteration.
-  size_t in_place_input_bytes_ = 0;          // In this iteration.
+  size_t in_place_input_bytes_ = 0;  // In this iteration.
   ClientId last_id_;
   ByteBuffer input_;
   WarningThrottle warnings_;
