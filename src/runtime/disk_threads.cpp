@@ -5,51 +5,70 @@
 #include "runtime/time_slice.h"
 
 namespace slotkv {
+namespace {
 
-DiskThreads::DiskThreads(DataDirectory& directory) : directory_(directory) {
-  for (Lane& lane : lanes_) {
-    ::sem_init(&lane.request_count, 0, 0);
+struct PoolSpec {
+  const char* thread_name;
+  size_t max_thread_count;
+};
+
+// Indexed by DiskTaskKind. The elections of a failed host's shards write their state files at the
+// same time. Few threads write in bulk, because a group commit may have to wait for each of them.
+constexpr std::array<PoolSpec, kDiskTaskKindCount> kPoolSpecs = {{{"slotkv-log", 1},
+                                                                  {"slotkv-state", 20},
+                                                                  {"slotkv-bulk", 2},
+                                                                  {"slotkv-files", 2},
+                                                                  {"slotkv-export", 4}}};
+
+}  // namespace
+
+DiskThreads::DiskThreads() {
+  for (Pool& pool : pools_) {
+    ::sem_init(&pool.task_count, 0, 0);
   }
 }
 
 DiskThreads::~DiskThreads() {
-  for (Lane& lane : lanes_) {
-    ::sem_post(&lane.request_count);
-    if (lane.thread.joinable()) {
-      lane.thread.join();
+  for (Pool& pool : pools_) {
+    for (size_t index = 0; index < pool.threads.size(); ++index) {
+      ::sem_post(&pool.task_count);
     }
-    ::sem_destroy(&lane.request_count);
+    for (std::thread& thread : pool.threads) {
+      thread.join();
+    }
+    ::sem_destroy(&pool.task_count);
   }
 }
 
-Status DiskThreads::start_threads(Poller& poller) {
+Status DiskThreads::attach_poller(Poller& poller) {
   wakeup_event_ = FileDescriptor(::eventfd(0, EFD_NONBLOCK | EFD_CLOEXEC));
   if (!wakeup_event_) {
     return make_system_error("eventfd");
   }
-  SLOTKV_RETURN_IF_ERROR(
-      poller.add_descriptor(wakeup_event_, {EventSource::kWakeup}, EPOLLIN | EPOLLET));
-  for (const DiskLane kind : {DiskLane::kLog, DiskLane::kBulk}) {
-    Lane& lane = lanes_[static_cast<size_t>(kind)];
-    lane.thread = std::thread([this, kind, &lane] {
-      if (kind == DiskLane::kLog) {
-        request_time_slice(kLogThreadTimeSlice);
-      }
-      run_lane(lane);
-    });
-    ::pthread_setname_np(lane.thread.native_handle(),
-                         kind == DiskLane::kLog ? "slotkv-log" : "slotkv-bulk");
-  }
-  return {};
+  return poller.add_descriptor(wakeup_event_, {EventSource::kWakeup}, EPOLLIN | EPOLLET);
 }
 
-void DiskThreads::submit_request(DiskRequest request) {
-  Lane& lane = lanes_[static_cast<size_t>(get_lane(request))];
-  {
-    const std::scoped_lock lock(lane.mutex);
-    lane.requests.push_back(std::move(request));
+void DiskThreads::start_task(DiskTask task) {
+  const auto index = static_cast<size_t>(task.kind);
+  Pool& pool = pools_[index];
+  if (std::min(++pool.unfinished_count, kPoolSpecs[index].max_thread_count) > pool.threads.size()) {
+    add_thread(task.kind);
   }
-  ::sem_post(&lane.request_count);
+  {
+    const std::scoped_lock lock(pool.mutex);
+    pool.tasks.push_back(std::move(task));
+  }
+  ::sem_post(&pool.task_count);
+}
+
+void DiskThreads::add_thread(DiskTaskKind kind) {
+  Pool& pool = pools_[static_cast<size_t>(kind)];
+  pool.threads.emplace_back([this, kind, &pool] {
+    ::pthread_setname_np(::pthread_self(), kPoolSpecs[static_cast<size_t>(kind)].thread_name);
+    // A new thread has the event loop's time slice. Zero restores the default.
+    request_time_slice(kind <= DiskTaskKind::kState ? kLogThreadTimeSlice : Duration{});
+    run_tasks(pool);
+  });
 }
 
 // This and publish_completion each set their own flag before they read the other's, so at least
@@ -59,37 +78,44 @@ bool DiskThreads::prepare_to_block() {
   return !has_completions_;
 }
 
-std::span<const DiskCompletion> DiskThreads::take_completions() {
+void DiskThreads::deliver_completions() {
   is_loop_blocking_ = false;
-  taken_completions_.clear();
-  if (has_completions_) {
+  if (!has_completions_) {
+    return;
+  }
+  {
     const std::scoped_lock lock(completion_mutex_);
     taken_completions_.swap(completions_);
     has_completions_ = false;
   }
-  return taken_completions_;
+  for (const DiskTask& task : taken_completions_) {
+    --pools_[static_cast<size_t>(task.kind)].unfinished_count;
+    task.finish_task();
+  }
+  taken_completions_.clear();
 }
 
-void DiskThreads::run_lane(Lane& lane) {
+void DiskThreads::run_tasks(Pool& pool) {
   while (true) {
-    while (::sem_wait(&lane.request_count) != 0) {
+    while (::sem_wait(&pool.task_count) != 0) {
       SLOTKV_CHECK(errno == EINTR);
     }
-    std::unique_lock lock(lane.mutex);
-    if (lane.requests.empty()) {
+    std::unique_lock lock(pool.mutex);
+    if (pool.tasks.empty()) {
       return;
     }
-    const DiskRequest request = std::move(lane.requests.front());
-    lane.requests.pop_front();
+    DiskTask task = std::move(pool.tasks.front());
+    pool.tasks.pop_front();
     lock.unlock();
-    publish_completion(directory_.execute_request(request));
+    task.run_io();
+    publish_completion(std::move(task));
   }
 }
 
-void DiskThreads::publish_completion(DiskCompletion completion) {
+void DiskThreads::publish_completion(DiskTask task) {
   {
     const std::scoped_lock lock(completion_mutex_);
-    completions_.push_back(std::move(completion));
+    completions_.push_back(std::move(task));
     has_completions_ = true;
   }
   if (is_loop_blocking_.exchange(false)) {

@@ -10,53 +10,55 @@
 #include <vector>
 
 #include "runtime/poller.h"
-#include "wal/data_directory.h"
+#include "wal/disk_executor.h"
 
 namespace slotkv {
 
-// Executes disk requests on one thread for each lane. The event loop pays at most one system call
-// for a request, to wake the thread, and none for a completion. The submitter bounds the queues.
+// Runs a server's disk tasks on a thread pool for each kind, which grows on demand. The event loop
+// pays at most one system call for a task, to wake a thread, and none for its completion.
 //
 // The public functions belong to the event loop.
-class DiskThreads final : public DiskQueue {
+class DiskThreads final : public DiskExecutor {
  public:
-  explicit DiskThreads(DataDirectory& directory);
-  // Waits for the submitted requests.
+  DiskThreads();
+  // Waits for the I/O of the started tasks, and does not finish them.
   ~DiskThreads() override;
 
-  // Requests may be submitted earlier, while the directory is loading.
-  Status start_threads(Poller& poller);
+  // Call before the first task.
+  Status attach_poller(Poller& poller);
 
-  void submit_request(DiskRequest request) override;
+  void start_task(DiskTask task) override;
 
   // Call before blocking on the poller, which a completion then interrupts. Returns false if a
   // completion is already waiting.
   bool prepare_to_block();
-  // Call after each poll. The result is valid until the next call.
-  std::span<const DiskCompletion> take_completions();
+  // Call after each poll. Finishes the tasks whose I/O is done.
+  void deliver_completions();
 
  private:
-  struct Lane {
-    // Counts the requests, plus one to stop. Unlike std::counting_semaphore it does not spin and
-    // yield, and unlike a condition variable it needs one futex call on each side.
-    sem_t request_count;
+  struct Pool {
+    // Counts the waiting tasks, plus one for each thread to stop. Unlike std::counting_semaphore it
+    // does not spin and yield, and unlike a condition variable it needs one futex call on each
+    // side.
+    sem_t task_count;
     std::mutex mutex;
-    std::deque<DiskRequest> requests;
-    std::thread thread;
+    std::deque<DiskTask> tasks;
+    size_t unfinished_count = 0;  // For the event loop.
+    std::vector<std::thread> threads;
   };
 
-  void run_lane(Lane& lane);
-  void publish_completion(DiskCompletion completion);
+  void add_thread(DiskTaskKind kind);
+  void run_tasks(Pool& pool);
+  void publish_completion(DiskTask task);
 
-  DataDirectory& directory_;
-  std::array<Lane, 2> lanes_;
+  std::array<Pool, kDiskTaskKindCount> pools_;
 
   FileDescriptor wakeup_event_;  // Edge-triggered, so it is never read.
   std::atomic<bool> is_loop_blocking_ = false;
   std::atomic<bool> has_completions_ = false;
   std::mutex completion_mutex_;
-  std::vector<DiskCompletion> completions_;
-  std::vector<DiskCompletion> taken_completions_;
+  std::vector<DiskTask> completions_;
+  std::vector<DiskTask> taken_completions_;
 };
 
 }  // namespace slotkv

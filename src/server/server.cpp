@@ -9,6 +9,7 @@
 #include "server/loading_responder.h"
 #include "server/loop_watchdog.h"
 #include "util/log.h"
+#include "wal/posix_file_system.h"
 
 namespace slotkv {
 
@@ -18,12 +19,12 @@ Server::Server(NodeSettings settings, ServerResources resources, ServerControl& 
       poller_(std::move(resources.poller)),
       file_system_(std::move(resources.file_system)),
       marker_store_(std::move(resources.marker_store)),
-      directory_(*file_system_, *marker_store_,
-                 {.durability = settings_.durability,
-                  .reads_ahead = true,
-                  .read_clock = read_monotonic_clock},
-                 generate_random_seed()),
-      disk_(directory_),
+      log_(*file_system_, resources.data_path, open_posix_directory,
+           {.durability = settings_.durability,
+            .reads_ahead = true,
+            .read_clock = read_monotonic_clock},
+           generate_random_seed()),
+      directory_(*file_system_, resources.data_path, *marker_store_, log_, generate_random_seed()),
       clients_(poller_, resources.tls.clients, resources.max_client_count),
       peers_(poller_, std::move(resources.peer_options)),
       peer_port_(
@@ -82,7 +83,9 @@ Status Server::start_serving() {
   SLOTKV_RETURN_IF_ERROR(clients_.add_listener(std::move(client_socket_), *hosted_node_));
   client_io_.start_links(*hosted_node_);
   block_termination_signals();
-  SLOTKV_RETURN_IF_ERROR(disk_.start_threads(poller_));
+  SLOTKV_RETURN_IF_ERROR(disk_threads_.attach_poller(poller_));
+  disk_scheduler_.add_node(disk_,
+                           std::bind_front(&HostedNode::handle_disk_completion, hosted_node_));
   watchdog_ = start_loop_watchdog(loop_.get_monitor(), [this] { peers_.send_busy_signals(); });
   SLOTKV_RETURN_IF_ERROR(handle_termination_signals(poller_, settings_.pid_file));
   SLOTKV_RETURN_IF_ERROR(control_.attach_event_loop(poller_, *node_, peers_));
@@ -109,14 +112,8 @@ bool Server::wait_for_events() {
   return true;
 }
 
-void Server::deliver_disk_completions() {
-  for (const DiskCompletion& completion : disk_.take_completions()) {
-    hosted_node_->handle_disk_completion(completion);
-  }
-}
-
 Duration Server::prepare_poll(MonotonicTime now, MonotonicTime deadline) {
-  return deadline > now && disk_.prepare_to_block() ? deadline - now : Duration::zero();
+  return deadline > now && disk_threads_.prepare_to_block() ? deadline - now : Duration::zero();
 }
 
 void Server::deliver_client_events(MonotonicTime now) {

@@ -13,6 +13,7 @@
 #include "server/monitoring_endpoint.h"
 #include "server/server_control.h"
 #include "server/server_resources.h"
+#include "wal/disk_scheduler.h"
 
 namespace slotkv {
 
@@ -39,13 +40,13 @@ class Server final : private LoopHost, private ProcessMonitor {
   Duration read_tick_clock() override {
     return std::chrono::floor<Duration>(std::chrono::system_clock::now().time_since_epoch());
   }
-  void deliver_disk_completions() override;
+  void deliver_disk_completions() override { disk_threads_.deliver_completions(); }
   void deliver_peer_events(MonotonicTime now) override { peers_.handle_events(events_, now); }
   void deliver_client_events(MonotonicTime now) override;
   void flush_client_output(const TickSchedule& schedule) override {
     multiplexer_.flush_output(schedule, read_monotonic_clock());
   }
-  void start_log_write() override {}
+  void start_log_write() override { disk_scheduler_.start_log_write(); }
   void flush_peer_messages() override { peers_.flush_messages(); }
 
   NodeSettings settings_;  // As of the start. The node has the current ones.
@@ -53,8 +54,11 @@ class Server final : private LoopHost, private ProcessMonitor {
   Poller poller_;
   std::unique_ptr<FileSystem> file_system_;
   std::unique_ptr<MarkerStore> marker_store_;
+  CommonLog log_;
   DataDirectory directory_;
-  DiskThreads disk_;
+  NodeDiskQueue disk_{directory_};
+  DiskScheduler disk_scheduler_{log_, disk_threads_};
+  DiskThreads disk_threads_;
   ClientTransport clients_;
   LinkMultiplexer multiplexer_{clients_, std::bind_front(&ClientTransport::set_receiver, &clients_),
                                generate_random_seed()};

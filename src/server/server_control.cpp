@@ -39,8 +39,7 @@ Status delete_file_if_present(const std::string& path) {
 
 bool is_data_file_name(const std::string& name) {
   return std::ranges::any_of(
-      std::array{kStateFile, kCheckpointFile, kSegmentFile},
-      [&](const FileKind& kind) { return name.starts_with(kind.name_prefix); });
+      kDataFileKinds, [&](const FileKind& kind) { return name.starts_with(kind.name_prefix); });
 }
 
 }  // namespace

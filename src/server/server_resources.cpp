@@ -34,6 +34,7 @@ Result<ServerResources> acquire_server_resources(const NodeSettings& settings) {
   resources.peer_options.accepting_tls = resources.tls.accepted_peers;
   resources.peer_options.dialing_tls = resources.tls.dialed_peers;
   SLOTKV_ASSIGN_OR_RETURN(resources.file_system, open_posix_file_system(settings.data_directory));
+  SLOTKV_ASSIGN_OR_RETURN(resources.data_path, resolve_directory_path(settings.data_directory));
   SLOTKV_ASSIGN_OR_RETURN(resources.marker_store,
                           open_marker_store(settings.marker_directory, settings.data_directory,
                                             settings.address.get_peer_endpoint()));

@@ -15,6 +15,7 @@ namespace slotkv {
 struct ServerResources {
   Poller poller;
   std::unique_ptr<FileSystem> file_system;  // Locked.
+  std::string data_path;                    // Canonical.
   std::unique_ptr<MarkerStore> marker_store;
   ServerTlsContexts tls;
 

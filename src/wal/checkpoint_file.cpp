@@ -15,6 +15,8 @@ constexpr uint64_t kMaxUnsyncedBytes = 8 * kMiB;
 
 constexpr size_t kReadAheadBytes = 4 * kMiB;
 
+using ChunkHandler = std::function<Status(std::string_view)>;
+
 // Consecutive records whose checksums are correct.
 struct RecordBatch {
   struct Record {
@@ -36,23 +38,23 @@ class CheckpointReader {
   CheckpointReader(File& file, std::string name, uint64_t file_bytes, uint32_t salt)
       : file_(file), name_(std::move(name)), file_bytes_(file_bytes), salt_(salt) {}
 
-  Status load_file(const CheckpointReference& reference, bool reads_ahead,
-                   StoredStateLoader& loader) {
+  Result<CheckpointMetadata> read_file(const FileKind& kind, const CheckpointReference& reference,
+                                       bool reads_ahead, const ChunkHandler& load_chunk) {
     RecordBatch batch;
     SLOTKV_ASSIGN_OR_RETURN(ByteReader header, read_bytes(kFileHeaderBytes, batch.bytes));
-    SLOTKV_RETURN_IF_ERROR(read_file_header(header, kCheckpointFile, name_));
-    SLOTKV_RETURN_IF_ERROR(load_chunks(reference.chunk_count, reads_ahead, loader));
+    SLOTKV_RETURN_IF_ERROR(read_file_header(header, kind, name_));
+    SLOTKV_RETURN_IF_ERROR(load_chunks(reference.chunk_count, reads_ahead, load_chunk));
     SLOTKV_RETURN_IF_ERROR(read_records(1, batch));
     const auto metadata = decode_value<CheckpointMetadata>(batch.get_body(batch.records.front()));
     if (!metadata || metadata->position != reference.position) {
       return make_corruption_error(name_, record_offset_, "metadata contradicts the state file");
     }
-    return add_location(loader.load_checkpoint_metadata(*metadata), record_offset_);
+    return *metadata;
   }
 
  private:
   // Loads each batch while the next one is read.
-  Status load_chunks(uint64_t unread_count, bool reads_ahead, StoredStateLoader& loader) {
+  Status load_chunks(uint64_t unread_count, bool reads_ahead, const ChunkHandler& load_chunk) {
     RecordBatch batch;
     RecordBatch next_batch;
     do {
@@ -60,7 +62,7 @@ class CheckpointReader {
           start_read(reads_ahead, [&] { return read_records(unread_count, next_batch); });
       for (const RecordBatch::Record& record : batch.records) {
         SLOTKV_RETURN_IF_ERROR(
-            add_location(loader.load_checkpoint_chunk(batch.get_body(record)), record.file_offset));
+            add_location(load_chunk(batch.get_body(record)), record.file_offset));
       }
       SLOTKV_RETURN_IF_ERROR(next_read.get());
       unread_count -= next_batch.records.size();
@@ -116,11 +118,11 @@ class CheckpointReader {
 }  // namespace
 
 Status CheckpointWriter::create_file() {
-  SLOTKV_ASSIGN_OR_RETURN(
-      file_, file_system_.open_file(format_file_name(kCheckpointFile, reference_.file_number),
-                                    {.should_create = true, .is_direct = true}));
+  SLOTKV_ASSIGN_OR_RETURN(file_,
+                          file_system_.open_file(format_file_name(kind_, reference_.file_number),
+                                                 {.should_create = true, .is_direct = true}));
   ByteBuffer header;
-  append_file_header(header, kCheckpointFile);
+  append_file_header(header, kind_);
   written_bytes_ = header.size();
   return file_->write_at(0, header.get_view());
 }
@@ -155,13 +157,14 @@ Status CheckpointWriter::sync_file() {
   return {};
 }
 
-Status load_checkpoint(FileSystem& file_system, const CheckpointReference& reference,
-                       bool reads_ahead, StoredStateLoader& loader) {
-  std::string name = format_file_name(kCheckpointFile, reference.file_number);
+Result<CheckpointMetadata> read_checkpoint_file(FileSystem& file_system, const FileKind& kind,
+                                                const CheckpointReference& reference,
+                                                bool reads_ahead, const ChunkHandler& load_chunk) {
+  std::string name = format_file_name(kind, reference.file_number);
   SLOTKV_ASSIGN_OR_RETURN(const std::unique_ptr<File> file, file_system.open_file(name, {}));
   SLOTKV_ASSIGN_OR_RETURN(const uint64_t file_bytes, file->get_size());
   return CheckpointReader(*file, std::move(name), file_bytes, reference.salt)
-      .load_file(reference, reads_ahead, loader);
+      .read_file(kind, reference, reads_ahead, load_chunk);
 }
 
 }  // namespace slotkv

@@ -13,7 +13,8 @@ Status CheckpointStore::open_store(const std::optional<CheckpointReference>& act
 }
 
 Status CheckpointStore::begin_checkpoint() {
-  writer_.emplace(file_system_, next_file_number_++, static_cast<uint32_t>(random_()));
+  writer_.emplace(file_system_, kCheckpointFile, next_file_number_++,
+                  static_cast<uint32_t>(random_()));
   SLOTKV_RETURN_IF_ERROR(abort_on_error(remove_unused_files()));
   SLOTKV_RETURN_IF_ERROR(abort_on_error(reuse_spare_file(writer_->get_file_number())));
   return abort_on_error(writer_->create_file());

@@ -1,16 +1,17 @@
 #pragma once
 
 #include <cstdint>
-#include <functional>
+#include <mutex>
 #include <optional>
+#include <set>
 
 #include "util/random.h"
 #include "wal/checkpoint_store.h"
-#include "wal/log_options.h"
+#include "wal/common_log.h"
+#include "wal/legacy_log.h"
+#include "wal/log_export.h"
 #include "wal/marker_store.h"
-#include "wal/segment_writer.h"
-#include "wal/shared_log.h"
-#include "wal/state_store.h"
+#include "wal/stored_log.h"
 #include "wal/stored_state.h"
 
 namespace slotkv {
@@ -22,37 +23,66 @@ enum class LoadOutcome : uint8_t {
   kQuarantined,
 };
 
-// Returns a partition of the shared log, or nullopt if that lacks it.
-using SharedPartitionReader =
-    std::function<Result<std::optional<SharedPartition>>(SharedPartitionId)>;
+class DataDirectory;
 
-// A node's persistent state. Every call blocks until its I/O is done.
+// One node's part of a group commit.
+struct GroupWrite {
+  DataDirectory* directory = nullptr;
+  const WriteLog* request = nullptr;
+  DiskCompletion* completion = nullptr;  // As prepare_write has returned it.
+};
+
+// A node's persistent state: its own files, and its partitions of its server's log. Every call
+// blocks until its I/O is done. One call for each DiskLane may run concurrently, and each function
+// belongs to the log lane unless it says otherwise.
 class DataDirectory {
  public:
-  // `random_seed` must differ between starts.
-  DataDirectory(FileSystem& file_system, MarkerStore& marker_store, const LogOptions& options,
-                uint64_t random_seed);
+  // `path` is the canonical path of `file_system`. `random_seed` must differ between starts.
+  DataDirectory(FileSystem& file_system, std::string path, MarkerStore& marker_store,
+                CommonLog& log, uint64_t random_seed);
 
-  // Fails after an I/O error, for a newer format version, or if `loader` fails. The object must
-  // then not be used again.
+  const std::string& get_path() const { return path_; }
+
+  // Also loads the common log, if no other node has. Fails after an I/O error, for a newer format
+  // version, or if `loader` fails. The object must then not be used again. The functions below
+  // require LoadOutcome::kLoaded.
   Result<LoadOutcome> load_contents(StoredStateLoader& loader,
                                     const SharedPartitionReader& read_partition = {});
 
-  // Requires LoadOutcome::kLoaded. One thread for each lane may call it concurrently.
+  // On the lane of `request`. A WriteLog is prepare_write and a group commit of its own.
   DiskCompletion execute_request(const DiskRequest& request);
 
- private:
-  Status load_files(std::span<const std::string> names, StoredStateLoader& loader,
-                    const SharedPartitionReader& read_partition);
-  // Appends the entries that only `partition` holds, and ends the dependency on it.
-  Status absorb_partition(const SharedPartition& partition, LogPosition last,
-                          StoredStateLoader& loader);
-  Status create_log();
-  // Records a new run ID, and opens the log for writing.
-  Status begin_run(LoadedLog log, DiskTrust trust, const std::optional<Marker>& marker);
-  Status quarantine_files(std::span<const std::string> names, const Error& corruption);
+  // Whether prepare_write does I/O.
+  bool needs_state_write(const WriteLog& request) const;
+  // Writes the hard state. If that succeeds and there are entries, commit_writes must follow.
+  DiskCompletion prepare_write(const WriteLog& request);
+  static void commit_writes(CommonLog& log, std::span<const GroupWrite> writes);
 
-  Status run_request(const WriteLog& request);
+  // An export copies the entries that only the common log has to an entry file. The node may write
+  // between its steps. The first one does no I/O, and copy_entries belongs to no lane.
+  LogExport plan_export();
+  Status copy_entries(LogExport& log_export);
+  Status activate_export(const LogExport& log_export);
+  // Belongs to no lane.
+  Status remove_unused_entry_files();
+  // Makes the directory complete by itself. No other call may be running or follow.
+  Status leave_log();
+
+ private:
+  bool has_log_in_directory() const { return path_ == log_.get_path(); }
+  const DirectoryState& get_state() const { return state_store_.get_state(); }
+
+  Status load_files(StoredStateLoader& loader, const SharedPartitionReader& read_partition);
+  Status load_checkpoint(StoredStateLoader& loader);
+  Result<StoredLog> load_entries(StoredStateLoader& loader,
+                                 const SharedPartitionReader& read_partition,
+                                 std::optional<SharedPartition>& legacy_partition);
+  Result<PartitionSource> open_foreign_log();
+  // Records a new run ID and a new partition.
+  Status begin_run(StoredLog stored, DiskTrust trust, const std::optional<Marker>& marker);
+  Status remove_leftover_files();
+  Status quarantine_directory(const Error& corruption);
+
   Status run_request(const ActivateCheckpoint& request);
   Status run_request(const BeginCheckpoint& request);
   Status run_request(const AppendCheckpoint& request);
@@ -62,23 +92,34 @@ class DataDirectory {
 
   // Writes the state if it has a new hard state, or if its last write failed.
   Status flush_state();
-  // Also releases the files that `state` does not need.
+  // Also releases the files and the writes that `state` does not need.
   Status write_state(const DirectoryState& state);
   Status update_marker();
 
   FileSystem& file_system_;
+  const std::string path_;
   MarkerStore& marker_store_;
-  Durability durability_;
-  bool reads_ahead_;
+  CommonLog& log_;
   Random random_;
 
   // Shared by the lanes.
-  SegmentPool segment_pool_;
   CheckpointStore checkpoint_store_;
+  std::mutex entry_file_mutex_;
+  std::vector<uint64_t> unused_entry_file_numbers_;
+  std::atomic<uint64_t> appended_bytes_ = 0;
+
+  // Bulk lane. What the other nodes had appended at the last request to remove unused files.
+  uint64_t other_appended_bytes_ = 0;
 
   // Log lane.
-  StateStore state_store_;
-  std::optional<SegmentWriter> writer_;
+  StateStore<DirectoryState> state_store_;
+  uint64_t partition_tag_ = 0;
+  uint64_t write_count_ = 0;
+  LogIndex last_index_;  // At least the checkpoint's index.
+  WriteSpans spans_;
+  uint64_t activation_count_ = 0;  // Attempts included.
+  uint64_t next_entry_file_number_ = 1;
+  std::set<uint64_t> pinned_entry_file_numbers_;  // A state file may refer to these.
   std::optional<HardState> unwritten_hard_state_;
   bool is_marker_enabled_ = false;  // False until the disk is known to be current.
 };

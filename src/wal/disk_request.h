@@ -60,18 +60,15 @@ struct CheckpointMetadata {
   std::string membership;  // Opaque.
 };
 
-// One group commit. `hard_state` is never less durable than `entries`.
+// One node's part of a group commit. `hard_state` is never less durable than `entries`.
 struct WriteLog {
   std::optional<HardState> hard_state;
   // Consecutive. If the log already has the first one's index, that suffix is replaced.
   std::vector<LogEntry> entries;
-  // Stored after the entries. Unless it is zero, the log may continue in this partition of the
-  // shared log.
-  std::optional<SharedPartitionId> shared_partition_id;
-  // No commit waits for this write, and it is no reason to prewrite a segment.
-  bool is_background = false;
   // With Durability::kReplicated: the whole log must be synced before the write completes.
   bool requires_sync = false;
+
+  bool needs_group_commit() const { return !entries.empty() || requires_sync; }
 };
 
 // Starts a checkpoint file, discarding an unfinished one.
@@ -127,6 +124,8 @@ class DiskQueue {
   virtual ~DiskQueue() = default;
   // Never blocks and never calls back. Every request gets exactly one DiskCompletion.
   virtual void submit_request(DiskRequest request) = 0;
+  // Whether another node of this server is writing a checkpoint.
+  virtual bool is_other_checkpoint_open() const { return false; }
 };
 
 }  // namespace slotkv

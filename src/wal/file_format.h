@@ -3,6 +3,7 @@
 // What the files of a data directory have in common: a versioned header, checksummed records and
 // numbered names. docs/formats.md describes the layouts.
 
+#include <array>
 #include <cstdint>
 #include <optional>
 #include <span>
@@ -22,8 +23,14 @@ struct FileKind {
 };
 
 inline constexpr FileKind kStateFile = {"state-", "SLOTKVST"};
-inline constexpr FileKind kSegmentFile = {"log-", "SLOTKVLG"};
 inline constexpr FileKind kCheckpointFile = {"checkpoint-", "SLOTKVCP"};
+inline constexpr FileKind kEntryFile = {"entries-", "SLOTKVEN"};
+inline constexpr FileKind kLogStateFile = {"wal-state-", "SLOTKVWS"};
+inline constexpr FileKind kSegmentFile = {"wal-", "SLOTKVWL"};
+inline constexpr FileKind kLegacySegmentFile = {"log-", "SLOTKVLG"};  // Of versions 1 to 3.
+// The state files come first, so that an interrupted move or removal leaves a corrupt directory.
+inline constexpr std::array kDataFileKinds = {kStateFile,    kCheckpointFile, kEntryFile,
+                                              kLogStateFile, kSegmentFile,    kLegacySegmentFile};
 
 inline constexpr size_t kFileHeaderBytes = 16;
 inline constexpr size_t kRecordHeaderBytes = 12;

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <functional>
 #include <memory>
 #include <span>
 #include <string>
@@ -9,6 +10,7 @@
 
 #include "util/byte_buffer.h"
 #include "util/result.h"
+#include "wal/file_format.h"
 
 namespace slotkv {
 
@@ -30,6 +32,8 @@ class File {
   virtual Status write_header_durably(std::string_view bytes) = 0;
   // Evicts the clean pages, so that reads return what the disk holds.
   virtual void drop_cache() = 0;
+  // Starts to read a range into the page cache.
+  virtual void prefetch_range(uint64_t /*offset*/, uint64_t /*byte_count*/) {}
 
   Status write_at(uint64_t offset, std::string_view bytes) {
     return write_parts_at(offset, {&bytes, 1});
@@ -46,7 +50,7 @@ struct OpenOptions {
   bool is_sequential = false;
 };
 
-// The files of one data directory. The two disk lanes call it concurrently, for different files.
+// The files of one data directory. Several threads call it concurrently, for different files.
 // A power loss keeps any subset of the directory operations since the last sync_directory.
 class FileSystem {
  public:
@@ -64,7 +68,26 @@ class FileSystem {
   virtual Status move_to_subdirectory(const std::string& name, const std::string& subdirectory) = 0;
 };
 
+enum class DirectoryAccess : uint8_t {
+  kUnlocked,  // Another process may be changing the directory.
+  kLocked,    // Fails while the directory is in use.
+};
+
+// Opens the directory at an absolute path. Returns null if it does not exist.
+using DirectoryOpener =
+    std::function<Result<std::shared_ptr<FileSystem>>(const std::string& path, DirectoryAccess)>;
+
+// Returns the path that leads from the directory `origin` to `target`, which are both canonical.
+std::string make_relative_path(const std::string& origin, const std::string& target);
+std::string resolve_relative_path(const std::string& origin, const std::string& relative_path);
+
 // Syncs the file, then replaces `contents` with what a power loss would leave of it.
 Status read_durable_file(FileSystem& file_system, const std::string& name, ByteBuffer& contents);
+
+// Removes the files of `kinds`, in that order.
+Status remove_files(FileSystem& file_system, std::span<const FileKind> kinds);
+// Moves the files of `kinds`, in that order, to a new subdirectory, and logs `corruption`.
+Status quarantine_files(FileSystem& file_system, std::span<const FileKind> kinds,
+                        const Error& corruption);
 
 }  // namespace slotkv

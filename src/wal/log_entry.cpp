@@ -1,5 +1,7 @@
 #include "wal/log_entry.h"
 
+#include <algorithm>
+
 #include "util/crc32c.h"
 
 namespace slotkv {
@@ -59,6 +61,25 @@ Result<LogEntry> LogEntry::read_from(ByteReader& reader) {
   entry.bytes_ = std::move(bytes);
   entry.size_ = encoded.size();
   return entry;
+}
+
+bool are_consecutive(std::span<const LogEntry> entries) {
+  return std::ranges::adjacent_find(entries, [](const LogEntry& previous, const LogEntry& next) {
+           return next.get_position().index != previous.get_position().index + 1;
+         }) == entries.end();
+}
+
+bool decode_entries(std::string_view bytes, std::vector<LogEntry>& entries) {
+  entries.clear();
+  ByteReader reader(bytes);
+  do {
+    Result<LogEntry> entry = LogEntry::read_from(reader);
+    if (!entry) {
+      return false;
+    }
+    entries.push_back(*std::move(entry));
+  } while (!reader.is_at_end());
+  return true;
 }
 
 }  // namespace slotkv

@@ -2,7 +2,9 @@
 
 #include <cstdint>
 #include <memory>
+#include <span>
 #include <string_view>
+#include <vector>
 
 #include "util/byte_codec.h"
 #include "util/clock.h"
@@ -58,5 +60,11 @@ class LogEntry {
   std::shared_ptr<const char[]> bytes_;
   size_t size_ = 0;
 };
+
+// True if each index is one more than the previous one.
+bool are_consecutive(std::span<const LogEntry> entries);
+// Replaces `entries` with those that `bytes` consists of. Returns false if it has none, or if one
+// is invalid.
+bool decode_entries(std::string_view bytes, std::vector<LogEntry>& entries);
 
 }  // namespace slotkv

@@ -24,7 +24,7 @@ struct LogOptions {
   // the time (journal/restart-time.md). Off by default, because a simulated disk is not
   // thread-safe.
   bool reads_ahead = false;
-  // Times the prewriting of segments, on the bulk lane.
+  // Times the prewriting of segments, during maintenance.
   std::function<MonotonicTime()> read_clock = [] { return MonotonicTime{}; };
 };
 

@@ -3,11 +3,10 @@
 #include <fcntl.h>
 #include <xxhash.h>
 
-#include <filesystem>
-
 #include "util/file_descriptor.h"
 #include "util/log.h"
 #include "wal/marker_segment.h"
+#include "wal/posix_file_system.h"
 
 namespace slotkv {
 namespace {
@@ -88,11 +87,7 @@ Result<std::unique_ptr<MarkerStore>> open_marker_store(const std::string& marker
   if (::access(marker_directory.c_str(), W_OK | X_OK) != 0) {
     return make_system_error("cannot write to marker-dir " + marker_directory);
   }
-  std::error_code error;
-  const std::string canonical_path = std::filesystem::canonical(data_directory, error);
-  if (error) {
-    return make_system_error("cannot resolve data directory " + data_directory, error.value());
-  }
+  SLOTKV_ASSIGN_OR_RETURN(const std::string canonical_path, resolve_directory_path(data_directory));
   trim_detached_segments(kMaxDetachedSegmentCount);
   // A run at this address from any other path replaces this marker too.
   const auto key = static_cast<key_t>(hash_text(format_endpoint(peer_endpoint), ::geteuid()) | 1);

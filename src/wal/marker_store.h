@@ -15,7 +15,7 @@ namespace slotkv {
 struct Marker {
   uint64_t run_id = 0;
   uint64_t state_generation = 0;  // Covers the term, the vote and the checkpoint.
-  uint64_t batch_count = 0;       // Covers the log.
+  uint64_t batch_count = 0;       // Covers the log: it counts the node's writes to it.
   uint32_t owner_hash = 0;        // Of the node ID and its latest move.
 
   friend bool operator==(const Marker&, const Marker&) = default;

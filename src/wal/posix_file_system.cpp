@@ -25,8 +25,8 @@ constexpr mode_t kFileMode = 0600;
 constexpr mode_t kDirectoryMode = 0700;
 constexpr size_t kBlockBytes = 4 * kKiB;
 
-uint64_t round_up_to_block(uint64_t offset) {
-  return (offset + kBlockBytes - 1) / kBlockBytes * kBlockBytes;
+uint64_t round_up_to_block(uint64_t offset, size_t block_bytes = kBlockBytes) {
+  return (offset + block_bytes - 1) / block_bytes * block_bytes;
 }
 
 Error make_path_error(std::string_view action, std::string_view path, int error_number = errno) {
@@ -84,6 +84,11 @@ class PosixFile : public File {
   }
 
   void drop_cache() override { ::posix_fadvise(descriptor_.get(), 0, 0, POSIX_FADV_DONTNEED); }
+
+  void prefetch_range(uint64_t offset, uint64_t byte_count) override {
+    ::posix_fadvise(descriptor_.get(), static_cast<off_t>(offset), static_cast<off_t>(byte_count),
+                    POSIX_FADV_WILLNEED);
+  }
 
  protected:
   Status read_at_least(uint64_t offset, std::span<char> destination, size_t min_bytes) {
@@ -160,16 +165,18 @@ std::span<char> get_direct_buffer(size_t byte_count) {
 // sequential writes need no read.
 class DirectFile final : public PosixFile {
  public:
-  using PosixFile::PosixFile;
+  DirectFile(FileDescriptor descriptor, std::string path, size_t block_bytes)
+      : PosixFile(std::move(descriptor), std::move(path)), block_bytes_(block_bytes) {}
 
   Status write_parts_at(uint64_t offset, std::span<const std::string_view> parts) override {
-    size_t filled_bytes = offset % kBlockBytes;
+    size_t filled_bytes = offset % block_bytes_;
     uint64_t buffer_offset = offset - filled_bytes;
     const std::span<char> buffer = get_direct_buffer(filled_bytes + count_part_bytes(parts));
     if (std::exchange(end_offset_, 0) == offset) {
       std::memcpy(buffer.data(), last_block_.data(), filled_bytes);
     } else {
-      SLOTKV_RETURN_IF_ERROR(read_at_least(buffer_offset, buffer.first(kBlockBytes), filled_bytes));
+      SLOTKV_RETURN_IF_ERROR(
+          read_at_least(buffer_offset, buffer.first(block_bytes_), filled_bytes));
     }
     for (std::string_view part : parts) {
       while (!part.empty()) {
@@ -183,7 +190,7 @@ class DirectFile final : public PosixFile {
       }
     }
     SLOTKV_RETURN_IF_ERROR(write_blocks(buffer_offset, buffer.data(), filled_bytes));
-    const size_t partial_bytes = filled_bytes % kBlockBytes;
+    const size_t partial_bytes = filled_bytes % block_bytes_;
     std::memcpy(last_block_.data(), buffer.data() + filled_bytes - partial_bytes, partial_bytes);
     end_offset_ = buffer_offset + filled_bytes;
     return {};
@@ -191,15 +198,27 @@ class DirectFile final : public PosixFile {
 
  private:
   Status write_blocks(uint64_t offset, char* buffer, size_t filled_bytes) {
-    const size_t padded_bytes = round_up_to_block(filled_bytes);
+    const size_t padded_bytes = round_up_to_block(filled_bytes, block_bytes_);
     std::memset(buffer + filled_bytes, 0, padded_bytes - filled_bytes);
     const std::string_view blocks(buffer, padded_bytes);
     return PosixFile::write_parts_at(offset, {&blocks, 1});
   }
 
+  size_t block_bytes_;
   std::array<char, kBlockBytes> last_block_{};  // The partial block that ends at `end_offset_`.
   uint64_t end_offset_ = 0;
 };
+
+// A log's batches are small, so each writes only the device's logical blocks that it touches.
+size_t find_direct_block_bytes(const FileDescriptor& descriptor, const OpenOptions& options) {
+  struct statx status = {};
+  if (options.is_sequential) {
+    ::statx(descriptor.get(), "", AT_EMPTY_PATH, STATX_DIOALIGN, &status);
+  }
+  return status.stx_dio_offset_align != 0
+             ? std::min<size_t>(status.stx_dio_offset_align, kBlockBytes)
+             : kBlockBytes;
+}
 
 Status sync_directory_path(const std::filesystem::path& path) {
   const FileDescriptor directory(::open(path.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
@@ -266,7 +285,8 @@ class PosixFileSystem final : public FileSystem {
     }
     // File systems without direct I/O refuse the flag.
     if (options.is_direct && ::fcntl(descriptor.get(), F_SETFL, O_DIRECT) == 0) {
-      return {std::make_unique<DirectFile>(std::move(descriptor), path_ / name)};
+      const size_t block_bytes = find_direct_block_bytes(descriptor, options);
+      return {std::make_unique<DirectFile>(std::move(descriptor), path_ / name, block_bytes)};
     }
     if (options.is_sequential) {
       return {std::make_unique<SequentialFile>(std::move(descriptor), path_ / name)};
@@ -320,20 +340,41 @@ Result<FileDescriptor> open_data_directory(const std::string& path) {
   return directory;
 }
 
+Status lock_data_directory(const FileDescriptor& directory, const std::string& path) {
+  if (::flock(directory.get(), LOCK_EX | LOCK_NB) != 0) {
+    return errno == EWOULDBLOCK ? make_error("data directory {} is locked by another process", path)
+                                : make_path_error("lock data directory", path);
+  }
+  return {};
+}
+
 }  // namespace
 
-Result<std::unique_ptr<FileSystem>> open_posix_file_system_unlocked(const std::string& path) {
+Result<std::shared_ptr<FileSystem>> open_posix_directory(const std::string& path,
+                                                         DirectoryAccess access) {
+  if (::access(path.c_str(), F_OK) != 0 && errno == ENOENT) {
+    return {nullptr};
+  }
   SLOTKV_ASSIGN_OR_RETURN(FileDescriptor directory, open_data_directory(path));
-  return {std::make_unique<PosixFileSystem>(std::move(directory), path)};
+  if (access == DirectoryAccess::kLocked) {
+    SLOTKV_RETURN_IF_ERROR(lock_data_directory(directory, path));
+  }
+  return {std::make_shared<PosixFileSystem>(std::move(directory), path)};
+}
+
+Result<std::string> resolve_directory_path(const std::string& path) {
+  std::error_code error;
+  std::string canonical_path = std::filesystem::canonical(path, error);
+  if (error) {
+    return make_path_error("resolve data directory", path, error.value());
+  }
+  return canonical_path;
 }
 
 Result<std::unique_ptr<FileSystem>> open_posix_file_system(const std::string& path) {
   SLOTKV_RETURN_IF_ERROR(create_directories_durably(path));
   SLOTKV_ASSIGN_OR_RETURN(FileDescriptor directory, open_data_directory(path));
-  if (::flock(directory.get(), LOCK_EX | LOCK_NB) != 0) {
-    return errno == EWOULDBLOCK ? make_error("data directory {} is locked by another process", path)
-                                : make_path_error("lock data directory", path);
-  }
+  SLOTKV_RETURN_IF_ERROR(lock_data_directory(directory, path));
   if (std::error_code ignored; std::filesystem::is_empty(path, ignored)) {
     sync_ancestor_directories(path);
   }

@@ -9,7 +9,10 @@ namespace slotkv {
 
 // Creates the directory `path` if it is missing, and locks it for the lifetime of the result.
 Result<std::unique_ptr<FileSystem>> open_posix_file_system(const std::string& path);
-// Opens an existing directory that another process may have locked, and may be changing.
-Result<std::unique_ptr<FileSystem>> open_posix_file_system_unlocked(const std::string& path);
+// A DirectoryOpener.
+Result<std::shared_ptr<FileSystem>> open_posix_directory(const std::string& path,
+                                                         DirectoryAccess access);
+// Returns the absolute path of an existing directory, without symbolic links.
+Result<std::string> resolve_directory_path(const std::string& path);
 
 }  // namespace slotkv

@@ -1,8 +1,7 @@
 #include "wal/segment_format.h"
 
+#define XXH_STATIC_LINKING_ONLY  // Defines XXH3_state_t.
 #include <xxhash.h>
-
-#include <algorithm>
 
 #include "util/crc32c.h"
 
@@ -15,11 +14,12 @@ ByteBuffer encode_segment_header(uint64_t segment_number, uint64_t salt) {
   return encode_leading_record(kSegmentFile, body.get_view());
 }
 
-Result<uint64_t> read_segment_salt(std::string_view contents, uint64_t segment_number) {
-  const std::string name = format_file_name(kSegmentFile, segment_number);
+Result<uint64_t> read_segment_salt(const FileKind& kind, std::string_view contents,
+                                   uint64_t segment_number) {
+  const std::string name = format_file_name(kind, segment_number);
   ByteReader file_reader(contents);
   SLOTKV_ASSIGN_OR_RETURN(const std::string_view body,
-                          read_leading_record(file_reader, kSegmentFile, name));
+                          read_leading_record(file_reader, kind, name));
   ByteReader reader(body);
   const auto stored_number = reader.read_fixed<uint64_t>();
   const auto salt = reader.read_fixed<uint64_t>();
@@ -54,20 +54,16 @@ std::optional<BatchHeader> decode_batch_header(std::string_view bytes, uint64_t 
   return header;
 }
 
-bool are_consecutive(std::span<const LogEntry> entries) {
-  return std::ranges::adjacent_find(entries, [](const LogEntry& previous, const LogEntry& next) {
-           return next.get_position().index != previous.get_position().index + 1;
-         }) == entries.end();
-}
-
 uint64_t compute_batch_digest(uint64_t previous_digest, uint64_t run_id,
-                              std::span<const LogEntry> entries) {
-  uint64_t digest = XXH64(&run_id, sizeof(run_id), previous_digest);
-  for (const LogEntry& entry : entries) {
-    const uint32_t checksum = entry.get_checksum();
-    digest = XXH64(&checksum, sizeof(checksum), digest);
+                              std::span<const std::string_view> body_parts) {
+  XXH3_state_t state;
+  XXH3_64bits_reset(&state);
+  XXH3_64bits_update(&state, &previous_digest, sizeof(previous_digest));
+  XXH3_64bits_update(&state, &run_id, sizeof(run_id));
+  for (const std::string_view part : body_parts) {
+    XXH3_64bits_update(&state, part.data(), part.size());
   }
-  return digest;
+  return XXH3_64bits_digest(&state);
 }
 
 }  // namespace slotkv

@@ -1,8 +1,7 @@
 #pragma once
 
 // A log segment is a header followed by batches, one for each group commit. A batch is a header
-// followed by log entries. After the last batch come zeros or the stale contents of a recycled
-// file.
+// followed by a body. After the last batch come zeros or the stale contents of a recycled file.
 
 #include <cstdint>
 #include <optional>
@@ -10,7 +9,6 @@
 #include <string_view>
 
 #include "wal/file_format.h"
-#include "wal/log_entry.h"
 
 namespace slotkv {
 
@@ -33,7 +31,7 @@ struct BatchHeader {
 struct LogCursor {
   uint64_t segment_number = 0;
   uint64_t offset = kSegmentHeaderBytes;
-  uint64_t batch_count = 0;  // The batches before it since the directory was created.
+  uint64_t batch_count = 0;  // The batches before it since the log was created.
   uint64_t digest = 0;       // Of the preceding batch.
 
   void advance_past(const BatchHeader& header) {
@@ -48,15 +46,15 @@ struct LogCursor {
 
 ByteBuffer encode_segment_header(uint64_t segment_number, uint64_t salt);
 // Validates the header at the start of `contents`.
-Result<uint64_t> read_segment_salt(std::string_view contents, uint64_t segment_number);
+Result<uint64_t> read_segment_salt(const FileKind& kind, std::string_view contents,
+                                   uint64_t segment_number);
 
 void append_batch_header(ByteBuffer& output, const BatchHeader& header);
 // Returns nullopt unless `bytes` starts with an intact header that has `salt`.
 std::optional<BatchHeader> decode_batch_header(std::string_view bytes, uint64_t salt);
 
-// True if each index is one more than the previous one, as a batch requires.
-bool are_consecutive(std::span<const LogEntry> entries);
+// `body_parts` may be divided anywhere.
 uint64_t compute_batch_digest(uint64_t previous_digest, uint64_t run_id,
-                              std::span<const LogEntry> entries);
+                              std::span<const std::string_view> body_parts);
 
 }  // namespace slotkv

@@ -9,7 +9,6 @@
 namespace slotkv {
 namespace {
 
-constexpr const char* kTemporaryName = "log.tmp";
 constexpr uint64_t kMinZeroWriteBytes = 256 * kKiB;
 // Large writes cost less CPU time, but a log write may have to wait for one.
 constexpr uint64_t kBatchesPerZeroWrite = 4;
@@ -72,6 +71,11 @@ void SegmentPool::release_segments_before(uint64_t number) {
   first_used_number_ = number;
 }
 
+uint64_t SegmentPool::get_first_used_number() {
+  const std::scoped_lock lock(mutex_);
+  return first_used_number_;
+}
+
 void SegmentPool::keep_fewer_segments() {
   {
     const std::scoped_lock lock(mutex_);
@@ -90,7 +94,7 @@ Status SegmentPool::maintain_segments(bool should_recycle) {
   Result<OpenSegment> segment = prepare_next_segment(recycled_name);
   if (!segment) {
     // This frees space for the log on a full disk. The next attempt repeats a failed removal.
-    std::ignore = file_system_.remove_file(kTemporaryName);
+    std::ignore = file_system_.remove_file(kTemporarySegmentName);
     return segment.get_error();
   }
   const std::scoped_lock lock(mutex_);
@@ -150,7 +154,8 @@ Result<OpenSegment> SegmentPool::prepare_next_segment(
   SLOTKV_RETURN_IF_ERROR(segment.file->write_header_durably(header.get_view()));
 
   const std::string name = format_file_name(kSegmentFile, segment.number);
-  SLOTKV_RETURN_IF_ERROR(file_system_.rename_file(recycled_name.value_or(kTemporaryName), name));
+  SLOTKV_RETURN_IF_ERROR(
+      file_system_.rename_file(recycled_name.value_or(kTemporarySegmentName), name));
   SLOTKV_RETURN_IF_ERROR(file_system_.sync_directory());
   // Reopening makes I/O errors report the new name.
   SLOTKV_ASSIGN_OR_RETURN(OpenSegment renamed, open_segment(name, /*should_create=*/false));
@@ -161,9 +166,9 @@ Result<OpenSegment> SegmentPool::prepare_next_segment(
 }
 
 Result<OpenSegment> SegmentPool::create_temporary_segment() {
-  SLOTKV_RETURN_IF_ERROR(file_system_.remove_file(kTemporaryName));
+  SLOTKV_RETURN_IF_ERROR(file_system_.remove_file(kTemporarySegmentName));
   SLOTKV_ASSIGN_OR_RETURN(OpenSegment segment,
-                          open_segment(kTemporaryName, /*should_create=*/true));
+                          open_segment(kTemporarySegmentName, /*should_create=*/true));
   segment.capacity_bytes =
       std::clamp(2 * last_capacity_bytes_, options_.min_segment_bytes, options_.max_segment_bytes);
   if (!is_prewriting()) {

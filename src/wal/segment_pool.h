@@ -12,6 +12,8 @@
 
 namespace slotkv {
 
+inline constexpr const char* kTemporarySegmentName = "wal.tmp";
+
 // A segment whose name and header are durable.
 struct OpenSegment {
   uint64_t number = 0;
@@ -23,27 +25,28 @@ struct OpenSegment {
   uint64_t min_batch_charge_bytes = 0;
 };
 
-// Creates, recycles and removes segment files on the bulk lane, so that a change of segment costs
-// the log lane no I/O. With Durability::kFsync every block of a segment is written in advance,
-// unless batches are large or in the background, or the disk is saturated: fdatasync then has no
+// Creates, recycles and removes segment files in the background, so that a change of segment costs
+// the group commit no I/O. With Durability::kFsync every block of a segment is written in advance,
+// unless batches are large or the disk is saturated: fdatasync then has no
 // metadata to commit (journal/durability.md).
 class SegmentPool {
  public:
   SegmentPool(FileSystem& file_system, const LogOptions& options, uint64_t random_seed)
       : file_system_(file_system), options_(options), random_(random_seed) {}
 
-  // Before the lanes start.
+  // Before the first batch.
   Result<OpenSegment> create_first_segment();
   // Removes the segments after `number`, which hold no part of the log.
   Result<OpenSegment> reopen_last_segment(uint64_t number, uint64_t salt);
 
-  // Log lane. Returns the successor of the last segment, if it has been prepared.
+  // Any thread. Returns the successor of the last segment, if it has been prepared.
   std::optional<OpenSegment> take_spare_segment();
   // Reports that no restart will read the segments before `number`.
   void release_segments_before(uint64_t number);
+  uint64_t get_first_used_number();
   void set_mean_batch_bytes(uint64_t byte_count) { mean_batch_bytes_ = byte_count; }
 
-  // Bulk lane. Removes released segments and prepares the spare one.
+  // One thread at a time. Removes released segments and prepares the spare one.
   Status maintain_segments(bool should_recycle);
   // Keeps only max_recycled_segment_count released segments until the next release.
   void keep_fewer_segments();

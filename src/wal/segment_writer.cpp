@@ -2,85 +2,57 @@
 
 #include <algorithm>
 
+#include "util/byte_parts.h"
+
 namespace slotkv {
 
 SegmentWriter::SegmentWriter(SegmentPool& pool, Durability durability, uint64_t run_id,
-                             OpenSegment segment, LogLayout layout)
+                             OpenSegment segment, const LogCursor& segment_start,
+                             const LogCursor& end)
     : pool_(pool),
       durability_(durability),
       run_id_(run_id),
       segment_(std::move(segment)),
-      layout_(std::move(layout)),
-      synced_batch_count_(layout_.end.batch_count),
+      segment_start_(segment_start),
+      end_(end),
+      synced_batch_count_(end.batch_count),
       maintenance_offset_(segment_.capacity_bytes / 2) {}
 
-void SegmentWriter::invalidate_suffix(LogIndex first_index) {
-  layout_.last_index = std::min(layout_.last_index, first_index - 1);
-}
-
-Status SegmentWriter::append_batch(std::span<const LogEntry> entries, bool is_background) {
-  SLOTKV_CHECK(!entries.empty() && are_consecutive(entries));
-  const LogIndex first_index = entries.front().get_position().index;
-  if (first_index > layout_.last_index + 1) {
-    return make_error("cannot write log entry {}: the written log ends at index {}",
-                      first_index.value, layout_.last_index.value);
-  }
-
+Result<LogCursor> SegmentWriter::append_batch(std::span<const std::string_view> body_parts,
+                                              bool requires_sync) {
   BatchHeader header = {.run_id = run_id_,
                         .synced_batch_count = synced_batch_count_,
-                        .digest = compute_batch_digest(layout_.end.digest, run_id_, entries)};
-  parts_.resize(1);
-  for (const LogEntry& entry : entries) {
-    header.body_bytes += parts_.emplace_back(entry.get_encoded()).size();
-  }
+                        .body_bytes = count_part_bytes(body_parts),
+                        .digest = compute_batch_digest(end_.digest, run_id_, body_parts)};
   if (!must_overwrite_tail_ &&
       count_charged_bytes() + kBatchHeaderBytes + header.body_bytes > segment_.capacity_bytes) {
     switch_to_spare_segment();
   }
+  close_released_segments();
   header.salt = segment_.salt;
   header_buffer_.clear();
   append_batch_header(header_buffer_, header);
-  parts_.front() = header_buffer_.get_view();
+  parts_.assign(1, header_buffer_.get_view());
+  parts_.insert(parts_.end(), body_parts.begin(), body_parts.end());
 
   const bool is_overwriting_tail = std::exchange(must_overwrite_tail_, true);
-  SLOTKV_RETURN_IF_ERROR(segment_.file->write_parts_at(layout_.end.offset, parts_));
-  if (durability_ == Durability::kFsync) {
-    SLOTKV_RETURN_IF_ERROR(sync_segment());
-    ++synced_batch_count_;
-  } else if (is_overwriting_tail) {
-    SLOTKV_RETURN_IF_ERROR(sync_segment());  // A power loss must not restore the abandoned batch.
-  }
-  must_overwrite_tail_ = false;
-
-  layout_.end.advance_past(header);
-  background_batch_count_ += is_background ? 1 : 0;
-  layout_.last_index = entries.back().get_position().index;
-  LogIndex& max_index = layout_.extents.back().max_index;
-  max_index = std::max(max_index, layout_.last_index);
-  return {};
-}
-
-void SegmentWriter::set_layout(LogLayout layout) {
-  layout_ = std::move(layout);
-  while (unsynced_segments_.size() >= layout_.extents.size()) {
-    unsynced_segments_.pop_front();
-  }
-}
-
-Status SegmentWriter::sync_log() {
-  for (; !unsynced_segments_.empty(); unsynced_segments_.pop_front()) {
+  SLOTKV_RETURN_IF_ERROR(segment_.file->write_parts_at(end_.offset, parts_));
+  for (; requires_sync && !unsynced_segments_.empty(); unsynced_segments_.pop_front()) {
     SLOTKV_RETURN_IF_ERROR(unsynced_segments_.front().file->sync_data());
   }
-  return sync_segment();
-}
-
-uint64_t SegmentWriter::count_foreground_batches() const {
-  return layout_.end.batch_count - layout_.extents.back().start.batch_count -
-         background_batch_count_;
+  // A power loss must not restore an abandoned batch.
+  if (durability_ == Durability::kFsync || requires_sync || is_overwriting_tail) {
+    SLOTKV_RETURN_IF_ERROR(segment_.file->sync_data());
+  }
+  synced_batch_count_ += durability_ == Durability::kFsync ? 1 : 0;
+  must_overwrite_tail_ = false;
+  const LogCursor start = end_;
+  end_.advance_past(header);
+  return start;
 }
 
 uint64_t SegmentWriter::count_charged_bytes() const {
-  return std::max(layout_.end.offset, count_foreground_batches() * segment_.min_batch_charge_bytes);
+  return std::max(end_.offset, count_segment_batches() * segment_.min_batch_charge_bytes);
 }
 
 bool SegmentWriter::take_maintenance_request() {
@@ -88,8 +60,8 @@ bool SegmentWriter::take_maintenance_request() {
     return false;
   }
   maintenance_offset_ = count_charged_bytes() + segment_.capacity_bytes / 2;
-  pool_.set_mean_batch_bytes((layout_.end.offset - layout_.extents.back().start.offset) /
-                             std::max<uint64_t>(count_foreground_batches(), 1));
+  pool_.set_mean_batch_bytes((end_.offset - segment_start_.offset) /
+                             std::max<uint64_t>(count_segment_batches(), 1));
   return true;
 }
 
@@ -100,10 +72,15 @@ void SegmentWriter::switch_to_spare_segment() {
       unsynced_segments_.push_back(std::move(segment_));
     }
     segment_ = *std::move(spare);
-    layout_.end = layout_.end.move_to_segment(segment_.number);
-    layout_.extents.push_back({.start = layout_.end});
+    segment_start_ = end_ = end_.move_to_segment(segment_.number);
     maintenance_offset_ = segment_.capacity_bytes / 2;
-    background_batch_count_ = 0;
+  }
+}
+
+void SegmentWriter::close_released_segments() {
+  while (!unsynced_segments_.empty() &&
+         unsynced_segments_.front().number < pool_.get_first_used_number()) {
+    unsynced_segments_.pop_front();
   }
 }
 

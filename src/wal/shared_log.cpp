@@ -123,15 +123,6 @@ std::string format_shared_log_name(size_t file_index) {
   return format_text("shared-log-{}", file_index);
 }
 
-std::optional<SharedPartition> copy_partition(const SharedPartition* partition) {
-  if (partition == nullptr) {
-    return std::nullopt;
-  }
-  SharedPartition copy{partition->is_verified};
-  copy.bytes.append(partition->bytes.get_view());
-  return copy;
-}
-
 Status SharedPartitionTable::apply_record(const PartitionRecord& record) {
   const auto position = partitions_.find(record.partition_id);
   if (record.operation == PartitionOperation::kClose) {
@@ -144,12 +135,7 @@ Status SharedPartitionTable::apply_record(const PartitionRecord& record) {
                       is_opening ? "already" : "not");
   }
   if (is_opening) {
-    std::optional<PartitionOwner> owner = decode_value<PartitionOwner>(record.appended_bytes);
-    if (!owner) {
-      return make_error("partition {:x} has a malformed owner", record.partition_id.value);
-    }
-    partitions_[record.partition_id] = {record.operation == PartitionOperation::kOpen,
-                                        ++open_count_, *std::move(owner)};
+    partitions_[record.partition_id] = {record.operation == PartitionOperation::kOpen};
     return {};
   }
   ByteBuffer& bytes = position->second.bytes;
@@ -164,32 +150,9 @@ Status SharedPartitionTable::apply_record(const PartitionRecord& record) {
   return {};
 }
 
-const SharedPartition* SharedPartitionTable::find_partition(SharedPartitionId id) const {
-  const auto position = partitions_.find(id);
-  return position == partitions_.end() ? nullptr : &position->second;
-}
-
-bool SharedPartitionTable::has_conflicting_owner(const PartitionRecord& record) const {
-  const auto owner =
-      record.is_opening() ? decode_value<PartitionOwner>(record.appended_bytes) : std::nullopt;
-  // Either of the two may have a membership from before the other joined.
-  return owner && std::ranges::any_of(partitions_, [&](const auto& entry) {
-           const PartitionOwner& other = entry.second.owner;
-           return std::ranges::count(owner->peer_ids, other.node_id) +
-                      std::ranges::count(other.peer_ids, owner->node_id) >
-                  0;
-         });
-}
-
-std::vector<SharedPartitionId> SharedPartitionTable::list_partition_ids() const {
-  std::vector<SharedPartitionId> ids;
-  ids.reserve(partitions_.size());
-  for (const auto& [id, partition] : partitions_) {
-    ids.push_back(id);
-  }
-  std::ranges::sort(ids, {},
-                    [this](SharedPartitionId id) { return partitions_.at(id).open_order; });
-  return ids;
+std::optional<SharedPartition> SharedPartitionTable::take_partition(SharedPartitionId id) {
+  auto node = partitions_.extract(id);
+  return node ? std::optional(std::move(node.mapped())) : std::nullopt;
 }
 
 void SharedPartitionTable::mark_unverified() {
@@ -198,43 +161,10 @@ void SharedPartitionTable::mark_unverified() {
   }
 }
 
-void SharedPartitionTable::append_snapshot(ByteBuffer& output) const {
-  for (const SharedPartitionId id : list_partition_ids()) {
-    const SharedPartition& partition = partitions_.at(id);
-    append_value(output,
-                 PartitionRecord{partition.is_verified ? PartitionOperation::kOpen
-                                                       : PartitionOperation::kOpenUnverified,
-                                 id, 0, encode_value(partition.owner)},
-                 kFormatVersion2);
-    append_value(output,
-                 PartitionRecord{PartitionOperation::kAppend, id, 0, partition.bytes.get_view()},
-                 kFormatVersion2);
-  }
-}
-
-void encode_shared_batch(uint64_t log_id, uint64_t sequence, std::string_view records,
-                         size_t block_bytes, ByteBuffer& output) {
-  const size_t used_bytes = kBatchHeaderBytes + records.size();
-  const size_t padding_bytes = (block_bytes - used_bytes % block_bytes) % block_bytes;
-  output.clear();
-  append_fixed<uint32_t>(output, 0);
-  // Version 3 has the same layout, and a node of version 2 may still have to read its partition
-  // here.
-  append_fixed<uint32_t>(output, kFormatVersion2);
-  append_fixed(output, log_id);
-  append_fixed(output, sequence);
-  append_fixed(output, static_cast<uint32_t>(records.size()));
-  append_fixed(output, static_cast<uint32_t>(used_bytes + padding_bytes));
-  output.append(records);
-  store_fixed(output.data(), compute_crc32c(output.get_view().substr(sizeof(uint32_t))));
-  std::fill_n(output.prepare_append(padding_bytes), padding_bytes, '\0');
-  output.commit_append(padding_bytes);
-}
-
-Result<SharedLogContents> load_shared_log(FileSystem& file_system, MarkerStore& marker_store) {
+Result<SharedLogContents> load_shared_log(FileSystem& file_system,
+                                          const std::optional<Marker>& marker) {
   SLOTKV_ASSIGN_OR_RETURN(const SharedLogFiles files, read_files(file_system));
   SLOTKV_ASSIGN_OR_RETURN(SharedLogContents contents, select_file(files));
-  SLOTKV_ASSIGN_OR_RETURN(const std::optional<Marker> marker, marker_store.read_marker());
   if (contents.log_id == 0) {
     return contents;
   }
@@ -253,15 +183,6 @@ Result<SharedLogContents> load_shared_log(FileSystem& file_system, MarkerStore& 
     contents.partitions.mark_unverified();
   }
   return contents;
-}
-
-void append_partition_write(ByteBuffer& output, Term previous_term,
-                            std::span<const LogEntry> entries) {
-  append_varint(output, previous_term.value);
-  append_varint(output, entries.size());
-  for (const LogEntry& entry : entries) {
-    output.append(entry.get_encoded());
-  }
 }
 
 // Equal positions imply equal prefixes, so the result is a log that this node has had.

@@ -1,7 +1,7 @@
 #pragma once
 
-// The format of a host's shared log, which holds the latest log writes of all its nodes until they
-// have reached the nodes' own directories. docs/formats.md describes it.
+// Reads the shared log of an agent of format version 2 or 3. After a crash it has the latest log
+// writes of the host's nodes. docs/formats.md describes it.
 
 #include <map>
 #include <optional>
@@ -21,25 +21,11 @@ inline constexpr size_t kMaxSharedPartitionBytes = 512 * kKiB;
 
 std::string format_shared_log_name(size_t file_index);
 
-// The node that opens a partition, and the other members of its shard.
-struct PartitionOwner {
-  static constexpr size_t kMaxPeerCount = 64;
-
-  NodeId node_id;
-  std::vector<NodeId> peer_ids;
-
-  bool is_valid() const { return peer_ids.size() <= kMaxPeerCount; }
-};
-
 // The bytes that one node has appended and not yet released.
 struct SharedPartition {
   bool is_verified = true;  // False once the shared log was loaded without its marker.
-  uint64_t open_order = 0;
-  PartitionOwner owner;
   ByteBuffer bytes;
 };
-
-std::optional<SharedPartition> copy_partition(const SharedPartition* partition);
 
 enum class PartitionOperation : uint8_t { kOpen, kOpenUnverified, kAppend, kRelease, kClose };
 
@@ -47,7 +33,7 @@ struct PartitionRecord {
   PartitionOperation operation = PartitionOperation::kOpen;
   SharedPartitionId partition_id;
   uint64_t released_bytes = 0;
-  std::string_view appended_bytes;  // For an opening, the encoded PartitionOwner.
+  std::string_view appended_bytes;  // For an opening, the IDs of the shard's members.
 
   bool is_opening() const { return operation <= PartitionOperation::kOpenUnverified; }
   bool is_valid() const { return operation <= PartitionOperation::kClose && partition_id; }
@@ -57,19 +43,11 @@ class SharedPartitionTable {
  public:
   // Fails, and changes nothing, if `record` contradicts the partitions or exceeds a limit.
   Status apply_record(const PartitionRecord& record);
-  const SharedPartition* find_partition(SharedPartitionId id) const;
-  // Whether `record` opens a partition for a node whose shard has another member's partition here.
-  // The loss of the log would then damage both.
-  bool has_conflicting_owner(const PartitionRecord& record) const;
-  // Oldest first.
-  std::vector<SharedPartitionId> list_partition_ids() const;
+  std::optional<SharedPartition> take_partition(SharedPartitionId id);
   void mark_unverified();
-  // Appends records that rebuild the table.
-  void append_snapshot(ByteBuffer& output) const;
 
  private:
   std::map<SharedPartitionId, SharedPartition> partitions_;
-  uint64_t open_count_ = 0;
 };
 
 struct SharedLogContents {
@@ -79,20 +57,13 @@ struct SharedLogContents {
   SharedPartitionTable partitions;
 };
 
-// Replaces `output` with a batch of encoded PartitionRecords, padded to a multiple of
-// `block_bytes`.
-void encode_shared_batch(uint64_t log_id, uint64_t sequence, std::string_view records,
-                         size_t block_bytes, ByteBuffer& output);
-
 // A log that is corrupt or behind its marker yields no partitions, so that the nodes which depend
-// on it report themselves as damaged.
-Result<SharedLogContents> load_shared_log(FileSystem& file_system, MarkerStore& marker_store);
+// on it report themselves as damaged. `marker` must have been read before the files are.
+Result<SharedLogContents> load_shared_log(FileSystem& file_system,
+                                          const std::optional<Marker>& marker);
 
-// A node's partition is a sequence of writes. Each has consecutive `entries` that follow an entry
-// of `previous_term`.
-void append_partition_write(ByteBuffer& output, Term previous_term,
-                            std::span<const LogEntry> entries);
 // Returns the entries of `partition_bytes` that continue a log which ends at `last`.
+// A partition is a sequence of writes: the term of the preceding entry, a count, and the entries.
 std::vector<LogEntry> read_partition_continuation(std::string_view partition_bytes,
                                                   LogPosition last);
 

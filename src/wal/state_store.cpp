@@ -28,7 +28,13 @@ MemberLifecycle parse_version1_lifecycle(std::string_view text) {
   return RecoveringMember{.is_damaged = text != "unverified"};
 }
 
+template <typename State>
+std::optional<State> decode_state(std::string_view record) {
+  return decode_value<State>(record);
+}
+
 // Version 1 has a string where later versions have the lifecycle.
+template <>
 std::optional<DirectoryState> decode_state(std::string_view record) {
   if (record.starts_with(kVersionPrefix)) {
     return decode_value<DirectoryState>(record);
@@ -45,19 +51,23 @@ std::optional<DirectoryState> decode_state(std::string_view record) {
 
 }  // namespace
 
-Status StateStore::load_state(std::span<const std::string> names) {
+template <typename State>
+Status StateStore<State>::load_state() {
   state_ = {};
+  files_ = {};
   intact_copy_index_ = 1;
+  SLOTKV_ASSIGN_OR_RETURN(const std::vector<std::string> names, file_system_.list_names());
   // The first copy is durable before any other file is created.
-  bool is_state_required = !find_file_numbers(kSegmentFile, names).empty() ||
-                           !find_file_numbers(kCheckpointFile, names).empty();
-  Status corruption = require_file(kStateFile, 0, names);
+  bool is_state_required = std::ranges::any_of(State::kDependentKinds, [&](const FileKind& kind) {
+    return !find_file_numbers(kind, names).empty();
+  });
+  Status corruption = require_file(State::kFileKind, 0, names);
   for (size_t copy_index = 0; copy_index < kCopyCount; ++copy_index) {
-    if (!require_file(kStateFile, copy_index, names)) {
+    if (!require_file(State::kFileKind, copy_index, names)) {
       continue;
     }
     is_state_required |= copy_index > 0;
-    Result<DirectoryState> copy = read_copy(copy_index);
+    Result<State> copy = read_copy(copy_index);
     if (!copy && copy.get_error().code != ErrorCode::kCorruption) {
       return copy.get_error();
     }
@@ -75,11 +85,18 @@ Status StateStore::load_state(std::span<const std::string> names) {
   return {};
 }
 
-Status StateStore::write_state(DirectoryState state) {
-  state.generation = ++last_generation_;
+template <typename State>
+Status StateStore<State>::write_state(State state) {
+  ++last_generation_;
+  return rewrite_state(std::move(state));
+}
+
+template <typename State>
+Status StateStore<State>::rewrite_state(State state) {
+  state.generation = last_generation_;
   ByteBuffer record;
   append_versioned_value(record, state, kLatestFormatVersion);
-  const ByteBuffer contents = encode_leading_record(kStateFile, record.get_view());
+  const ByteBuffer contents = encode_leading_record(State::kFileKind, record.get_view());
   for (size_t step = 0; step < kCopyCount; ++step) {
     const size_t copy_index = 1 - intact_copy_index_;
     SLOTKV_RETURN_IF_ERROR(write_copy(copy_index, contents.get_view()));
@@ -89,31 +106,36 @@ Status StateStore::write_state(DirectoryState state) {
   return {};
 }
 
-Result<DirectoryState> StateStore::read_copy(size_t copy_index) {
-  const std::string name = format_file_name(kStateFile, copy_index);
+template <typename State>
+Result<State> StateStore<State>::read_copy(size_t copy_index) {
+  const std::string name = format_file_name(State::kFileKind, copy_index);
   ByteBuffer contents;
   SLOTKV_RETURN_IF_ERROR(read_durable_file(file_system_, name, contents));
   ByteReader reader(contents.get_view());
   SLOTKV_ASSIGN_OR_RETURN(const std::string_view body,
-                          read_leading_record(reader, kStateFile, name));
-  std::optional<DirectoryState> state = decode_state(body);
+                          read_leading_record(reader, State::kFileKind, name));
+  std::optional<State> state = decode_state<State>(body);
   if (!state || state->generation == 0) {
     return make_corruption_error(name, kFileHeaderBytes, "invalid state record");
   }
   return *std::move(state);
 }
 
-Status StateStore::write_copy(size_t copy_index, std::string_view contents) {
+template <typename State>
+Status StateStore<State>::write_copy(size_t copy_index, std::string_view contents) {
   std::unique_ptr<File>& file = files_[copy_index];
   if (!file) {
-    SLOTKV_ASSIGN_OR_RETURN(
-        std::unique_ptr<File> opened,
-        file_system_.open_file(format_file_name(kStateFile, copy_index), {.should_create = true}));
+    SLOTKV_ASSIGN_OR_RETURN(std::unique_ptr<File> opened,
+                            file_system_.open_file(format_file_name(State::kFileKind, copy_index),
+                                                   {.should_create = true}));
     SLOTKV_RETURN_IF_ERROR(file_system_.sync_directory());
     file = std::move(opened);
   }
   SLOTKV_RETURN_IF_ERROR(file->write_at(0, contents));
   return file->sync_data();
 }
+
+template class StateStore<DirectoryState>;
+template class StateStore<CommonLogState>;
 
 }  // namespace slotkv

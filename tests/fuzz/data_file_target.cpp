@@ -24,7 +24,7 @@ void run_input(std::string_view input) {
   disk.file_system.set_contents(path, std::string(reader.get_remaining()));
   // libFuzzer can forge the checksum of a record, but not the digests that chain the batches.
   if (disk.restart_process() && disk.loaded.trust == DiskTrust::kVerified &&
-      path.starts_with(kSegmentFile.name_prefix)) {
+      !find_file_numbers(kSegmentFile, {&path, 1}).empty()) {
     SLOTKV_CHECK(disk.loaded.contents == (LogContents{{"chunk", ""}, 2, {"3", "4", "next"}}));
   }
 }

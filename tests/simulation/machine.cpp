@@ -58,6 +58,11 @@ void Machine::start_process() {
   process_->hosted_node =
       &process_->loop.emplace(static_cast<LoopHost&>(*this), settings_).add_node(*process_->node);
   process_->client_io->start_links(*process_->hosted_node);
+  process_->disk_scheduler->add_node(
+      *process_->disk_queue, [this](const DiskCompletion& completion) {
+        has_stored_log_ |= completion.status && process_->is_storing_log;
+        process_->hosted_node->handle_disk_completion(completion);
+      });
   schedule_watchdog_sample(read_clocks().monotonic, settings_.replication.heartbeat_interval);
   schedule_iteration({});
 }
@@ -215,12 +220,10 @@ std::optional<FormatVersion> Machine::find_peer_version(const Endpoint& peer) co
 }
 
 void Machine::submit_request(DiskRequest request) {
-  const DiskLane lane = get_lane(request);
-  std::deque<DiskRequest>& requests = process_->disk_lanes[static_cast<size_t>(lane)];
-  requests.push_back(std::move(request));
-  if (requests.size() == 1) {
-    schedule_disk_request(lane);
+  if (get_lane(request) == DiskLane::kLog) {
+    process_->is_storing_log = stores_log(request);
   }
+  process_->disk_queue->submit_request(std::move(request));
 }
 
 // By default an iteration takes no simulated time, but some of its steps are reported as slow.
@@ -231,8 +234,8 @@ MonotonicTime Machine::read_time() {
 }
 
 void Machine::deliver_disk_completions() {
-  for (const DiskCompletion& completion : std::exchange(process_->completions, {})) {
-    process_->hosted_node->handle_disk_completion(completion);
+  for (const DiskTask& task : std::exchange(process_->completed_disk_tasks, {})) {
+    task.finish_task();
   }
 }
 
@@ -260,12 +263,16 @@ Status Machine::load_node() {
                            .max_segment_bytes = 8 * kKiB,
                            .max_recycled_segment_count = 2,
                            .min_large_batch_bytes = 400};
-  process_->directory.emplace(disk_, marker_store_, options, random());
   const auto set_receiver = [this](ClientId id, ClientReceiver& /*multiplexer*/) {
     process_->multiplexed_socket_ids.insert(id);
   };
   process_->client_io.emplace(
       process_->multiplexer.emplace(static_cast<ClientIo&>(*this), set_receiver, random()));
+  CommonLog& log =
+      process_->common_log.emplace(disk_, "/data", DirectoryOpener{}, options, random());
+  process_->disk_queue.emplace(
+      process_->directory.emplace(disk_, "/data", marker_store_, log, random()));
+  process_->disk_scheduler.emplace(log, static_cast<DiskExecutor&>(*this));
   for (LoadOutcome outcome = LoadOutcome::kQuarantined; outcome != LoadOutcome::kLoaded;) {
     process_->node.emplace(settings_, NodeIo{*process_->client_io, *this, *this, *this},
                            clock_.read_clocks(), random());
@@ -279,12 +286,11 @@ Status Machine::load_node() {
 
 void Machine::destroy_process() {
   // The requests in progress stop after a random number of system calls.
-  for (const std::deque<DiskRequest>& requests : process_->disk_lanes) {
-    if (!requests.empty()) {
-      disk_.get_faults().remaining_operation_count = world_.get_random().draw_below(6);
-      process_->directory->execute_request(requests.front());
-    }
+  for (const DiskTask& task : process_->running_disk_tasks) {
+    disk_.get_faults().remaining_operation_count = world_.get_random().draw_below(6);
+    task.run_io();
   }
+  has_stored_log_ |= process_->is_storing_log;
   for (const auto& [id, socket] : process_->sockets) {
     socket->close_from_server();
   }
@@ -378,23 +384,18 @@ void Machine::schedule_watchdog_sample(MonotonicTime previous_time, Duration del
   });
 }
 
-void Machine::schedule_disk_request(DiskLane lane) {
+void Machine::start_task(DiskTask task) {
   const Duration max_latency =
       world_.get_random().draw_boolean(0.02) && has_disk_outliers_ ? 30ms : 1ms;
   const Duration latency = world_.draw_duration(50us, max_latency) + extra_disk_latency_;
+  std::list<DiskTask>& tasks = process_->running_disk_tasks;
   schedule_process_event(std::max(latency, disk_resume_time_ - world_.get_elapsed()),
-                         [this, lane] { run_disk_request(lane); });
-}
-
-void Machine::run_disk_request(DiskLane lane) {
-  std::deque<DiskRequest>& requests = process_->disk_lanes[static_cast<size_t>(lane)];
-  process_->completions.push_back(process_->directory->execute_request(requests.front()));
-  has_stored_log_ |= process_->completions.back().status && stores_log(requests.front());
-  wake_event_loop();
-  requests.pop_front();
-  if (!requests.empty()) {
-    schedule_disk_request(lane);
-  }
+                         [this, running = tasks.insert(tasks.end(), std::move(task))] {
+                           running->run_io();
+                           process_->completed_disk_tasks.push_back(std::move(*running));
+                           process_->running_disk_tasks.erase(running);
+                           wake_event_loop();
+                         });
 }
 
 }  // namespace slotkv::simulation

@@ -3,6 +3,7 @@
 #include <array>
 #include <deque>
 #include <functional>
+#include <list>
 #include <map>
 #include <memory>
 #include <set>
@@ -16,7 +17,7 @@
 #include "simulation/network.h"
 #include "simulation/socket_server.h"
 #include "support/memory_file_system.h"
-#include "wal/data_directory.h"
+#include "wal/disk_scheduler.h"
 
 namespace slotkv::simulation {
 
@@ -26,6 +27,7 @@ class Machine final : public SocketServer,
                       ClientIo,
                       PeerSender,
                       DiskQueue,
+                      DiskExecutor,
                       ProcessMonitor,
                       LoopHost {
  public:
@@ -114,18 +116,22 @@ class Machine final : public SocketServer,
 
  private:
   struct Process {
+    std::optional<CommonLog> common_log;
     std::optional<DataDirectory> directory;
     std::optional<LinkMultiplexer> multiplexer;
     std::optional<MultiplexedClientIo> client_io;
     std::set<ClientId> multiplexed_socket_ids;
+    std::optional<NodeDiskQueue> disk_queue;
+    std::optional<DiskScheduler> disk_scheduler;
     std::optional<Node> node;
     std::optional<EventLoop> loop;
     HostedNode* hosted_node = nullptr;
     std::vector<std::function<void(Node&)>> inputs;
     std::vector<std::function<void(ClientReceiver&)>> client_inputs;
     std::vector<std::function<void(PeerReceiver&)>> peer_inputs;
-    std::vector<DiskCompletion> completions;
-    std::array<std::deque<DiskRequest>, 2> disk_lanes;
+    std::list<DiskTask> running_disk_tasks;
+    std::vector<DiskTask> completed_disk_tasks;
+    bool is_storing_log = false;  // By the last request of the log lane.
     std::map<ClientId, std::shared_ptr<Socket>> sockets;
     std::map<Endpoint, FormatVersion> link_versions;
     Duration next_iteration_time = Duration::max();
@@ -143,6 +149,7 @@ class Machine final : public SocketServer,
                   std::span<const std::string_view> parts) override;
   std::optional<FormatVersion> find_peer_version(const Endpoint& peer) const override;
   void submit_request(DiskRequest request) override;
+  void start_task(DiskTask task) override;
   ProcessUsage read_process_usage() override { return {}; }
   MonotonicTime read_time() override;
   ClockReading read_clocks() override { return clock_.read_clocks(); }
@@ -154,7 +161,7 @@ class Machine final : public SocketServer,
   void flush_client_output(const TickSchedule& schedule) override {
     process_->multiplexer->flush_output(schedule, read_clocks().monotonic);
   }
-  void start_log_write() override {}
+  void start_log_write() override { process_->disk_scheduler->start_log_write(); }
   Duration read_loop_cpu_time() override { return cpu_time_ += is_cpu_busy_ ? 1s : 0s; }
 
   Status load_node();
@@ -165,8 +172,6 @@ class Machine final : public SocketServer,
   void wake_event_loop(Duration delay = {});
   void run_iteration();
   void schedule_watchdog_sample(MonotonicTime previous_time, Duration delay);
-  void schedule_disk_request(DiskLane lane);
-  void run_disk_request(DiskLane lane);
 
   World& world_;
   Network& network_;

@@ -39,7 +39,9 @@ WriteLog make_write(uint64_t first_index, const std::vector<std::string>& payloa
 }
 
 Status TestDisk::restart_process(const SharedPartitionReader& read_partition) {
-  directory.emplace(file_system, marker_store, options, random());
+  stop_process();
+  log.emplace(file_system, "/data", DirectoryOpener{}, options, random());
+  directory.emplace(file_system, "/data", marker_store, *log, random());
   while (true) {
     loaded = {};
     SLOTKV_ASSIGN_OR_RETURN(const LoadOutcome outcome,
@@ -51,8 +53,13 @@ Status TestDisk::restart_process(const SharedPartitionReader& read_partition) {
   }
 }
 
-void TestDisk::lose_power() {
+void TestDisk::stop_process() {
   directory.reset();
+  log.reset();
+}
+
+void TestDisk::lose_power() {
+  stop_process();
   file_system.lose_power();
   marker_store.lose_power();
 }

@@ -33,12 +33,13 @@ struct RecordingLoader final : StoredStateLoader {
 HardState make_hard_state(uint64_t term, MemberLifecycle lifecycle = {});
 WriteLog make_write(uint64_t first_index, const std::vector<std::string>& payloads);
 
-// A DataDirectory with small segments on a simulated machine.
+// A DataDirectory with a log of its own, which has small segments, on a simulated machine.
 struct TestDisk {
   explicit TestDisk(uint64_t seed = 1) : random(seed), file_system(random()) {}
 
   // Starts a new process, which loads a second time after a quarantine.
   Status restart_process(const SharedPartitionReader& read_partition = {});
+  void stop_process();
   void lose_power();
   Status run_request(const DiskRequest& request);
   // Also performs the maintenance that the request asks for.
@@ -51,6 +52,7 @@ struct TestDisk {
   MemoryMarkerStore marker_store;
   LogOptions options = {
       .min_segment_bytes = 256, .max_segment_bytes = 1024, .max_recycled_segment_count = 2};
+  std::optional<CommonLog> log;
   std::optional<DataDirectory> directory;
   RecordingLoader loaded;
   size_t quarantine_count = 0;

@@ -14,8 +14,9 @@ constexpr Duration kIterationTime = 20us;
 
 TestNode::Process::Process(TestNode& node)
     : state([&node](const LogEntry& entry) { node.shard_.get_checker().record_commit(entry); }),
-      directory(node.disk_, node.marker_, {.min_segment_bytes = 2048, .max_segment_bytes = 8192},
-                node.shard_.get_random()()),
+      common_log(node.disk_, "/data", {}, {.min_segment_bytes = 2048, .max_segment_bytes = 8192},
+                 node.shard_.get_random()()),
+      directory(node.disk_, "/data", node.marker_, common_log, node.shard_.get_random()()),
       log(node.shard_.get_options().config, node.get_address(), state, node, node,
           node.read_clocks(), node.shard_.get_random()()) {}
 

@@ -86,6 +86,7 @@ class TestNode final : private PeerSender, private DiskQueue {
     explicit Process(TestNode& node);
 
     RegisterStateMachine state;
+    CommonLog common_log;
     DataDirectory directory;
     ReplicatedLog log;
     std::array<std::deque<PendingRequest>, 2> lanes;

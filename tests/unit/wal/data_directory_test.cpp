@@ -13,7 +13,7 @@ using testing::IsEmpty;
 using testing::Not;
 using testing::StartsWith;
 
-constexpr const char* kFirstSegment = "log-00000001";
+constexpr const char* kFirstSegment = "wal-00000001";
 
 std::string last_log_message;
 
@@ -44,7 +44,7 @@ class DataDirectoryTest : public testing::Test, public TestDisk {
   }
 
   void restore_disk(const MemoryFileSystem& copy) {
-    directory.reset();
+    stop_process();
     file_system = copy;
   }
 
@@ -212,7 +212,7 @@ TEST_F(DataDirectoryTest, KeepsReleasedSegmentsUntilAbortedCheckpointOrRemovalRe
   EXPECT_EQ(count_segments(), kUsedCount);
 }
 
-TEST_F(DataDirectoryTest, PrewritesSegmentsOnlyForSmallForegroundBatches) {
+TEST_F(DataDirectoryTest, PrewritesSegmentsOnlyForSmallBatches) {
   options.min_segment_bytes = options.max_segment_bytes = 8000;
   options.min_large_batch_bytes = 2000;
   ASSERT_TRUE(restart_process());
@@ -231,15 +231,6 @@ TEST_F(DataDirectoryTest, PrewritesSegmentsOnlyForSmallForegroundBatches) {
   lose_power();
   ASSERT_TRUE(restart_process());
   EXPECT_EQ(loaded.contents.get_last_index(), 22);
-
-  for (uint64_t index = 23; index <= 150; ++index) {
-    WriteLog write = make_write(index, {std::string(100, 'x')});
-    write.is_background = true;
-    ASSERT_TRUE(run_with_maintenance(write));
-  }
-  EXPECT_EQ(get_spare_bytes(), kSegmentHeaderBytes);
-  write_batches(151, 166);
-  EXPECT_EQ(get_spare_bytes(), 8000);
 }
 
 TEST_F(DataDirectoryTest, PrewritesAWholeSegmentAtTheMinimumRateDespiteOneStall) {
@@ -318,7 +309,7 @@ TEST_F(DataDirectoryTest, QuarantinesCorruptSyncedBatchWithoutChangingFiles) {
   lose_power();
 
   EXPECT_EQ(restart_and_get_trust(), DiskTrust::kDamaged);
-  EXPECT_THAT(last_log_message, StartsWith("corrupt file log-00000001 at offset 44: the log ends "
+  EXPECT_THAT(last_log_message, StartsWith("corrupt file wal-00000001 at offset 44: the log ends "
                                            "after batch 0, but 1 were synced"));
   EXPECT_THAT(loaded.contents.payloads, IsEmpty());
   for (const std::string& path : corrupt_disk.list_paths()) {
@@ -382,7 +373,7 @@ TEST_F(DamagedDirectoryTest, EveryFlippedBitTruncationAndMissingFileIsHarmlessOr
 }
 
 TEST_F(DamagedDirectoryTest, NewerFormatVersionIsFatalAndChangesNothing) {
-  for (const FileKind& kind : {kStateFile, kSegmentFile, kCheckpointFile}) {
+  for (const FileKind& kind : {kStateFile, kLogStateFile, kSegmentFile, kCheckpointFile}) {
     const std::string name = format_file_name(kind, 1);
     ByteBuffer header;
     append_file_header(header, kind, kLatestFormatVersion + 1);

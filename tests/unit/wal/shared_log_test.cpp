@@ -2,6 +2,7 @@
 
 #include <gtest/gtest.h>
 
+#include "support/legacy_log_files.h"
 #include "support/test_disk.h"
 
 namespace slotkv {
@@ -45,12 +46,10 @@ TEST(SharedLogTest, AbsorbsAPartitionDespiteACrashAtAnyStep) {
     append_write(partition.bytes, 1, {{1, 2}, {1, 3}});
     return {std::move(partition)};
   };
-  for (uint64_t seed = 0; seed < 200; ++seed) {
+  for (uint64_t seed = 0; seed < 536; ++seed) {
     TestDisk disk(seed);
-    ASSERT_TRUE(disk.restart_process());
-    ASSERT_TRUE(disk.run_request(
-        WriteLog{make_hard_state(1), make_write(1, {"1"}).entries, SharedPartitionId{1}}));
-    disk.file_system.get_faults().remaining_operation_count = seed % 25;
+    write_legacy_directory(disk, make_write(1, {"1"}).entries, SharedPartitionId{1});
+    disk.file_system.get_faults().remaining_operation_count = seed % 67;
     static_cast<void>(disk.restart_process(read_partition));
     disk.file_system.get_faults() = {};
     const bool loses_power = seed % 2 == 0;
@@ -68,14 +67,12 @@ TEST(SharedLogTest, AbsorbsAPartitionDespiteACrashAtAnyStep) {
 TEST(SharedLogTest, HeaderThatIsTornAtAnyByteIsNotCorruption) {
   constexpr uint64_t kLogId = 7;
   const auto encode_batch = [](uint64_t sequence) {
-    ByteBuffer batch;
-    encode_shared_batch(kLogId, sequence, {}, kMinSharedBlockBytes, batch);
-    return std::string(batch.get_view());
+    return encode_shared_batch(kLogId, sequence, {});
   };
   const auto load_log_id = [](const std::string& contents) {
     TestDisk disk(1);
     disk.file_system.set_contents(format_shared_log_name(0), contents);
-    return load_shared_log(disk.file_system, disk.marker_store)->log_id;
+    return load_shared_log(disk.file_system, std::nullopt)->log_id;
   };
   for (size_t written_bytes = 0; written_bytes < 32; ++written_bytes) {
     std::string contents = encode_batch(1) + encode_batch(2).substr(0, written_bytes);

@@ -36,11 +36,11 @@ std::string decode_hexadecimal(std::string_view text) {
 HardState migrate_state_file(std::string_view hexadecimal) {
   MemoryFileSystem file_system(/*random_seed=*/1);
   file_system.set_contents("state-00000000", decode_hexadecimal(hexadecimal));
-  StateStore store(file_system);
-  EXPECT_TRUE(store.load_state(*file_system.list_names()));
+  StateStore<DirectoryState> store(file_system);
+  EXPECT_TRUE(store.load_state());
   EXPECT_TRUE(store.write_state(store.get_state()));
-  EXPECT_TRUE(store.load_state(*file_system.list_names()));
-  EXPECT_EQ(store.get_state().log_start.segment_number, 1);
+  EXPECT_TRUE(store.load_state());
+  EXPECT_EQ(store.get_state().legacy_start.segment_number, 1);
   return store.get_state().hard_state;
 }
 

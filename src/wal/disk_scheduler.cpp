@@ -1,0 +1,236 @@
+#include "wal/disk_scheduler.h"
+
+#include <algorithm>
+#include <tuple>
+
+#include "util/log.h"
+
+namespace slotkv {
+namespace {
+
+DiskTaskKind classify_request(const DiskRequest& request) {
+  if (get_lane(request) == DiskLane::kLog) {
+    return DiskTaskKind::kState;
+  }
+  return std::holds_alternative<MaintainFiles>(request) ? DiskTaskKind::kMaintenance
+                                                        : DiskTaskKind::kCheckpoint;
+}
+
+void log_export_failure(const std::string& path, const Status& status) {
+  if (!status) {
+    log_warning("cannot export the log entries of {}: {}", path, status.get_error().message);
+  }
+}
+
+}  // namespace
+
+void NodeDiskQueue::submit_request(DiskRequest request) {
+  if (is_leaving_) {
+    return;
+  }
+  if (get_lane(request) == DiskLane::kBulk && !std::holds_alternative<MaintainFiles>(request)) {
+    is_checkpoint_open_ = std::holds_alternative<BeginCheckpoint>(request) ||
+                          std::holds_alternative<AppendCheckpoint>(request);
+  }
+  get_queue(get_lane(request)).requests.push_back(std::move(request));
+  if (scheduler_ != nullptr) {
+    scheduler_->advance_node(*this);
+  }
+}
+
+bool NodeDiskQueue::is_other_checkpoint_open() const {
+  return scheduler_ != nullptr &&
+         std::ranges::any_of(scheduler_->queues_, [this](const NodeDiskQueue* queue) {
+           return queue != this && queue->is_checkpoint_open_;
+         });
+}
+
+void DiskScheduler::add_node(NodeDiskQueue& queue,
+                             std::function<void(const DiskCompletion&)> handle_completion) {
+  queue.scheduler_ = this;
+  queue.handle_completion_ = std::move(handle_completion);
+  queues_.push_back(&queue);
+  advance_node(queue);
+}
+
+void DiskScheduler::remove_node(NodeDiskQueue& queue, std::function<void(Status)> handle_removal) {
+  SLOTKV_CHECK(!queue.is_leaving_);
+  queue.is_leaving_ = true;
+  queue.handle_removal_ = std::move(handle_removal);
+  std::erase(queues_, &queue);
+  if (std::erase(pending_writers_, &queue) > 0) {
+    queue.get_queue(DiskLane::kLog).is_busy = false;
+  }
+  advance_node(queue);
+}
+
+// Starts whatever the node's idle lanes can do next.
+void DiskScheduler::advance_node(NodeDiskQueue& queue) {
+  using enum NodeDiskQueue::ExportPhase;
+  const NodeDiskQueue::Lane& log_lane = queue.get_queue(DiskLane::kLog);
+  if (!log_lane.is_busy && queue.export_phase_ == kCopied) {
+    start_export_activation(queue);
+  }
+  if (queue.is_leaving_) {
+    if (!log_lane.is_busy && !queue.get_queue(DiskLane::kBulk).is_busy &&
+        queue.export_phase_ != kRunning) {
+      start_removal(queue);
+    }
+    return;
+  }
+  if (!log_lane.is_busy && queue.export_phase_ == kRequested) {
+    start_export_copy(queue);
+  }
+  for (const DiskLane lane : {DiskLane::kLog, DiskLane::kBulk}) {
+    if (!queue.get_queue(lane).is_busy && !queue.get_queue(lane).requests.empty()) {
+      start_request(queue, lane);
+    }
+  }
+}
+
+// A task refers to the first request of its lane, which later submissions do not move.
+void DiskScheduler::start_request(NodeDiskQueue& queue, DiskLane lane) {
+  NodeDiskQueue::Lane& state = queue.get_queue(lane);
+  state.is_busy = true;
+  const DiskRequest& request = state.requests.front();
+  if (const auto* write = std::get_if<WriteLog>(&request)) {
+    return start_write(queue, *write);
+  }
+  executor_.start_task(
+      {classify_request(request),
+       [&queue, &state, &request] { state.completion = queue.directory_.execute_request(request); },
+       [this, &queue, lane, is_maintenance = std::holds_alternative<MaintainFiles>(request)] {
+         complete_request(queue, lane);
+         if (is_maintenance) {
+           request_exports();
+         }
+       }});
+}
+
+// The state files are written outside the group commit, so that they delay no other node.
+void DiskScheduler::start_write(NodeDiskQueue& queue, const WriteLog& write) {
+  DiskCompletion& completion = queue.get_queue(DiskLane::kLog).completion;
+  const auto finish_preparation = [this, &queue, &write, &completion] {
+    if (completion.status && write.needs_group_commit() && !queue.is_leaving_) {
+      pending_writers_.push_back(&queue);
+    } else {
+      complete_request(queue, DiskLane::kLog);
+    }
+  };
+  if (queue.directory_.needs_state_write(write)) {
+    return executor_.start_task(
+        {DiskTaskKind::kState,
+         [&queue, &write, &completion] { completion = queue.directory_.prepare_write(write); },
+         finish_preparation});
+  }
+  completion = queue.directory_.prepare_write(write);
+  if (completion.status && write.needs_group_commit()) {
+    pending_writers_.push_back(&queue);
+  } else {  // submit_request must not call back.
+    executor_.start_task({DiskTaskKind::kState, [] {}, finish_preparation});
+  }
+}
+
+void DiskScheduler::complete_request(NodeDiskQueue& queue, DiskLane lane) {
+  NodeDiskQueue::Lane& state = queue.get_queue(lane);
+  state.requests.pop_front();
+  if (!queue.is_leaving_) {
+    queue.handle_completion_(state.completion);
+  }
+  state.is_busy = false;
+  advance_node(queue);
+}
+
+void DiskScheduler::start_log_write() {
+  if (is_log_write_in_progress() || !has_pending_log_write()) {
+    return;
+  }
+  group_writers_.swap(pending_writers_);
+  for (NodeDiskQueue* queue : group_writers_) {
+    NodeDiskQueue::Lane& lane = queue->get_queue(DiskLane::kLog);
+    group_.push_back(
+        {&queue->directory_, &std::get<WriteLog>(lane.requests.front()), &lane.completion});
+  }
+  executor_.start_task({DiskTaskKind::kCommit,
+                        [this] { DataDirectory::commit_writes(log_, group_); },
+                        [this] { finish_group_commit(); }});
+}
+
+void DiskScheduler::finish_group_commit() {
+  group_.clear();
+  completed_writers_.swap(group_writers_);
+  for (NodeDiskQueue* queue : completed_writers_) {
+    complete_request(*queue, DiskLane::kLog);
+  }
+  completed_writers_.clear();
+}
+
+void DiskScheduler::request_exports() {
+  std::vector<std::string> absent_paths;
+  for (const PartitionOwnerPath& owner : log_.list_pinning_owners()) {
+    if (!owner.is_running) {
+      absent_paths.push_back(owner.path);
+    }
+    for (NodeDiskQueue* queue : queues_) {
+      if (owner.is_running && queue->directory_.get_path() == owner.path &&
+          queue->export_phase_ == NodeDiskQueue::ExportPhase::kNone) {
+        queue->export_phase_ = NodeDiskQueue::ExportPhase::kRequested;
+        advance_node(*queue);
+      }
+    }
+  }
+  if (!absent_paths.empty() && !std::exchange(is_evicting_, true)) {
+    executor_.start_task({DiskTaskKind::kExport,
+                          [this, absent_paths] {
+                            for (const std::string& path : absent_paths) {
+                              log_export_failure(path, evict_absent_node(log_, path));
+                            }
+                          },
+                          [this] { is_evicting_ = false; }});
+  }
+}
+
+void DiskScheduler::start_export_copy(NodeDiskQueue& queue) {
+  queue.export_phase_ = NodeDiskQueue::ExportPhase::kRunning;
+  queue.export_ = queue.directory_.plan_export();
+  executor_.start_task({DiskTaskKind::kExport,
+                        [&queue] {
+                          log_export_failure(queue.directory_.get_path(),
+                                             queue.directory_.copy_entries(queue.export_));
+                        },
+                        [this, &queue] {
+                          queue.export_phase_ = NodeDiskQueue::ExportPhase::kCopied;
+                          advance_node(queue);
+                        }});
+}
+
+void DiskScheduler::start_export_activation(NodeDiskQueue& queue) {
+  queue.export_phase_ = NodeDiskQueue::ExportPhase::kRunning;
+  queue.get_queue(DiskLane::kLog).is_busy = true;
+  const DiskTask cleanup{DiskTaskKind::kExport,
+                         [&queue] { std::ignore = queue.directory_.remove_unused_entry_files(); },
+                         [this, &queue] {
+                           queue.export_phase_ = NodeDiskQueue::ExportPhase::kNone;
+                           advance_node(queue);
+                         }};
+  executor_.start_task({DiskTaskKind::kState,
+                        [&queue] {
+                          log_export_failure(queue.directory_.get_path(),
+                                             queue.directory_.activate_export(queue.export_));
+                        },
+                        [this, &queue, cleanup] {
+                          queue.get_queue(DiskLane::kLog).is_busy = false;
+                          executor_.start_task(cleanup);
+                          advance_node(queue);
+                        }});
+}
+
+void DiskScheduler::start_removal(NodeDiskQueue& queue) {
+  queue.get_queue(DiskLane::kLog).is_busy = true;
+  executor_.start_task(
+      {DiskTaskKind::kExport, [&queue] { queue.removal_status_ = queue.directory_.leave_log(); },
+       // The handler may destroy `queue`.
+       [&queue] { std::exchange(queue.handle_removal_, {})(queue.removal_status_); }});
+}
+
+}  // namespace slotkv

@@ -1,0 +1,94 @@
+#pragma once
+
+#include <array>
+#include <deque>
+#include <functional>
+#include <optional>
+#include <vector>
+
+#include "wal/data_directory.h"
+#include "wal/disk_executor.h"
+
+namespace slotkv {
+
+class DiskScheduler;
+
+// One node's view of its server's disk. It holds back the requests until DiskScheduler::add_node,
+// so the node may submit some while it loads on another thread.
+class NodeDiskQueue final : public DiskQueue {
+ public:
+  explicit NodeDiskQueue(DataDirectory& directory) : directory_(directory) {}
+
+  void submit_request(DiskRequest request) override;
+  bool is_other_checkpoint_open() const override;
+
+ private:
+  friend class DiskScheduler;
+
+  struct Lane {
+    std::deque<DiskRequest> requests;
+    bool is_busy = false;  // With the first request, or with a step of an export.
+    DiskCompletion completion;
+  };
+  enum class ExportPhase : uint8_t { kNone, kRequested, kRunning, kCopied };
+
+  Lane& get_queue(DiskLane lane) { return lanes_[static_cast<size_t>(lane)]; }
+
+  DataDirectory& directory_;
+  DiskScheduler* scheduler_ = nullptr;
+  std::function<void(const DiskCompletion&)> handle_completion_;
+  std::function<void(Status)> handle_removal_;  // Set while the node leaves.
+  std::array<Lane, 2> lanes_;
+  bool is_checkpoint_open_ = false;
+  bool is_leaving_ = false;
+  ExportPhase export_phase_ = ExportPhase::kNone;
+  LogExport export_;
+  Status removal_status_;
+};
+
+// Turns the disk requests of a server's nodes into tasks, with one group commit for all of them. It
+// does no I/O itself, reads no clock and belongs to the event loop. Destroy the executor first.
+class DiskScheduler {
+ public:
+  DiskScheduler(CommonLog& log, DiskExecutor& executor) : log_(log), executor_(executor) {}
+
+  // The directory of `queue` must be loaded. DiskTask::finish_task calls `handle_completion`.
+  void add_node(NodeDiskQueue& queue, std::function<void(const DiskCompletion&)> handle_completion);
+  // Drops the node's waiting requests and delivers no more completions, so the node may be
+  // destroyed at once. Then exports its entries, after which its directory is complete by itself.
+  // `queue` and its directory must exist until a DiskTask::finish_task calls `handle_removal`.
+  // After an error the entries remain in the common log, as after a crash.
+  void remove_node(NodeDiskQueue& queue, std::function<void(Status)> handle_removal);
+
+  // Whether entries wait for start_log_write. A completion can make this true.
+  bool has_pending_log_write() const { return !pending_writers_.empty(); }
+  bool is_log_write_in_progress() const { return !group_.empty(); }
+  // Starts the group commit of all waiting entries, unless one is in progress or there are none.
+  void start_log_write();
+
+ private:
+  friend class NodeDiskQueue;
+
+  void advance_node(NodeDiskQueue& queue);
+  void start_request(NodeDiskQueue& queue, DiskLane lane);
+  void start_write(NodeDiskQueue& queue, const WriteLog& write);
+  void complete_request(NodeDiskQueue& queue, DiskLane lane);
+  void finish_group_commit();
+
+  void request_exports();
+  void start_export_copy(NodeDiskQueue& queue);
+  void start_export_activation(NodeDiskQueue& queue);
+  void start_removal(NodeDiskQueue& queue);
+
+  CommonLog& log_;
+  DiskExecutor& executor_;
+  std::vector<NodeDiskQueue*> queues_;
+  std::vector<NodeDiskQueue*> pending_writers_;
+  // The group commit in progress, and the node of each of its writes.
+  std::vector<GroupWrite> group_;
+  std::vector<NodeDiskQueue*> group_writers_;
+  std::vector<NodeDiskQueue*> completed_writers_;
+  bool is_evicting_ = false;
+};
+
+}  // namespace slotkv

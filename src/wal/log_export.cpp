@@ -1,0 +1,74 @@
+#include "wal/log_export.h"
+
+#include <algorithm>
+#include <tuple>
+
+#include "wal/entry_file.h"
+
+namespace slotkv {
+namespace {
+
+std::vector<EntryFile> select_merged_files(const std::vector<EntryFile>& files,
+                                           const PartitionSource& source) {
+  uint64_t byte_count = 0;
+  for (const Partition& partition : source.partitions) {
+    byte_count += partition.byte_count;
+  }
+  auto first = files.end();
+  // The header and the metadata of a file must not keep tiny exports from being merged.
+  while (first != files.begin() && first[-1].byte_count <= 2 * byte_count + kKiB) {
+    byte_count += (--first)->byte_count;
+  }
+  return {first, files.end()};
+}
+
+Status copy_entries(FileSystem& file_system, CommonLog& log, LogExport& log_export) {
+  EntryFileWriter writer(file_system, log_export.file_number, log_export.salt);
+  const auto append_write = [&](std::vector<LogEntry>& entries) -> Status {
+    for (const LogEntry& entry : entries) {
+      SLOTKV_RETURN_IF_ERROR(writer.append_entry(entry));
+    }
+    return {};
+  };
+  const PartitionSource source = log.copy_partitions(log_export.partitions);
+  log_export.merged_files = select_merged_files(log_export.merged_files, source);
+  for (const EntryFile& file : log_export.merged_files) {
+    SLOTKV_RETURN_IF_ERROR(read_entry_file(file_system, file, /*reads_ahead=*/false, append_write));
+  }
+  uint64_t next_write = log_export.first_write;
+  for (const PartitionReference& reference : log_export.partitions) {
+    const uint64_t end_write = reference.end_write.value_or(log_export.end_write);
+    if (const Partition* partition = source.find_partition(reference.id);
+        partition != nullptr && next_write < end_write) {
+      SLOTKV_RETURN_IF_ERROR(read_partition_writes(
+          *source.file_system, *partition, next_write,
+          [&](const WriteHeader& /*header*/, std::vector<LogEntry>& entries) -> Result<bool> {
+            SLOTKV_RETURN_IF_ERROR(append_write(entries));
+            return ++next_write < end_write;
+          }));
+    }
+    if (next_write < end_write) {
+      return make_error("the log in {} lacks an intact write {} of partition {:x}", log.get_path(),
+                        next_write, reference.id.value);
+    }
+  }
+  SLOTKV_ASSIGN_OR_RETURN(log_export.file, writer.finish_file());
+  return {};
+}
+
+}  // namespace
+
+Status write_export_file(FileSystem& file_system, CommonLog& log, LogExport& log_export) {
+  if (log_export.first_write == log_export.end_write) {
+    log_export.merged_files.clear();
+    return {};
+  }
+  Status status = copy_entries(file_system, log, log_export);
+  if (!status) {
+    // This frees space on a full disk. The next start repeats a failed removal.
+    std::ignore = file_system.remove_file(format_file_name(kEntryFile, log_export.file_number));
+  }
+  return status;
+}
+
+}  // namespace slotkv

@@ -1,0 +1,286 @@
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+#include "support/test_host.h"
+
+namespace slotkv {
+namespace {
+
+using testing::Contains;
+using testing::ElementsAre;
+using testing::IsEmpty;
+using testing::Not;
+using testing::StartsWith;
+
+constexpr const char* kLogPath = "/host/log";
+constexpr const char* kOtherLogPath = "/host/other-log";
+constexpr const char* kFirst = "/host/first";
+constexpr const char* kSecond = "/host/second";
+
+class CommonLogTest : public testing::Test, public TestHost {
+ protected:
+  void SetUp() override {
+    server_.emplace(*this, kLogPath);
+    for (const char* path : {kFirst, kSecond}) {
+      ASSERT_TRUE(server_->add_node(path));
+      ASSERT_TRUE(server_->run_request(path, WriteLog{make_hard_state(1)}));
+      write_entries(path, 1, 2);
+    }
+  }
+
+  void write_entries(const std::string& path, uint64_t first_index, uint64_t last_index) {
+    for (uint64_t index = first_index; index <= last_index; ++index) {
+      ASSERT_TRUE(server_->run_request(path, make_write(index, {std::to_string(index)})));
+    }
+  }
+
+  void activate_checkpoint(const std::string& path, uint64_t index, bool discards_log = false) {
+    ASSERT_TRUE(server_->run_request(path, BeginCheckpoint{}));
+    ASSERT_TRUE(server_->run_request(path, FinishCheckpoint{{{Term{1}, LogIndex{index}}}}));
+    ASSERT_TRUE(server_->run_request(path, ActivateCheckpoint{discards_log}));
+  }
+
+  // The first node writes about 100 segments, with regular checkpoints.
+  void write_many_segments(const std::function<void()>& after_checkpoint = [] {}) {
+    for (uint64_t index = 2; index < 1002; index += 10) {
+      write_entries(kFirst, index + 1, index + 10);
+      activate_checkpoint(kFirst, index + 10);
+      after_checkpoint();
+    }
+  }
+
+  void expect_short_log() {
+    EXPECT_LT(get_directory(kLogPath).count_used_bytes(), 16 * options.max_segment_bytes);
+  }
+
+  void restart_server(const std::string& log_path = kLogPath) {
+    server_.reset();
+    server_.emplace(*this, log_path);
+  }
+
+  const RecordingLoader& load_node(const std::string& path) {
+    return (*server_->add_node(path))->loaded;
+  }
+
+  void expect_complete_node(const std::string& path, DiskTrust trust = DiskTrust::kVerified) {
+    const RecordingLoader& loaded = load_node(path);
+    EXPECT_THAT(loaded.contents.payloads, ElementsAre("1", "2")) << path;
+    EXPECT_EQ(loaded.trust, trust) << path;
+  }
+
+  void restore_directory(const std::string& path, const MemoryFileSystem& copy) {
+    server_.reset();
+    get_directory(path) = copy;
+    restart_server();
+  }
+
+  std::optional<TestServer> server_;
+};
+
+TEST_F(CommonLogTest, WritesOfAllNodesShareOneCommitThatStartsOnRequest) {
+  const size_t commit_count = server_->count_started_tasks(DiskTaskKind::kCommit);
+  for (const char* path : {kFirst, kSecond}) {
+    server_->find_node(path)->completions.clear();
+    server_->find_node(path)->queue.submit_request(make_write(3, {path}));
+  }
+  EXPECT_FALSE(server_->run_step());
+  EXPECT_TRUE(server_->get_scheduler().has_pending_log_write());
+  server_->run_until_idle();
+  EXPECT_EQ(server_->count_started_tasks(DiskTaskKind::kCommit), commit_count + 1);
+
+  server_.reset();
+  lose_power();
+  restart_server();
+  for (const char* path : {kFirst, kSecond}) {
+    EXPECT_THAT(load_node(path).contents.payloads, ElementsAre("1", "2", path));
+  }
+}
+
+TEST_F(CommonLogTest, StalledStateWriteAndCheckpointDelayNoOtherNode) {
+  server_->get_stalled_kinds() = {DiskTaskKind::kState, DiskTaskKind::kCheckpoint};
+  EXPECT_FALSE(server_->run_request(kFirst, BeginCheckpoint{}));
+  EXPECT_FALSE(
+      server_->run_request(kFirst, WriteLog{make_hard_state(2), make_write(3, {"3"}).entries}));
+  write_entries(kSecond, 3, 40);
+  EXPECT_TRUE(server_->find_node(kSecond)->queue.is_other_checkpoint_open());
+  EXPECT_FALSE(server_->find_node(kFirst)->queue.is_other_checkpoint_open());
+}
+
+TEST_F(CommonLogTest, DirectoryIsCompleteAfterItsNodeHasLeft) {
+  Status status = make_error("the node has not left");
+  server_->remove_node(kFirst, &status);
+  server_->run_until_idle();
+  ASSERT_TRUE(status);
+  server_.reset();
+  directories.erase(kLogPath);
+  restart_server(kFirst);
+  expect_complete_node(kFirst);
+}
+
+TEST_F(CommonLogTest, CrashedNodeStartsAloneAndReturnsWithoutItsOwnLog) {
+  restart_server(kFirst);
+  expect_complete_node(kFirst);
+  write_entries(kFirst, 3, 3);
+  restart_server();
+  expect_complete_node(kSecond);
+  EXPECT_THAT(load_node(kFirst).contents.payloads, ElementsAre("1", "2", "3"));
+  EXPECT_THAT(get_directory(kFirst).list_paths(), Not(Contains(StartsWith("wal"))));
+}
+
+TEST_F(CommonLogTest, CrashedNodeStartsInAnotherServerWhileItsLogIsWritten) {
+  restart_server();
+  expect_complete_node(kFirst);
+  write_entries(kFirst, 3, 20);
+  TestServer other(*this, kOtherLogPath);
+  const RecordingLoader& loaded = (*other.add_node(kSecond))->loaded;
+  EXPECT_THAT(loaded.contents.payloads, ElementsAre("1", "2"));
+  EXPECT_EQ(loaded.trust, DiskTrust::kVerified);
+  write_many_segments();
+  expect_short_log();
+}
+
+TEST_F(CommonLogTest, HostDirectoryMovesAsAWhole) {
+  server_.reset();
+  for (const std::string name : {"/log", "/first"}) {
+    get_directory("/moved/host" + name) = directories.extract("/host" + name).mapped();
+  }
+  restart_server("/moved/other-log");
+  expect_complete_node("/moved/host/first", DiskTrust::kUnverified);
+}
+
+TEST_F(CommonLogTest, SlowNodeDoesNotPinTheLogAndMergesItsEntryFiles) {
+  uint64_t last_index = 2;
+  write_many_segments([&] {
+    ++last_index;
+    write_entries(kSecond, last_index, last_index);
+    EXPECT_LT(get_directory(kLogPath).count_used_bytes(), 16 * options.max_segment_bytes);
+    EXPECT_LE(find_file_numbers(kEntryFile, get_directory(kSecond).list_paths()).size(), 4);
+  });
+  EXPECT_THAT(get_directory(kFirst).list_paths(), Not(Contains(StartsWith("entries"))));
+  restart_server();
+  const RecordingLoader& loaded = load_node(kSecond);
+  EXPECT_EQ(loaded.contents.get_last_index(), last_index);
+  EXPECT_EQ(loaded.trust, DiskTrust::kVerified);
+
+  activate_checkpoint(kSecond, last_index);
+  EXPECT_THAT(get_directory(kSecond).list_paths(), Not(Contains(StartsWith("entries"))));
+}
+
+TEST_F(CommonLogTest, EquallyBusyNodesExportNothing) {
+  for (uint64_t index = 3; index <= 1000; ++index) {
+    for (const char* path : {kFirst, kSecond}) {
+      write_entries(path, index, index);
+      if (index % 200 == 0) {
+        activate_checkpoint(path, index);
+      }
+    }
+  }
+  EXPECT_EQ(server_->count_started_tasks(DiskTaskKind::kExport), 0);
+}
+
+TEST_F(CommonLogTest, AbsentNodeDoesNotPinTheLogAndLosesNothing) {
+  restart_server();
+  load_node(kFirst);
+  write_many_segments();
+  expect_short_log();
+  expect_complete_node(kSecond);
+}
+
+TEST_F(CommonLogTest, DeletedDirectoryDoesNotPinTheLog) {
+  restart_server();
+  directories.erase(kSecond);
+  load_node(kFirst);
+  write_many_segments();
+  expect_short_log();
+  EXPECT_FALSE(directories.contains(kSecond));
+}
+
+TEST_F(CommonLogTest, ExportForAbsentNodeDoesNotHideALostVote) {
+  const MemoryFileSystem old_directory = get_directory(kSecond);
+  ASSERT_TRUE(server_->run_request(kSecond, WriteLog{make_hard_state(2)}));
+  restore_directory(kSecond, old_directory);
+  load_node(kFirst);
+  write_many_segments();
+  expect_complete_node(kSecond, DiskTrust::kDamaged);
+}
+
+TEST_F(CommonLogTest, OldLogDamagesExactlyTheNodesThatWroteSince) {
+  const MemoryFileSystem old_log = get_directory(kLogPath);
+  write_entries(kSecond, 3, 3);
+  restore_directory(kLogPath, old_log);
+  expect_complete_node(kFirst);
+  write_entries(kFirst, 3, 10);  // The log is longer again than the lost one.
+  expect_complete_node(kSecond, DiskTrust::kDamaged);
+}
+
+TEST_F(CommonLogTest, OldDirectoryNeverJoinsTheWritesOfALaterState) {
+  const MemoryFileSystem old_directory = get_directory(kSecond);
+  activate_checkpoint(kSecond, 2, /*discards_log=*/true);
+  write_entries(kSecond, 3, 3);
+  server_.reset();
+  lose_power();
+  restore_directory(kSecond, old_directory);
+  expect_complete_node(kSecond, DiskTrust::kDamaged);
+  expect_complete_node(kFirst, DiskTrust::kUnverified);
+}
+
+TEST_F(CommonLogTest, OldDirectoryNeverJoinsTheWritesOfALaterTerm) {
+  const MemoryFileSystem old_directory = get_directory(kSecond);
+  ASSERT_TRUE(
+      server_->run_request(kSecond, WriteLog{make_hard_state(2), make_write(3, {"3"}).entries}));
+  server_.reset();
+  lose_power();
+  restore_directory(kSecond, old_directory);
+  expect_complete_node(kSecond, DiskTrust::kDamaged);
+}
+
+TEST_F(CommonLogTest, EmptiedDirectoryGetsNoEntriesFromTheLog) {
+  restore_directory(kSecond, MemoryFileSystem(1));
+  const RecordingLoader& loaded = load_node(kSecond);
+  EXPECT_EQ(loaded.trust, DiskTrust::kEmpty);
+  EXPECT_THAT(loaded.contents.payloads, IsEmpty());
+  expect_complete_node(kFirst);
+}
+
+TEST_F(CommonLogTest, MissingLogDamagesEveryNodeEvenAfterAReboot) {
+  server_.reset();
+  directories.erase(kLogPath);
+  lose_power();
+  restart_server(kOtherLogPath);
+  EXPECT_EQ(load_node(kFirst).trust, DiskTrust::kDamaged);
+  restart_server();
+  EXPECT_EQ(load_node(kSecond).trust, DiskTrust::kDamaged);
+}
+
+TEST_F(CommonLogTest, CorruptLogIsQuarantinedAndItsNodesKeepTheirVotesAndCheckpoints) {
+  activate_checkpoint(kFirst, 1);
+  server_.reset();
+  const std::string name = format_file_name(kSegmentFile, 1);
+  std::string contents = get_directory(kLogPath).get_contents(name);
+  contents.at(kSegmentHeaderBytes + kBatchHeaderBytes) ^= 1;
+  get_directory(kLogPath).set_contents(name, contents);
+  lose_power();
+
+  restart_server(kOtherLogPath);
+  EXPECT_EQ(load_node(kSecond).trust, DiskTrust::kDamaged);
+  restart_server();
+  const RecordingLoader& loaded = load_node(kFirst);
+  EXPECT_EQ(loaded.trust, DiskTrust::kDamaged);
+  EXPECT_EQ(loaded.hard_state, make_hard_state(1));
+  EXPECT_EQ(loaded.contents, (LogContents{.checkpoint_index = 1}));
+  EXPECT_EQ(get_directory(kLogPath).get_contents("quarantine-00000001/" + name), contents);
+}
+
+TEST_F(CommonLogTest, NodeThatCannotExportStartsElsewhereWithAllItsEntries) {
+  get_directory(kSecond).get_faults().is_full = true;
+  Status status;
+  server_->remove_node(kSecond, &status);
+  server_->run_until_idle();
+  EXPECT_FALSE(status);
+  get_directory(kSecond).get_faults() = {};
+  TestServer other(*this, kOtherLogPath);
+  EXPECT_THAT((*other.add_node(kSecond))->loaded.contents.payloads, ElementsAre("1", "2"));
+}
+
+}  // namespace
+}  // namespace slotkv
