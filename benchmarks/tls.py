@@ -26,6 +26,17 @@ LOADS = ((1, 40_000), (16, 400_000))
 KEY_ARGUMENTS = {"ecdsa": ["ec", "-pkeyopt", "ec_paramgen_curve:P-256"], "rsa": ["rsa:2048"]}
 
 
+def create_certificate(directory: Path, key_type: str) -> Path:
+    """Returns a file with a self-signed certificate and its key."""
+    path = directory / "node.pem"
+    run_program(
+        *("openssl", "req", "-x509", "-noenc", "-subj", "/CN=node"),
+        *("-newkey", *KEY_ARGUMENTS[key_type]),
+        *("-addext", f"subjectAltName=IP:{HOST}", "-out", path, "-keyout", path),
+    )
+    return path
+
+
 def list_client_flags(port: int, certificate: Path | None) -> list[str]:
     tls_flags = ["--tls", "--cacert", str(certificate)] if certificate else []
     return ["-h", HOST, "-p", str(port), *tls_flags]
@@ -106,12 +117,7 @@ def main() -> None:
     parser.add_argument("--key-type", choices=KEY_ARGUMENTS, default="ecdsa")
     options = parser.parse_args()
     with tempfile.TemporaryDirectory() as directory:
-        pem_path = Path(directory) / "node.pem"
-        run_program(
-            *("openssl", "req", "-x509", "-noenc", "-subj", "/CN=node"),
-            *("-newkey", *KEY_ARGUMENTS[options.key_type]),
-            *("-addext", f"subjectAltName=IP:{HOST}", "-out", pem_path, "-keyout", pem_path),
-        )
+        pem_path = create_certificate(Path(directory), options.key_type)
         titles = ("GET", "GET, 16 deep", "connection", "resumed")
         print(f"{'CPU time, us':14}" + "".join(f"{title:>14}" for title in titles))
         for system in ("slotkv", "valkey", "redis") * options.repeats:
