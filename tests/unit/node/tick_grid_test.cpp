@@ -1,0 +1,45 @@
+#include "node/tick_grid.h"
+
+#include <gtest/gtest.h>
+
+namespace slotkv {
+namespace {
+
+constexpr MonotonicTime kTickTime{1h + 123us};  // The wall clock shows kWallTime then.
+constexpr Duration kWallTime = 1000h;
+
+TickGrid record_tick_at(Duration delay) {
+  TickGrid grid;
+  grid.record_tick(kTickTime + delay, kWallTime + delay, 2ms);
+  return grid;
+}
+
+TEST(TickGridTest, LateTickDoesNotShiftTheNextOne) {
+  for (const Duration delay : {0us, 60us, 1400us}) {
+    EXPECT_EQ(record_tick_at(delay).get_next_time(), kTickTime + 2ms) << delay.count();
+  }
+}
+
+TEST(TickGridTest, TickJustBeforeItsTimeIsNotRepeated) {
+  EXPECT_EQ(record_tick_at(-100us).get_next_time(), kTickTime + 2ms);
+}
+
+TEST(TickGridTest, ExpectsOnlyNodesThatWereInTimeForThePreviousTick) {
+  const TickGrid grid = record_tick_at(20us);
+  const MonotonicTime now = kTickTime + 100us;
+  EXPECT_TRUE(grid.is_append_expected(now, kTickTime - 2ms + 200us));
+  EXPECT_FALSE(grid.is_append_expected(now, kTickTime - 1ms));
+  EXPECT_FALSE(grid.is_append_expected(now, kTickTime - 4ms));
+  EXPECT_FALSE(grid.is_append_expected(now, kTickTime + 50us));
+  EXPECT_EQ(grid.get_gather_deadline(now), kTickTime + 500us);
+}
+
+TEST(TickGridTest, EarlyEntriesOfAPeerWaitForTheImminentTick) {
+  const TickGrid grid = record_tick_at(0us);
+  const MonotonicTime now = kTickTime + 1900us;
+  EXPECT_TRUE(grid.is_append_expected(now, kTickTime));
+  EXPECT_EQ(grid.get_gather_deadline(now), kTickTime + 2500us);
+}
+
+}  // namespace
+}  // namespace slotkv
