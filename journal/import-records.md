@@ -59,6 +59,15 @@ fingerprints and `IMPORT FORGET` remain, for raw jobs only: the CLI no longer re
 Origins, fingerprints and listed commits become the legacy run. Format version 1 could lose every trace of a commit, by eviction or by a migration. A shard on which either may have
 happened marks all its slots. Marking every upgraded shard would be simpler, but would ask for `--restart` on clusters that never imported or moved a slot.
 
+The stored data cannot narrow that further, because each refused state also results from a history with an import:
+
+| State under 0.3.0 | Without an import to protect | With one |
+|---|---|---|
+| An incoming migration, and no origin or fingerprint | The slot never had an import | Format version 1 imported it on one shard and migrated it to a second. A later handoff from there has no trace to carry, and both shards can have been removed |
+| Fingerprints, and no origin | `FLUSHALL` has deleted the origin and kept the fingerprints | Format version 2 has imported the slot, and the job has left the history |
+
+A refusal changes nothing and names the flag. The opposite error would revive deleted keys.
+
 ## Commits during a mass expiry
 
 With `expired` events on, a commit has three duties: it is one log entry, it announces each expired served key that it replaces before the new value is visible, and it announces no staged

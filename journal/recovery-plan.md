@@ -31,6 +31,8 @@ ownership after a recovery is a selection among existing copies. One pure functi
 | `--skip-other-shards` | Raises no epoch and activates no copy, so a skipped shard that has taken a slot still wins in the map | A full plan over the shards that answer: the outdated copy would win |
 | `FLUSHALL` | Leaves retained keys | Deleting them: after an interrupted plan they can be the only copy of another shard's slot |
 
+[One order of copies](copy-order.md) has since replaced the rules in this table that compare two copies.
+
 ## Costs
 
 - A recovered shard no longer resumes by itself when a missing shard returns. The operator repeats the command.

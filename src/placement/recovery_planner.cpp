@@ -15,33 +15,20 @@ namespace {
 // plans and handoffs that no surviving node has heard of. `shard recreate` uses a larger step.
 constexpr uint64_t kEpochStepPerRecovery = uint64_t{1} << 28;
 
-struct ActivatedCopy {
-  SlotEpoch epoch;
-  bool is_current = false;
-  ShardId owner;
+// A current shard's log has no end: it contains every copy that was taken from it.
+constexpr OwnerPosition kCurrentPosition{UINT64_MAX, UINT64_MAX};
 
-  friend auto operator<=>(const ActivatedCopy&, const ActivatedCopy&) = default;
-};
-
-struct UnservedCopy {
+// One copy of one slot. The first two fields are its version, and the others only break ties.
+struct Candidate {
   SlotEpoch epoch;
-  CopyOrigin origin = CopyOrigin::kPrepared;
+  OwnerPosition position;
+  CopyOrigin origin = CopyOrigin::kActivated;
+  SlotEpoch handoff_epoch;
   ShardId holder;
   uint64_t number = 0;
-  bool has_seal_position = false;
-  ShardId sealed_source_id;  // The copy's source, if its log has reached the seal.
+  SlotAction action = SlotAction::kNone;  // That serves this copy.
 
-  friend auto operator<=>(const UnservedCopy&, const UnservedCopy&) = default;
-};
-
-// What the map and the reports say about one slot. The copies are the best of their kind.
-struct SlotEvidence {
-  SlotAssignment latest;
-  ActivatedCopy activated;
-  UnservedCopy unserved;
-  // The highest epoch of a copy that was served, and that no running migration will delete.
-  SlotEpoch released_epoch;
-  size_t recovered_owner_count = 0;
+  friend auto operator<=>(const Candidate&, const Candidate&) = default;
 };
 
 const SlotReport* find_report(std::span<const SlotReport> reports, ShardId id) {
@@ -49,83 +36,59 @@ const SlotReport* find_report(std::span<const SlotReport> reports, ShardId id) {
   return report == reports.end() ? nullptr : &*report;
 }
 
-void add_assignments(const SlotReport& report, std::span<SlotEvidence> evidence) {
-  const bool is_current = report.state == RecoveryState::kCurrent;
-  for (const auto& [range, assignment] : report.assignments) {
-    for (SlotEvidence& slot : evidence.subspan(range.first.value, range.count_slots())) {
-      slot.latest = std::max(slot.latest, assignment);
-      if (assignment.owner == report.shard_id) {
-        slot.activated = std::max(slot.activated, {assignment.epoch, is_current, report.shard_id});
-        slot.recovered_owner_count += is_current ? 0 : 1;
+SlotAssignment find_assignment(std::span<const AssignedRange> ranges, Slot slot) {
+  const auto range = std::ranges::partition_point(
+      ranges, [slot](const AssignedRange& other) { return other.slots.last < slot; });
+  return range != ranges.end() && range->slots.first <= slot ? range->assignment : SlotAssignment{};
+}
+
+// `mapped` can be newer than the reports, so it is ignored while a current shard migrates `slot`.
+SlotAssignment find_latest_assignment(Slot slot, SlotAssignment mapped,
+                                      std::span<const SlotReport> reports) {
+  SlotAssignment latest;
+  for (const SlotReport& report : reports) {
+    latest = std::max(latest, find_assignment(report.assignments, slot));
+    if (report.state == RecoveryState::kCurrent && report.outgoing_slots.contains(slot)) {
+      mapped = {};
+    }
+  }
+  return std::max(latest, mapped);
+}
+
+Candidate make_current_candidate(SlotAssignment assignment) {
+  return {.epoch = assignment.epoch, .position = kCurrentPosition, .holder = assignment.owner};
+}
+
+std::vector<Candidate> list_candidates(Slot slot, SlotAssignment latest,
+                                       std::span<const SlotReport> reports) {
+  std::vector<Candidate> candidates;
+  for (const SlotReport& report : reports) {
+    const bool is_current = report.state == RecoveryState::kCurrent;
+    if (const SlotAssignment assignment = find_assignment(report.assignments, slot);
+        assignment.owner == report.shard_id) {
+      candidates.push_back(is_current ? make_current_candidate(assignment)
+                                      : Candidate{.epoch = assignment.epoch,
+                                                  .position = report.position,
+                                                  .holder = report.shard_id,
+                                                  .action = SlotAction::kRaiseEpoch});
+    }
+    for (const SlotCopy& copy : report.copies) {
+      if (!copy.slots.contains(slot)) {
+        continue;
+      }
+      candidates.push_back({find_assignment(copy.version.assignments, slot).epoch,
+                            copy.version.position, copy.origin, copy.epoch, report.shard_id,
+                            copy.number, SlotAction::kActivateCopy});
+      // A handoff between two current shards ends by itself, so it counts as activated.
+      const SlotReport* peer = find_report(reports, copy.peer_id);
+      const ShardId target = copy.origin == CopyOrigin::kPrepared ? report.shard_id : copy.peer_id;
+      if (is_current && peer != nullptr && peer->state == RecoveryState::kCurrent &&
+          latest == SlotAssignment{copy.epoch, target}) {
+        candidates.push_back(make_current_candidate(latest));
       }
     }
   }
-}
-
-// Returns the slots of `copy` of which no shard has a later seal from the same source. Epochs do
-// not order such seals, because all attempts of a job have one epoch.
-SlotSet find_unsuperseded_slots(const SlotCopy& copy, std::span<const SlotReport> reports) {
-  SlotSet slots = copy.slots;
-  if (copy.seal_position.job_number == 0) {
-    return slots;
-  }
-  for (const SlotReport& report : reports) {
-    for (const SlotCopy& other : report.copies) {
-      if (other.source_id == copy.source_id && other.seal_position > copy.seal_position) {
-        slots.erase_set(other.slots);
-      }
-    }
-  }
-  return slots;
-}
-
-// A handoff between two shards that have lost nothing ends by itself, so it counts as activated.
-void add_copies(const SlotReport& report, std::span<const SlotReport> reports,
-                std::span<SlotEvidence> evidence) {
-  for (const SlotCopy& copy : report.copies) {
-    const SlotReport* peer = find_report(reports, copy.peer_id);
-    const bool is_migrating = report.state == RecoveryState::kCurrent && peer != nullptr &&
-                              peer->state == RecoveryState::kCurrent;
-    const SlotAssignment handoff{
-        copy.epoch, copy.origin == CopyOrigin::kPrepared ? report.shard_id : copy.peer_id};
-    const SlotReport* source = find_report(reports, copy.source_id);
-    const bool is_source_behind =
-        source != nullptr && source->source_progress.precedes_seal(copy.seal_position);
-    const UnservedCopy candidate{copy.epoch,
-                                 copy.origin,
-                                 report.shard_id,
-                                 copy.number,
-                                 copy.seal_position.job_number != 0,
-                                 is_source_behind ? ShardId{} : copy.source_id};
-    const SlotSet unsuperseded_slots = find_unsuperseded_slots(copy, reports);
-    for (const Slot index : copy.slots.list_slots()) {
-      SlotEvidence& slot = evidence[index.value];
-      if (unsuperseded_slots.contains(index)) {
-        slot.unserved = std::max(slot.unserved, candidate);
-      }
-      if (!is_migrating && copy.origin != CopyOrigin::kPrepared) {
-        slot.released_epoch = std::max(slot.released_epoch, copy.epoch);
-      }
-      if (is_migrating && slot.latest == handoff) {
-        slot.activated = std::max(slot.activated, {handoff.epoch, true, handoff.owner});
-      }
-    }
-  }
-}
-
-std::vector<SlotEvidence> collect_evidence(const ClusterMap& map,
-                                           std::span<const SlotReport> reports) {
-  std::vector<SlotEvidence> evidence(kSlotCount);
-  for (size_t index = 0; index < kSlotCount; ++index) {
-    evidence[index].latest = map.get_assignment(make_slot(index));
-  }
-  for (const SlotReport& report : reports) {
-    add_assignments(report, evidence);
-  }
-  for (const SlotReport& report : reports) {
-    add_copies(report, reports, evidence);
-  }
-  return evidence;
+  return candidates;
 }
 
 // An assignment can name a shard whose record has not reached `map`.
@@ -150,66 +113,60 @@ std::vector<ShardId> list_unreported_shards(const ClusterMap& map,
   return {ids.begin(), ids.end()};
 }
 
-SlotEpoch compute_plan_epoch(std::span<const SlotEvidence> evidence,
-                             std::span<const SlotReport> reports) {
+SlotEpoch compute_plan_epoch(const ClusterMap& map, std::span<const SlotReport> reports) {
+  SlotEpoch max_epoch;
+  const auto add_epochs = [&](const std::vector<AssignedRange>& ranges) {
+    for (const AssignedRange& range : ranges) {
+      max_epoch = std::max(max_epoch, range.assignment.epoch);
+    }
+  };
+  add_epochs(map.get_assigned_ranges());
   uint64_t recovery_count = 0;
   for (const SlotReport& report : reports) {
     recovery_count = std::max(recovery_count, get_epoch_sequence(report.recovery_epoch).value);
+    add_epochs(report.assignments);
+    for (const SlotCopy& copy : report.copies) {
+      add_epochs(copy.version.assignments);
+    }
   }
-  return std::ranges::max(evidence, {}, &SlotEvidence::latest).latest.epoch +
-         (1 + recovery_count) * kEpochStepPerRecovery;
-}
-
-// Returns a decision without slots, or nothing if no shard has to act. A shard that was skipped may
-// serve any slot, so a plan that is not `is_complete` neither activates a copy nor raises an epoch.
-std::optional<SlotDecision> decide_slot(const SlotEvidence& slot, SlotEpoch plan_epoch,
-                                        bool is_complete) {
-  const ActivatedCopy& activated = slot.activated;
-  const SlotAssignment activation{activated.epoch, activated.owner};
-  // A survivor has committed and published a handoff that the lost members had rolled back.
-  if (is_complete && activated.is_current && activation < slot.latest &&
-      slot.latest.epoch <= slot.released_epoch) {
-    return SlotDecision{.assignment = {plan_epoch, activated.owner},
-                        .action = SlotAction::kRaiseEpoch};
-  }
-  if (activated.is_current || !is_complete) {
-    const bool has_loser = slot.recovered_owner_count > (activated.is_current ? 0 : 1);
-    return has_loser ? std::optional(SlotDecision{.assignment = activation}) : std::nullopt;
-  }
-  // A source whose log has reached the seal of a prepared copy may have resumed writes since. Any
-  // other shard that has activated the slot after that seal has at least the epoch of the copy.
-  const bool has_prepared_successor =
-      slot.unserved.origin == CopyOrigin::kPrepared && slot.unserved.has_seal_position &&
-      slot.unserved.sealed_source_id != activated.owner && slot.unserved.epoch > activated.epoch;
-  if (activated.owner && activated.epoch >= slot.released_epoch && !has_prepared_successor) {
-    return SlotDecision{
-        .assignment = {plan_epoch, activated.owner},
-        .action = SlotAction::kRaiseEpoch,
-        .may_be_outdated = activation < slot.latest || activated.epoch < slot.unserved.epoch};
-  }
-  if (slot.unserved.holder) {
-    return SlotDecision{.assignment = {plan_epoch, slot.unserved.holder},
-                        .action = SlotAction::kActivateCopy,
-                        .copy_number = slot.unserved.number,
-                        .may_be_outdated = true};
-  }
-  return SlotDecision{.assignment = {plan_epoch, slot.latest.owner},
-                      .action = SlotAction::kActivateEmpty};
+  return max_epoch + (1 + recovery_count) * kEpochStepPerRecovery;
 }
 
 }  // namespace
 
-bool SourceProgress::precedes_seal(const SealPosition& seal) const {
-  if (seal.job_number == 0) {
-    return false;
+std::optional<SlotDecision> decide_slot(Slot slot, SlotAssignment mapped,
+                                        std::span<const SlotReport> reports, SlotEpoch plan_epoch,
+                                        bool is_complete) {
+  const SlotAssignment latest = find_latest_assignment(slot, mapped, reports);
+  std::vector<Candidate> candidates = list_candidates(slot, latest, reports);
+  std::erase_if(candidates, [&](const Candidate& candidate) {
+    return !is_complete && candidate.action == SlotAction::kActivateCopy;
+  });
+  if (candidates.empty()) {
+    return is_complete ? std::optional(SlotDecision{.assignment = {plan_epoch, latest.owner},
+                                                    .action = SlotAction::kActivateEmpty})
+                       : std::nullopt;
   }
-  // After a later plan the shard has accepted writes, and may have reused job numbers.
-  if (served_epoch != seal.recovery_epoch) {
-    return served_epoch < seal.recovery_epoch;
+  const Candidate winner = std::ranges::max(candidates);
+  const SlotAssignment activation{winner.epoch, winner.holder};
+  if (is_complete && winner.action != SlotAction::kNone) {
+    const bool has_later_migration = std::ranges::any_of(
+        candidates, [&](const Candidate& other) { return other.handoff_epoch > winner.epoch; });
+    return SlotDecision{.assignment = {plan_epoch, winner.holder},
+                        .action = winner.action,
+                        .copy_number = winner.number,
+                        .may_be_outdated = winner.action == SlotAction::kActivateCopy ||
+                                           has_later_migration || activation < latest};
   }
-  // Jobs start in the order of their numbers, so an absent job is either decided or not started.
-  const auto job = std::ranges::find(undecided_jobs, seal.job_number, &SealPosition::job_number);
-  return job == undecided_jobs.end() ? max_decided_job_number < seal.job_number : *job < seal;
+  // A survivor has committed and published a handoff that the lost members had rolled back.
+  if (is_complete && activation < latest) {
+    return SlotDecision{.assignment = {plan_epoch, winner.holder},
+                        .action = SlotAction::kRaiseEpoch};
+  }
+  const bool has_recovered_loser = std::ranges::any_of(candidates, [&](const Candidate& other) {
+    return other.action == SlotAction::kRaiseEpoch && other.holder != winner.holder;
+  });
+  return has_recovered_loser ? std::optional(SlotDecision{.assignment = activation}) : std::nullopt;
 }
 
 bool RecoveryPlan::is_recovered(ShardId id) const {
@@ -240,12 +197,11 @@ RecoveryPlan plan_recovery(const ClusterMap& map, std::span<const SlotReport> re
       plan.recovered_ids.push_back(report.shard_id);
     }
   }
-  const std::vector<SlotEvidence> evidence = collect_evidence(map, reports);
-  const SlotEpoch plan_epoch = compute_plan_epoch(evidence, reports);
+  const SlotEpoch plan_epoch = compute_plan_epoch(map, reports);
   std::map<std::tuple<SlotAssignment, SlotAction, uint64_t, bool>, size_t> decision_indexes;
   for (const Slot slot : SlotSet{{kAllSlots}}.list_slots()) {
     std::optional<SlotDecision> decision =
-        decide_slot(evidence[slot.value], plan_epoch, plan.skipped_ids.empty());
+        decide_slot(slot, map.get_assignment(slot), reports, plan_epoch, plan.skipped_ids.empty());
     if (!decision) {
       continue;
     }
@@ -274,7 +230,7 @@ std::string compute_report_digest(const SlotReport& report, const RecoveryPlan& 
   const bool is_recovered = report.state != RecoveryState::kCurrent;
   SlotReport relevant{report.shard_id, report.recovery_epoch, report.state};
   if (is_recovered) {
-    relevant.source_progress = report.source_progress;
+    relevant.position = report.position;
   }
   for (const auto& [range, assignment] : report.assignments) {
     const SlotSet slots =

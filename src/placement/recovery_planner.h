@@ -9,12 +9,13 @@
 // elsewhere. Only then does any shard commit the plan and serve its slots. So an interrupted or
 // concurrent plan never leaves a slot with two owners, and no round deletes a key.
 
+#include <optional>
 #include <span>
 #include <string>
 #include <vector>
 
 #include "placement/copy_origin.h"
-#include "placement/seal_position.h"
+#include "placement/copy_version.h"
 #include "topology/cluster_map.h"
 #include "topology/recovery_state.h"
 #include "util/recovery_epoch.h"
@@ -25,25 +26,12 @@ namespace slotkv {
 struct SlotCopy {
   uint64_t number = 0;  // Unique in its shard.
   SlotSet slots;
-  SlotEpoch epoch;
+  SlotEpoch epoch;  // Of its migration's handoff. Zero for kActivated.
   CopyOrigin origin = CopyOrigin::kPrepared;
   ShardId peer_id;  // The other shard of its migration, or zero once that has ended.
-  // Not for kActivated.
-  ShardId source_id;
-  SealPosition seal_position;
+  CopyVersion version;
 
   bool is_valid() const { return origin <= CopyOrigin::kActivated; }
-};
-
-// How far a shard's log has advanced in its outgoing migrations.
-struct SourceProgress {
-  RecoveryEpoch served_epoch;  // The latest one in which the shard has committed any plan.
-  uint64_t max_decided_job_number = 0;
-  std::vector<SealPosition> undecided_jobs;  // With their current attempt and freeze count.
-
-  // Whether the log ends before the freeze at `seal`, so that the sealed copy has every write to
-  // its slots that the log has committed.
-  bool precedes_seal(const SealPosition& seal) const;
 };
 
 struct SlotReport {
@@ -53,7 +41,8 @@ struct SlotReport {
   // From the shard's log. The shard has activated the slots whose assignment names it.
   std::vector<AssignedRange> assignments;
   std::vector<SlotCopy> copies;
-  SourceProgress source_progress;
+  OwnerPosition position;  // Of the activated slots.
+  SlotSet outgoing_slots;  // Of undecided migrations.
 
   bool is_valid() const { return state <= RecoveryState::kAwaitsSkippedShards; }
 };
@@ -91,9 +80,15 @@ struct RecoveryPlan {
   SlotSet get_reassigned_slots() const;
 };
 
-// Selects for each slot the activated copy with the highest epoch. If there is none, or another
-// shard has retained or prepared a successor of a recovered shard's copy, selects the newest
-// prepared or retained one. A slot without a copy is served empty only if `accepts_data_loss`.
+// Selects the copy of `slot` with the greatest version. Returns a decision without slots, or
+// nothing if no shard has to act. `mapped` is the cluster map's assignment. A skipped shard may
+// serve any slot, so a plan that is not `is_complete` neither activates a copy nor raises an epoch.
+std::optional<SlotDecision> decide_slot(Slot slot, SlotAssignment mapped,
+                                        std::span<const SlotReport> reports, SlotEpoch plan_epoch,
+                                        bool is_complete);
+
+// Runs decide_slot for every slot. A slot without a copy is served empty only if
+// `accepts_data_loss`.
 RecoveryPlan plan_recovery(const ClusterMap& map, std::span<const SlotReport> reports,
                            bool accepts_data_loss);
 

@@ -6,7 +6,7 @@
 #include <string>
 
 #include "placement/copy_origin.h"
-#include "placement/seal_position.h"
+#include "placement/copy_version.h"
 #include "placement/slot_group.h"
 #include "storage/keyspace.h"
 #include "topology/message_dependency.h"
@@ -118,12 +118,8 @@ struct OutgoingMigration {
   SlotRecords slot_records;        // Their only copy, from the handoff until the target activates.
   bool has_retained_keys = false;  // Handed off, with the keys in get_retained_id(number).
   SlotSet reserved_slots;          // Those of `slots` that only an import may start to serve.
-  uint64_t freeze_count = 0;
+  CopyVersion retained_version;    // Valid if has_retained_keys.
 
-  // Returns the position of the latest freeze of a job that has been handed off.
-  SealPosition get_seal_position() const {
-    return {get_recovery_epoch(attempt), number.value, attempt, freeze_count};
-  }
   bool can_roll_back() const { return state < SourceState::kDecided; }
   bool is_decided() const { return state == SourceState::kDecided; }
   bool is_frozen() const { return state >= SourceState::kFrozen && !is_decided(); }
@@ -159,7 +155,7 @@ struct IncomingMigration {
   uint64_t digest = 0;          // Of those chunks.
   SlotSet reserved_slots;       // On the source.
   // From the seal, and valid only in kPrepared.
-  SealPosition seal_position;
+  CopyVersion version;
   SlotRecords slot_records;
 
   bool has_reservation() const { return state >= TargetState::kReceiving; }
@@ -172,13 +168,11 @@ struct RetainedCopy {
   JobNumber number;
   MigrationId id;  // Zero unless the copy comes from a migration.
   SlotSet slots;
-  SlotEpoch epoch;
+  SlotEpoch epoch;  // Of the migration's handoff. Zero for kActivated.
   CopyOrigin origin = CopyOrigin::kHandedOff;
   SlotRecords slot_records;
   SlotSet reserved_slots;  // A plan that selects this copy makes them reserved again.
-  // Not for kActivated.
-  ShardId source_id;
-  SealPosition seal_position;
+  CopyVersion version;
 
   bool is_valid() const { return origin <= CopyOrigin::kActivated; }
 };

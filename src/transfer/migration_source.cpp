@@ -1,9 +1,9 @@
 #include "transfer/migration_source.h"
 
-#include "transfer/control_records.h"
 #include "transfer/discoverable_shards.h"
 #include "transfer/group_records.h"
 #include "transfer/import_fingerprints.h"
+#include "transfer/owner_position.h"
 #include "transfer/slot_imports.h"
 #include "transfer/slot_records.h"
 #include "util/features.h"
@@ -14,10 +14,6 @@ namespace slotkv {
 namespace {
 
 constexpr uint64_t kMaxAttemptCount = 16;
-// The value is the highest epoch of an outgoing migration that the shard has aborted. Its target
-// may still hold a prepared copy, so later jobs take higher epochs, by which a slot plan orders
-// copies.
-constexpr std::string_view kMaxAbortedEpochRecord = "transfer/max-aborted-epoch";
 
 std::string describe_timeout(const TransferContext& context, const OutgoingMigration& job) {
   if (!is_shard_discoverable(context.keyspace, job.peer_shard_id)) {
@@ -66,12 +62,13 @@ Status MigrationSource::check_not_reserved(const SlotSet& slots) const {
 }
 
 void MigrationSource::start_job(SlotSet slots, ShardId target, MigrationId request_id) {
-  SlotEpoch highest_epoch{read_number_record(context_.keyspace, kMaxAbortedEpochRecord)};
+  SlotEpoch highest_epoch;
   for (const Slot slot : slots.list_slots()) {
     const SlotStatus& status = context_.keyspace.get_slot_status(slot);
     SLOTKV_CHECK(status.state != SlotState::kAbsent);
     highest_epoch = std::max(highest_epoch, status.epoch);
   }
+  record_owner_position(context_);
   SlotSet reserved_slots = context_.find_reserved_slots(slots);
   start_attempt(context_.jobs.outgoing.store_record({.number = context_.jobs.allocate_number(),
                                                      .id = {context_.random() | 1},
@@ -121,6 +118,8 @@ void MigrationSource::decide_job(const OutgoingMigration& job, MigrationOutcome 
   // Only a handoff that version 0.3.0 has approved can reach a shard without this feature.
   const bool retains_keys = outcome == MigrationOutcome::kSuccess &&
                             kRetainedSlotsFeature.is_enabled(context_.environment.format_version);
+  CopyVersion version =
+      retains_keys ? read_copy_version(context_.keyspace, job.slots) : CopyVersion{};
   if (outcome == MigrationOutcome::kSuccess) {
     SLOTKV_CHECK(job.is_frozen());
     for (const Slot slot : job.slots.list_slots()) {
@@ -144,13 +143,8 @@ void MigrationSource::decide_job(const OutgoingMigration& job, MigrationOutcome 
     record.decision = {outcome, std::move(reason), record.update_time};
     record.slot_records = std::move(slot_records);
     record.has_retained_keys = retains_keys;
+    record.retained_version = std::move(version);
   });
-  if (kRetainedSlotsFeature.is_enabled(context_.environment.format_version)) {
-    raise_number_record(context_.keyspace, kMaxDecidedJobRecord, job.number.value);
-    if (outcome != MigrationOutcome::kSuccess) {
-      raise_number_record(context_.keyspace, kMaxAbortedEpochRecord, job.epoch.value);
-    }
-  }
   replace_session(job);
 }
 
@@ -159,14 +153,6 @@ void MigrationSource::abandon_job(const OutgoingMigration& job, const std::strin
     decide_job(job, MigrationOutcome::kFailed, reason);
   }
   end_job(job);
-}
-
-void MigrationSource::restart_inherited_copies() {
-  context_.jobs.outgoing.visit_records([this](const OutgoingMigration& job) {
-    if (job.state == SourceState::kCopying) {
-      get_session(job);
-    }
-  });
 }
 
 MigrationSource::Session& MigrationSource::get_session(const OutgoingMigration& job) {
@@ -294,9 +280,9 @@ void MigrationSource::end_job(const OutgoingMigration& job, bool is_activation_c
   if (job.has_retained_keys && is_activation_confirmed) {
     context_.keyspace.drop_staging(get_retained_id(job.number));
   } else if (job.has_retained_keys) {
-    context_.jobs.retained_copies.store_record(
-        {job.number, job.id, job.slots, job.epoch, CopyOrigin::kHandedOff, job.slot_records,
-         job.reserved_slots, context_.environment.shard_id, job.get_seal_position()});
+    context_.jobs.retained_copies.store_record({job.number, job.id, job.slots, job.epoch,
+                                                CopyOrigin::kHandedOff, job.slot_records,
+                                                job.reserved_slots, job.retained_version});
     log_warning("retaining the keys of slots {}: their target has confirmed no activation",
                 format_slot_set(job.slots));
   }

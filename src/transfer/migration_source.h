@@ -40,9 +40,6 @@ class MigrationSource {
 
   // Forgets all volatile state, when the node's role or term changes.
   void reset_sessions() { sessions_.clear(); }
-  // Starts a new attempt of each copy that an earlier primary has left. That primary may have sent
-  // a seal whose freeze never committed, so no write may be logged under its attempt.
-  void restart_inherited_copies();
   // Sends a bounded amount of data and freezes the slots whose copy is complete. The open batch
   // must be empty.
   void send_chunks();

@@ -3,6 +3,7 @@
 #include "storage/table/entry.h"
 #include "transfer/import_fingerprints.h"
 #include "transfer/migration_source.h"
+#include "transfer/owner_position.h"
 #include "transfer/slot_records.h"
 
 namespace slotkv {
@@ -59,13 +60,11 @@ size_t count_unpaced_bytes(const SlotCopier& copier) {
 }
 
 // Describes the freeze that follows in this batch. If the fingerprints exceed the limit of a
-// record, the seal has no position, and the handoff fails.
+// record, the seal has no slot records, and the handoff fails.
 ChunkSeal make_seal(const TransferContext& context, const OutgoingMigration& job,
                     uint64_t key_count) {
-  ChunkSeal seal{.key_count = key_count};
+  ChunkSeal seal{.key_count = key_count, .version = make_seal_version(context, job.slots)};
   if (check_fingerprints_fit_handoff(context.keyspace)) {
-    seal.position = {get_recovery_epoch(context.environment.primary_term), job.number.value,
-                     job.attempt, job.freeze_count + 1};
     seal.slot_records = read_slot_records(context.keyspace, job.slots);
   }
   return seal;
@@ -243,11 +242,8 @@ void MigrationSource::send_data(const OutgoingMigration& job, const Session& ses
 
 void MigrationSource::freeze_slots(const OutgoingMigration& job) {
   change_slot_states(job.slots, SlotState::kStable, SlotState::kMigrating);
-  context_.jobs.outgoing.modify_record(job, [&](OutgoingMigration& record) {
-    record.state = SourceState::kFrozen;
-    record.update_time = context_.environment.shard_time;
-    ++record.freeze_count;
-  });
+  set_state(job, SourceState::kFrozen);
+  record_owner_position(context_);
   Session& session = get_session(job);
   const int factor = 1 << std::min(session.freeze_timeout_count, kMaxFreezeTimeoutDoublings);
   session.freeze_deadline = context_.environment.now + factor * context_.config.freeze_timeout;

@@ -397,7 +397,7 @@ Result<MigrationTarget::ChunkOutcome> MigrationTarget::stage_chunk(const Incomin
     ++record.chunk_count;
     record.digest = digest;
     record.state = chunk.seal ? TargetState::kPrepared : TargetState::kReceiving;
-    record.seal_position = chunk.seal ? chunk.seal->position : SealPosition{};
+    record.version = chunk.seal ? chunk.seal->version : CopyVersion{};
     record.slot_records = chunk.seal ? chunk.seal->slot_records : SlotRecords{};
   });
   context_.pacer.charge_bytes(get_session(job).stream, chunk.effects.size());
@@ -540,9 +540,9 @@ void MigrationTarget::abandon_job(const IncomingMigration& job, const std::strin
     for (const Slot slot : job.slots.list_slots()) {
       context_.keyspace.retain_slot(slot, get_staging_id(job.number), get_retained_id(job.number));
     }
-    context_.jobs.retained_copies.store_record(
-        {job.number, job.id, job.slots, job.epoch, CopyOrigin::kPrepared, job.slot_records,
-         job.reserved_slots, job.peer_shard_id, job.seal_position});
+    context_.jobs.retained_copies.store_record({job.number, job.id, job.slots, job.epoch,
+                                                CopyOrigin::kPrepared, job.slot_records,
+                                                job.reserved_slots, job.version});
   }
   end_job(job, {MigrationOutcome::kFailed, reason, context_.environment.shard_time});
 }

@@ -1,6 +1,6 @@
 #include "transfer/slot_recovery.h"
 
-#include "transfer/control_records.h"
+#include "transfer/owner_position.h"
 #include "transfer/slot_records.h"
 #include "util/features.h"
 #include "util/log.h"
@@ -53,29 +53,25 @@ SlotReport SlotRecovery::make_report() const {
       append_assignment(report.assignments, slot, {status.epoch, status.owner});
     }
   }
-  SourceProgress& progress = report.source_progress;
-  progress.served_epoch = {std::max(read_number_record(context_.keyspace, kCompleteEpochRecord),
-                                    read_number_record(context_.keyspace, kPartialEpochRecord))};
-  progress.max_decided_job_number = read_number_record(context_.keyspace, kMaxDecidedJobRecord);
+  report.position = read_owner_position(context_.keyspace);
   for (const OutgoingMigration& job : context_.jobs.outgoing.get_records()) {
     if (!job.is_decided()) {
-      progress.undecided_jobs.push_back(
-          {progress.served_epoch, job.number.value, job.attempt, job.freeze_count});
+      report.outgoing_slots.insert_set(job.slots);
     }
     if (job.has_retained_keys) {
       report.copies.push_back({job.number.value, job.slots, job.epoch, CopyOrigin::kHandedOff,
-                               job.peer_shard_id, report.shard_id, job.get_seal_position()});
+                               job.peer_shard_id, job.retained_version});
     }
   }
   for (const IncomingMigration& job : context_.jobs.incoming.get_records()) {
     if (job.state == TargetState::kPrepared) {
       report.copies.push_back({job.number.value, job.slots, job.epoch, CopyOrigin::kPrepared,
-                               job.peer_shard_id, job.peer_shard_id, job.seal_position});
+                               job.peer_shard_id, job.version});
     }
   }
   for (const RetainedCopy& copy : context_.jobs.retained_copies.get_records()) {
-    report.copies.push_back({copy.number.value, copy.slots, copy.epoch, copy.origin, ShardId{},
-                             copy.source_id, copy.seal_position});
+    report.copies.push_back(
+        {copy.number.value, copy.slots, copy.epoch, copy.origin, ShardId{}, copy.version});
   }
   return report;
 }
@@ -125,31 +121,33 @@ Status SlotRecovery::prepare_plan(const RecoveryPlan& plan, std::string_view exp
 // Another shard has activated a later copy, so a shard that cannot retain the keys may delete them.
 void SlotRecovery::release_slots(const SlotDecision& decision) {
   Keyspace& keyspace = context_.keyspace;
-  std::map<SlotEpoch, SlotSet> slots_by_epoch;
+  SlotSet slots;
   for (const Slot slot : decision.slots.list_slots()) {
-    if (const SlotStatus& status = keyspace.get_slot_status(slot);
-        status.state != SlotState::kAbsent) {
-      slots_by_epoch[status.epoch].insert_slot(slot);
+    if (keyspace.get_slot_state(slot) != SlotState::kAbsent) {
+      slots.insert_slot(slot);
     }
   }
+  if (slots.is_empty()) {
+    return;
+  }
+  log_warning("giving up slots {}, of which shard {} has a later copy", format_slot_set(slots),
+              format_identifier(decision.assignment.owner));
   const bool retains_keys = kRetainedSlotsFeature.is_enabled(context_.environment.format_version);
-  for (const auto& [epoch, slots] : slots_by_epoch) {
-    log_warning("giving up slots {}, of which shard {} has a later copy", format_slot_set(slots),
-                format_identifier(decision.assignment.owner));
-    const JobNumber number = context_.jobs.allocate_number();
-    const SlotSet reserved_slots = context_.find_reserved_slots(slots);
-    for (const Slot slot : slots.list_slots()) {
-      if (retains_keys) {
-        keyspace.retain_slot(slot, {}, get_retained_id(number));
-      }
-      keyspace.set_slot_status(
-          slot, {SlotState::kAbsent, decision.assignment.epoch, decision.assignment.owner});
-    }
-    SlotRecords records = extract_slot_records(context_, slots);
+  RetainedCopy copy{.number = context_.jobs.allocate_number(),
+                    .slots = slots,
+                    .origin = CopyOrigin::kActivated,
+                    .reserved_slots = context_.find_reserved_slots(slots),
+                    .version = read_copy_version(keyspace, slots)};
+  for (const Slot slot : slots.list_slots()) {
     if (retains_keys) {
-      context_.jobs.retained_copies.store_record(
-          {number, {}, slots, epoch, CopyOrigin::kActivated, std::move(records), reserved_slots});
+      keyspace.retain_slot(slot, {}, get_retained_id(copy.number));
     }
+    keyspace.set_slot_status(
+        slot, {SlotState::kAbsent, decision.assignment.epoch, decision.assignment.owner});
+  }
+  copy.slot_records = extract_slot_records(context_, slots);
+  if (retains_keys) {
+    context_.jobs.retained_copies.store_record(std::move(copy));
   }
 }
 
@@ -188,6 +186,10 @@ Status SlotRecovery::commit_plan(const RecoveryPlan& plan) {
     log_info("committed a recovery plan: skipped_shard_count={}", plan.skipped_ids.size());
     keyspace.set_record(plan.skipped_ids.empty() ? kCompleteEpochRecord : kPartialEpochRecord,
                         std::to_string(get_recovery_epoch().value));
+    // After a plan with skipped shards, the shard serves writes under its former slot epochs.
+    if (kRetainedSlotsFeature.is_enabled(context_.environment.format_version)) {
+      record_owner_position(context_);
+    }
   }
   return {};
 }

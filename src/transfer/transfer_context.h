@@ -55,6 +55,7 @@ struct TransferContext {
   TransferPacer pacer{config};
   TransferStream import_stream{StreamKind::kImport};
   MonotonicTime next_wakeup = MonotonicTime::max();
+  uint64_t recorded_term = 0;  // See record_owner_term.
   bool needs_fingerprint_compaction = false;
 };
 

@@ -4,6 +4,7 @@
 #include "transfer/import_jobs.h"
 #include "transfer/import_supervisor.h"
 #include "transfer/migration_control.h"
+#include "transfer/owner_position.h"
 #include "transfer/slot_recovery.h"
 #include "transfer/stalled_migrations.h"
 
@@ -104,11 +105,7 @@ void TransferManager::begin_batch(const TransferEnvironment& environment) {
 
 void TransferManager::finish_client_batch() {
   components_->import_sessions.record_progress();
-  const TransferContext& context = components_->context;
-  if (!context.jobs.outgoing.is_empty() && context.environment.primary_term != 0 &&
-      !context.environment.needs_recovery_plan && !context.keyspace.get_open_effects().empty()) {
-    components_->source.restart_inherited_copies();
-  }
+  record_owner_term(components_->context);
 }
 
 void TransferManager::run_jobs() {
@@ -120,6 +117,7 @@ void TransferManager::run_jobs() {
   }
   if (has_work(context)) {
     advance_jobs();
+    record_owner_term(context);
   }
   context.request_wakeup(context.messenger.send_due_probes());
 }

@@ -38,7 +38,7 @@ struct ChunkSeal {
   uint64_t key_count = 0;
   uint64_t digest = 0;
   // A slot plan needs these to serve the prepared copy. A handoff sends `slot_records` again.
-  SealPosition position;
+  CopyVersion version;
   SlotRecords slot_records;
 };
 

@@ -287,20 +287,7 @@ def test_handed_off_copy_wins_over_a_cancelled_migration_of_more_slots(start_clu
     assert_healthy(cluster)
 
 
-@pytest.mark.parametrize(
-    "decision",
-    [
-        "handoff",
-        pytest.param(
-            "cancellation",
-            marks=pytest.mark.xfail(
-                strict=True,
-                raises=AssertionError,
-                reason="a logged abort counts as later than every seal of its job",
-            ),
-        ),
-    ],
-)
+@pytest.mark.parametrize("decision", ["handoff", "cancellation"])
 def test_later_attempt_wins_over_an_uncommitted_decision(start_cluster, decision):
     cluster = start_cluster(2, fault_injection=True, host_count=0)
     source, target = cluster.shards

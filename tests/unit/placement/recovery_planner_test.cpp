@@ -36,8 +36,9 @@ class RecoveryPlannerTest : public testing::Test {
   SlotReport source{.shard_id = kSource, .assignments = {{kFirstSlot, {{2}, kTarget}}}};
   SlotReport target{.shard_id = kTarget};
   SlotReport third{.shard_id = {3}, .assignments = {{kOtherSlots, {{1}, ShardId{3}}}}};
-  const SlotCopy retained_copy{7, {{kFirstSlot}}, {2}, CopyOrigin::kHandedOff, kTarget};
-  const SlotCopy prepared_copy{8, {{kFirstSlot}}, {2}, CopyOrigin::kPrepared, kSource};
+  const CopyVersion version{{{kFirstSlot, {{1}, kSource}}}, {.term = 3, .index = 50}};
+  const SlotCopy retained_copy{7, {{kFirstSlot}}, {2}, CopyOrigin::kHandedOff, kTarget, version};
+  const SlotCopy prepared_copy{8, {{kFirstSlot}}, {2}, CopyOrigin::kPrepared, kSource, version};
 };
 
 TEST_F(RecoveryPlannerTest, LeavesAHandoffBetweenCurrentShardsAlone) {
@@ -57,77 +58,58 @@ TEST_F(RecoveryPlannerTest, PrefersTheActivatedCopyWithTheHighestEpoch) {
   expect_decision(kTarget, SlotAction::kRaiseEpoch);
 }
 
-TEST_F(RecoveryPlannerTest, PrefersAnActivatedCopyToAPreparedOneWithoutASealPosition) {
+TEST_F(RecoveryPlannerTest, PrefersAnActivatedCopyToAPreparedOneWithoutAVersion) {
   source.state = RecoveryState::kAwaitsPlan;
   source.assignments = {{kFirstSlot, {{1}, kSource}}};
   target.copies = {prepared_copy};
+  target.copies.front().version = {};
 
   expect_decision(kSource, SlotAction::kRaiseEpoch);
 }
 
-// The target has prepared the second freeze of the third attempt of the recovered source's job 5.
+// The target has prepared the recovered source's seal at index 50 of term 3.
 class SealedCopyTest : public RecoveryPlannerTest {
  protected:
   SealedCopyTest() {
     source.state = RecoveryState::kAwaitsPlan;
     source.assignments = {{kFirstSlot, {{1}, kSource}}};
-    source.source_progress = {.served_epoch = {1}, .max_decided_job_number = 4};
     target.copies = {prepared_copy};
-    target.copies.front().source_id = kSource;
-    target.copies.front().seal_position = {{1}, 5, 3, 2};
   }
 };
 
-TEST_F(SealedCopyTest, WinsOverALogThatEndsBeforeTheJob) {
-  expect_decision(kTarget, SlotAction::kActivateCopy);
-
-  source.source_progress = {.served_epoch = {0}, .max_decided_job_number = 9};
-  expect_decision(kTarget, SlotAction::kActivateCopy);
-}
-
 TEST_F(SealedCopyTest, WinsOverALogThatEndsBeforeTheFreeze) {
-  source.source_progress.max_decided_job_number = 6;
-  for (const SealPosition job : {SealPosition{{1}, 5, 3, 1}, SealPosition{{1}, 5, 2, 2}}) {
-    source.source_progress.undecided_jobs = {job};
+  for (const OwnerPosition position : {OwnerPosition{}, {3, 49}, {2, 90}}) {
+    source.position = position;
     expect_decision(kTarget, SlotAction::kActivateCopy);
   }
 }
 
-TEST_F(SealedCopyTest, LosesToALogThatHasTheFreezeOrALaterAttempt) {
-  for (const SealPosition job : {SealPosition{{1}, 5, 3, 2}, SealPosition{{1}, 5, 4, 1}}) {
-    source.source_progress.undecided_jobs = {job};
+TEST_F(SealedCopyTest, LosesToALogThatHasTheFreezeOrALaterTerm) {
+  for (const OwnerPosition position : {OwnerPosition{3, 50}, {3, 51}, {4, 10}}) {
+    source.position = position;
     expect_decision(kSource, SlotAction::kRaiseEpoch);
   }
-}
-
-TEST_F(SealedCopyTest, LosesToALogThatHasRolledTheJobBack) {
-  source.source_progress.max_decided_job_number = 5;
-
-  expect_decision(kSource, SlotAction::kRaiseEpoch);
-}
-
-TEST_F(SealedCopyTest, LosesToASourceThatHasServedAfterAnEarlierRecovery) {
-  source.source_progress.served_epoch = {2};
-
-  expect_decision(kSource, SlotAction::kRaiseEpoch);
 }
 
 TEST_F(SealedCopyTest, LosesToALaterSealWithALowerEpoch) {
   third.copies = target.copies;
   third.copies.front().epoch = {3};
-  third.copies.front().seal_position.job_number = 4;
+  third.copies.front().version.position.index = 40;
   expect_decision(kTarget, SlotAction::kActivateCopy);
 
   // An interrupted plan has made the source release the slot.
   source.assignments = {{kFirstSlot, {{100}, kTarget}}};
-  source.copies = {{9, {{kFirstSlot}}, {1}, CopyOrigin::kActivated}};
+  source.copies = {{9, {{kFirstSlot}}, {}, CopyOrigin::kActivated, {}, {version.assignments}}};
   expect_decision(kTarget, SlotAction::kActivateCopy);
 }
 
 TEST_F(RecoveryPlannerTest, PrefersALaterRetainedCopyToTheActivatedOneOfARecoveredShard) {
   target.state = RecoveryState::kAwaitsPlan;
   target.assignments = {{kFirstSlot, {{1}, kTarget}}};
+  source.assignments = {{kFirstSlot, {{3}, kTarget}}};
   source.copies = {retained_copy};
+  source.copies.front().epoch = {3};
+  source.copies.front().version.assignments = {{kFirstSlot, {{2}, kSource}}};
 
   expect_decision(kSource, SlotAction::kActivateCopy);
 }
@@ -140,13 +122,22 @@ TEST_F(RecoveryPlannerTest, RaisesTheEpochOfACurrentOwnerAboveAHandoffThatWasRol
   expect_decision(third.shard_id, SlotAction::kRaiseEpoch);
 }
 
+TEST_F(RecoveryPlannerTest, IgnoresAHandoffThatFollowsTheReports) {
+  source.assignments = {{kFirstSlot, {{1}, kSource}}};
+  source.outgoing_slots = {{kFirstSlot}};
+  EXPECT_TRUE(make_plan().is_empty());
+
+  source.outgoing_slots = {};
+  expect_decision(kSource, SlotAction::kRaiseEpoch);
+}
+
 TEST_F(RecoveryPlannerTest, PrefersTheNewestUnservedCopyAndThenTheRetainedOne) {
   target.state = RecoveryState::kAwaitsPlan;
   source.copies = {retained_copy};
   target.copies = {prepared_copy};
   expect_decision(kSource, SlotAction::kActivateCopy);
 
-  source.copies.front().epoch = {1};
+  source.copies.front().version.position.index = 40;
   expect_decision(kTarget, SlotAction::kActivateCopy);
 }
 

@@ -1,3 +1,4 @@
+#include <gtest/gtest-spi.h>
 
 #include "unit/replication/shard_fixture.h"
 
@@ -443,6 +444,13 @@ TEST_F(CatchUpTest, WritesThatOutranAVoterResumeOnceItHasCaughtUp) {
   EXPECT_TRUE(commit_write_without_replica(30s));
 }
 
+// Expected to fail: see docs/known-issues.md.
+TEST_F(CatchUpTest, WritesThatOutranAVoterResumeWithinTwoSeconds) {
+  other_replica.set_disk_latency(100ms);
+  offer_writes(5s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(commit_write_without_replica(2s)), "commit_write");
+}
+
 TEST_F(CatchUpTest, PrimaryStaysWhileItsReplicasReceiveALargeEntry) {
   shard.cut_link(primary, replica);
   shard.cut_link(primary, other_replica);
@@ -454,6 +462,20 @@ TEST_F(CatchUpTest, PrimaryStaysWhileItsReplicasReceiveALargeEntry) {
   }
   EXPECT_TRUE(primary.has_role(ServingRole::kPrimary));
   EXPECT_EQ(primary.get_log().get_term(), term);
+}
+
+// Expected to fail: see docs/known-issues.md.
+TEST_F(CatchUpTest, LargeEntryOnSlowLinksStopsWritesForAtMostTwoSeconds) {
+  shard.cut_link(primary, replica);
+  shard.cut_link(primary, other_replica);
+  const LogIndex index = primary.propose_write().index;
+  for (Duration elapsed{}; elapsed < 2s; elapsed += 20ms, shard.run_for(20ms)) {
+    replica.deliver_partial_message(primary);
+    other_replica.deliver_partial_message(primary);
+  }
+  // The first entry of a successor would have this index.
+  const LogIndex commit_index = replica.get_log().get_commit_index();
+  EXPECT_NONFATAL_FAILURE(EXPECT_GE(commit_index, index), "commit_index");
 }
 
 TEST_F(CatchUpTest, SlowVoterDelaysNoWrite) {

@@ -45,6 +45,10 @@ class SourceRecoveryTest : public testing::Test {
     return move && move->phase == MovePhase::kPrepared;
   }
 
+  OwnerPosition read_source_position() {
+    return source.get_transfers().get_recovery().make_report().position;
+  }
+
   // Moves the messages of type Body to `delayed_packets`.
   template <typename Body>
   void delay_packets() {
@@ -139,44 +143,37 @@ TEST_F(SourceRecoveryTest, NewAttemptDropsNoCopyThatAwaitsItsActivation) {
   EXPECT_EQ(count_target_keys("free"), kKeyCount);
 }
 
-TEST_F(SourceRecoveryTest, ProgressPrecedesASealOnlyUntilItsFreeze) {
-  const auto get_progress = [this] {
-    return source.get_transfers().get_recovery().make_report().source_progress;
-  };
-  const SourceProgress initial_progress = get_progress();
+TEST_F(SourceRecoveryTest, PositionPrecedesASealOnlyUntilItsFreeze) {
+  const OwnerPosition initial_position = read_source_position();
   cluster.packet_filter = [](const Packet& packet) {
     const TransferMessage message = packet.decode_message();
     const auto* progress = std::get_if<MigrationProgress>(&message.body);
     return progress == nullptr || progress->state != TargetState::kPrepared;
   };
   ASSERT_TRUE(cluster.run_until([&] { return is_target_prepared(); }));
-  const SealPosition seal =
-      target.get_transfers().get_recovery().make_report().copies.at(0).seal_position;
+  const OwnerPosition seal =
+      target.get_transfers().get_recovery().make_report().copies.at(0).version.position;
 
-  EXPECT_TRUE(initial_progress.precedes_seal(seal));
-  EXPECT_FALSE(get_progress().precedes_seal(seal));
+  EXPECT_LT(initial_position, seal);
+  EXPECT_EQ(read_source_position(), seal);
 
   // The freeze times out, and then the job fails and is erased.
   cluster.packet_filter = [](const Packet&) { return false; };
   ASSERT_TRUE(cluster.run_until([&] { return source.get_slot_state(0) == SlotState::kStable; }));
-  EXPECT_FALSE(get_progress().precedes_seal(seal));
+  EXPECT_GE(read_source_position(), seal);
   cluster.run_for(21s);
   ASSERT_FALSE(source.get_transfers().has_unfinished_jobs());
-  EXPECT_FALSE(get_progress().precedes_seal(seal));
+  EXPECT_GE(read_source_position(), seal);
 }
 
-TEST_F(SourceRecoveryTest, WriteOfANewPrimaryCommitsWithANewAttempt) {
-  const auto get_attempt = [this] {
-    const SlotReport report = source.get_transfers().get_recovery().make_report();
-    return report.source_progress.undecided_jobs.at(0).attempt;
-  };
-  const uint64_t previous_attempt = get_attempt();
+TEST_F(SourceRecoveryTest, WriteOfANewPrimaryCommitsWithItsTerm) {
+  const uint64_t previous_term = read_source_position().term;
   source.fail_over();
 
   source.set_string(make_key(0, "0"), "sold");
   source.get_transfers().finish_client_batch();
 
-  EXPECT_GT(get_attempt(), previous_attempt);
+  EXPECT_GT(read_source_position().term, previous_term);
 }
 
 TEST(SlotRecoveryTest, RaisesNoEpochOfASlotThatMigratesBetweenTheRounds) {
