@@ -24,6 +24,20 @@ class SeededBug:
 
 SEEDED_BUGS = (
     SeededBug(
+        "keep-cache-of-moved-slot",
+        "src/pubsub/tracking_table.cpp",
+        "can_hold_keys(effect.status.state)",
+        "true",
+        "tracking",
+    ),
+    SeededBug(
+        "keep-cache-of-closed-channel",
+        "src/proxy/tracking_relay.cpp",
+        "[client_id, registration] : std::exchange(clients, {})",
+        "[client_id, registration] : (clients = {})",
+        "tracking,kill-process",
+    ),
+    SeededBug(
         "acknowledge-without-replica",
         "src/replication/leader.cpp",
         "std::min(durable_index, quorum_index)",

@@ -28,6 +28,7 @@ from benchmarks.survey import (
     request_cases,
     size_cases,
     stream_cases,
+    tracking_cases,
 )
 from benchmarks.survey.report import Results, format_results, format_summary
 from benchmarks.survey.shard import KEY, Sample, Shard
@@ -51,6 +52,7 @@ GROUPS = {
     "streams": stream_cases.survey_streams,
     "pubsub": pubsub_cases.survey_pubsub,
     "blocking": blocking_cases.survey_blocking,
+    "tracking": tracking_cases.survey_tracking,
     "expiry": size_cases.survey_expiry,
 }
 PORTS_PER_SHARD = 30

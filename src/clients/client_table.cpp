@@ -307,6 +307,13 @@ ClientConnection* ClientTable::find_connection(ClientId id) {
   return position != connections_.end() ? position->second.get() : nullptr;
 }
 
+const Session* ClientTable::find_session(ClientId id) {
+  const ClientConnection* connection = find_connection(id);
+  return connection != nullptr && !connection->is_closed && !connection->session.is_closing
+             ? &connection->session
+             : nullptr;
+}
+
 void ClientTable::update_connections(std::vector<ClientId>& closed_sources) {
   while (!updated_.empty()) {
     ClientConnection& connection = updated_.front();
@@ -352,6 +359,8 @@ void ClientTable::update_connection(ClientConnection& connection,
     --(connection.session.is_proxied ? circuit_count_ : open_count_);
     unauthenticated_.update_connection(connection, now_);
     connection.session.subscriber.reset();
+    connection.session.tracking.reset();
+    connection.session.tracking_channel.reset();
     io_.close_client(id);
     if (connection.is_import_source) {
       closed_sources.push_back(id);

@@ -8,6 +8,7 @@
 #include "clients/import_flow_controller.h"
 #include "commands/command_table.h"
 #include "commands/server_context.h"
+#include "pubsub/tracking_table.h"
 #include "util/client_io.h"
 
 namespace slotkv {
@@ -31,7 +32,10 @@ class ClientTable final : private ConnectionControl {
 
   ClientConnection& get_connection(ClientId id);
   ClientConnection* find_connection(ClientId id);
+  // See ClientDirectory.
+  const Session* find_session(ClientId id);
   SubscriptionTable& get_subscriptions() { return subscriptions_; }
+  TrackingTable& get_tracking_table() { return tracking_table_; }
 
   // Events of the sockets. See Node.
   void open_connection(ClientId id, std::string remote_address);
@@ -160,6 +164,7 @@ class ClientTable final : private ConnectionControl {
   AuthenticationDeadlines unauthenticated_{settings_.clients};
   SubscriptionTable subscriptions_{
       KeyHasher(statistics_.run_id).hash_bytes(settings_.cluster_secret)};
+  TrackingTable tracking_table_{KeyHasher(statistics_.run_id).hash_bytes(settings_.cluster_secret)};
   ClientConnectionMap connections_;  // Their charges refer to the members above.
 };
 

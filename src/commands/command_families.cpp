@@ -41,6 +41,7 @@ std::vector<CommandSpec> collect_family_commands() {
       {"connection", get_connection_commands()},
       {"connection", get_client_commands()},
       {"connection", get_pause_commands()},
+      {"connection", get_tracking_commands()},
       {"server", get_acl_commands()},
       {"server", get_latency_commands()},
       {"server", get_introspection_commands()},

@@ -54,6 +54,7 @@ std::span<const CommandSpec> get_info_commands();
 std::span<const CommandSpec> get_replication_commands();
 std::span<const CommandSpec> get_backup_commands();
 std::span<const CommandSpec> get_pubsub_commands();
+std::span<const CommandSpec> get_tracking_commands();
 
 // cluster/
 std::span<const CommandSpec> get_cluster_admin_commands();

@@ -8,6 +8,8 @@
 
 namespace slotkv {
 
+class TrackingTable;
+
 struct ClientSummary {
   const Session* session = nullptr;
   size_t input_bytes = 0;
@@ -20,7 +22,10 @@ class ClientDirectory {
   virtual ~ClientDirectory() = default;
 
   virtual std::vector<ClientSummary> list_clients() const = 0;
+  // Returns null if the connection does not exist or is closing.
+  virtual const Session* find_session(ClientId id) = 0;
   virtual SubscriptionTable& get_subscriptions() = 0;
+  virtual TrackingTable& get_tracking_table() = 0;
   // Closes the connection at the end of the batch.
   virtual void kill_client(ClientId id) = 0;
   // Returns whether the client was in a blocking command, which then ends.

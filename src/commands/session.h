@@ -18,6 +18,8 @@
 namespace slotkv {
 
 class BackupCopier;
+class TrackedClient;
+struct TrackingChannel;
 
 // A pending WAIT. It ends once `replica_count` replicas hold the entry at `index`.
 struct ReplicationWait {
@@ -45,6 +47,7 @@ struct Session {
   std::shared_ptr<const ProxyView> proxy_view;
   const CommandSpec* last_command = nullptr;
   std::unique_ptr<Subscriber> subscriber;    // Null without subscriptions.
+  std::shared_ptr<TrackedClient> tracking;   // Null unless tracking is on.
   uint32_t unconfirmed_request_count = 0;    // Of subscriptions. See FeedConsumer.
   uint32_t forwarded_publication_count = 0;  // See PublishForwarder.
   MonotonicTime connect_time;
@@ -54,6 +57,7 @@ struct Session {
   std::optional<ReplicationWait> replication_wait;
   std::unique_ptr<BlockedRequest> blocked;  // Null unless a blocking command has had to wait.
   std::shared_ptr<BackupCopier> backup;
+  std::shared_ptr<TrackingChannel> tracking_channel;
   SlotSet refused_slots;  // Of a proxied request. The proxy learns their owners.
 
   std::string remote_address;

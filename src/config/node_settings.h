@@ -30,6 +30,8 @@ struct ClientLimits {
   size_t max_queued_transaction_bytes = 128 * kMiB;  // Queued commands and watched keys.
   size_t max_output_bytes = 256 * kMiB;              // Held and unsent replies.
   size_t max_subscription_bytes = 128 * kMiB;
+  size_t max_tracking_bytes = 64 * kMiB;
+  size_t max_tracked_key_count = 1'000'000;  // Zero is no limit.
   size_t max_feed_history_bytes = 32 * kMiB;
   size_t max_subscriber_output_bytes = 32 * kMiB;  // For each connection.
 };

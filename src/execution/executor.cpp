@@ -559,6 +559,9 @@ bool Executor::dispatch_handler(const Request& request, Unit& unit, Attempt& att
     if (context.uses_now) {
       require_recent_time(unit, attempt);
     }
+    if (attempt.session.tracking) [[unlikely]] {
+      track_read(request, *attempt.session.tracking);
+    }
     node_.statistics.keyspace_hit_count += context.reader.get_lookup_counts().hit_count;
     node_.statistics.keyspace_miss_count += context.reader.get_lookup_counts().miss_count;
     if ((node_.settings.keyspace_event_flags & kMissEvents) != 0) [[unlikely]] {
@@ -573,6 +576,9 @@ bool Executor::dispatch_handler(const Request& request, Unit& unit, Attempt& att
     if (const Status status = writer_->run_within_limits([&] { (*write_handler)(context, reply); });
         !status) [[unlikely]] {
       unit.outcome = {.refusal = status.get_error()};
+    }
+    if (attempt.session.tracking) [[unlikely]] {
+      track_write(request, *attempt.session.tracking);
     }
     for (const SlotKey& key : request.keys) {
       ++node_.statistics.slots[key.get_slot().value].write_count;

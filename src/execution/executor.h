@@ -71,6 +71,8 @@ class Executor {
   // Fixes the role and the instant at which the batch's requests run.
   void begin_batch();
   ExecutionResult execute_request(const Request& request, Attempt& attempt);
+  // Replaces that for a session with `tracking`.
+  ExecutionResult execute_tracked_request(const Request& request, Attempt& attempt);
 
   // The slow log charges a request with the time since the previous clock read. The clock is read
   // here, which must precede each run of consecutive requests, and after each request that can be
@@ -156,6 +158,10 @@ class Executor {
   bool runs_on_arbitrary_shard(const Unit& unit) const;
   // Whether the request would wait for a primary for which its proxy has already waited.
   bool is_wait_futile(WaitReason reason, const Session& session) const;
+
+  // executor_tracking.cpp. Each follows the handler.
+  void track_read(const Request& request, TrackedClient& client);
+  void track_write(const Request& request, const TrackedClient& client);
 
   // executor_pubsub.cpp
   ExecutionResult execute_pubsub_request(const Request& request, Attempt& attempt);

@@ -44,6 +44,7 @@ void KeyspaceStateMachine::confirm_proposal(const LogEntry& entry) {
     notifying_proposals_.pop_front();
   }
   history_.append_entry(entry, has_notifications);
+  tracking_table_.handle_committed_entry(entry);
   pipeline_.handle_committed_entry(entry.get_position());
 }
 
@@ -54,6 +55,7 @@ Status KeyspaceStateMachine::apply_entry(const LogEntry& entry) {
   if (has_effects) {
     SLOTKV_RETURN_IF_ERROR(apply_effects(entry.get_payload()));
   }
+  tracking_table_.handle_committed_entry(entry);
   history_.append_entry(entry, has_effects && keyspace_.take_notification_flag());
   return {};
 }
@@ -79,6 +81,7 @@ bool KeyspaceStateMachine::requires_sync(const LogEntry& entry) const {
 void KeyspaceStateMachine::roll_back_proposals() {
   keyspace_.roll_back_batches();
   notifying_proposals_.clear();
+  tracking_table_.invalidate_all_clients();
   pipeline_.handle_deposition();
 }
 
@@ -94,6 +97,7 @@ std::unique_ptr<SnapshotSource> KeyspaceStateMachine::open_snapshot() {
 void KeyspaceStateMachine::clear_state() {
   keyspace_.clear();
   has_hash_seed_ = false;
+  tracking_table_.invalidate_all_clients();
   pipeline_.handle_skipped_entries();
 }
 

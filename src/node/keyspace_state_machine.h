@@ -19,11 +19,13 @@ class KeyspaceStateMachine : public StateMachine {
  public:
   // `get_hash_seed` is called before the first change of an empty keyspace.
   KeyspaceStateMachine(const ReplicationConfig& config, Durability durability, Keyspace& keyspace,
-                       CommitPipeline& pipeline, std::function<uint64_t()> get_hash_seed)
+                       CommitPipeline& pipeline, TrackingTable& tracking_table,
+                       std::function<uint64_t()> get_hash_seed)
       : config_(config),
         durability_(durability),
         keyspace_(keyspace),
         pipeline_(pipeline),
+        tracking_table_(tracking_table),
         get_hash_seed_(std::move(get_hash_seed)) {}
 
   void confirm_proposal(const LogEntry& entry) override;
@@ -35,7 +37,10 @@ class KeyspaceStateMachine : public StateMachine {
   std::unique_ptr<SnapshotSource> open_snapshot() override;
   void clear_state() override;
   Status apply_snapshot_chunk(std::string_view chunk) override;
-  void finish_snapshot(LogPosition position) override { history_.skip_to(position); }
+  void finish_snapshot(LogPosition position) override {
+    history_.skip_to(position);
+    tracking_table_.invalidate_all_clients();
+  }
 
   FeedHistory& get_history() { return history_; }
   // Follows each proposal.
@@ -52,6 +57,7 @@ class KeyspaceStateMachine : public StateMachine {
   Durability durability_;
   Keyspace& keyspace_;
   CommitPipeline& pipeline_;
+  TrackingTable& tracking_table_;
   std::function<uint64_t()> get_hash_seed_;
   bool has_hash_seed_ = false;
   std::deque<LogPosition> notifying_proposals_;

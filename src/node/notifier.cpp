@@ -21,7 +21,8 @@ Notifier::Notifier(NodeServices& node, Keyspace& keyspace, FeedHistory& history,
       dispatcher_(clients, node.statistics.pubsub,
                   std::bind_front(&CommitPipeline::hold_push, &pipeline)),
       feeds_(node, clients, dispatcher_, sender),
-      forwarder_(node, keyspace, clients, sender, pipeline) {}
+      forwarder_(node, keyspace, clients, sender, pipeline),
+      tracker_(node, clients, dispatcher_) {}
 
 void Notifier::log_notifications(std::string_view effects, ClientConnection& connection,
                                  size_t reply_bytes) {

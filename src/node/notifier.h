@@ -4,6 +4,7 @@
 #include "node/commit_pipeline.h"
 #include "node/node_feeds.h"
 #include "node/publish_forwarder.h"
+#include "node/read_tracker.h"
 #include "pubsub/event_demand.h"
 #include "pubsub/expiry_window.h"
 
@@ -37,8 +38,10 @@ class Notifier {
       flush_output();
     }
   }
+  void send_invalidations() { tracker_.send_if_due(); }
   MonotonicTime get_next_wakeup() const {
-    return dispatcher_.has_queued_messages() ? node_.now.monotonic : next_wakeup_;
+    return dispatcher_.has_queued_messages() ? node_.now.monotonic
+                                             : std::min(next_wakeup_, tracker_.get_next_wakeup());
   }
 
   // Precedes each step of the deletion of expired keys.
@@ -58,6 +61,7 @@ class Notifier {
   MessageDispatcher dispatcher_;
   NodeFeeds feeds_;
   PublishForwarder forwarder_;
+  ReadTracker tracker_;
   std::map<Slot, SlotEpoch> subscription_epochs_;  // When the slot got its first shard channel.
   ExpiryWindow key_window_;
   ExpiryWindow field_window_;

@@ -287,7 +287,9 @@ ExecutionResult RequestRunner::attempt_request(ClientConnection& connection, con
   }
 
   const size_t reply_offset = attempt.output.size();
-  const ExecutionResult result = executor_.execute_request(request, attempt);
+  const ExecutionResult result = connection.session.tracking
+                                     ? executor_.execute_tracked_request(request, attempt)
+                                     : executor_.execute_request(request, attempt);
   const std::string_view output = attempt.output.get_view();
   const bool is_error = output.size() > reply_offset && output[reply_offset] == '-';
   if (is_error) [[unlikely]] {

@@ -122,6 +122,7 @@ void ShardReplica::release_replies() {
   notifier_.flush_if_due();  // A message precedes the reply to its publisher.
   begin_batch();
   pipeline_.resolve_batches(log_, executor_.get_admission_state(), services_.now.monotonic);
+  notifier_.send_invalidations();
 }
 
 // The effects of this phase form one log entry.
@@ -130,6 +131,7 @@ void ShardReplica::run_requests() {
   report_routing_change();
   wait_queue_.wake_connections();
   request_runner_.run_requests();
+  notifier_.send_invalidations();
   notifier_.flush_if_due();
   if (can_propose()) {
     notifier_.add_effects();

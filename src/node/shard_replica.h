@@ -58,6 +58,8 @@ class ShardReplica final : public ClientReceiver, private NodeControl {
   std::vector<ClientSummary> list_clients() const override { return clients_.list_clients(); }
   ClientTotals get_client_totals() const override;
   SubscriptionTable& get_subscriptions() override { return clients_.get_subscriptions(); }
+  const Session* find_session(ClientId id) override { return clients_.find_session(id); }
+  TrackingTable& get_tracking_table() override { return clients_.get_tracking_table(); }
   void kill_client(ClientId id) override { clients_.abort_connection(id); }
   bool unblock_client(ClientId id, UnblockReason reason) override {
     return clients_.unblock_connection(id, reason);
@@ -101,7 +103,11 @@ class ShardReplica final : public ClientReceiver, private NodeControl {
   ClientTable& clients_ = links_.get_clients();
   CommitPipeline pipeline_{settings_, statistics_, clients_, shared_.io.peers, shared_.cluster_map};
   KeyspaceStateMachine state_machine_{
-      settings_.replication, settings_.durability, keyspace_, pipeline_,
+      settings_.replication,
+      settings_.durability,
+      keyspace_,
+      pipeline_,
+      clients_.get_tracking_table(),
       [this] { return derive_hash_seed(settings_.cluster_secret, log_.get_shard_id()); }};
   ReplicatedLog log_;
   TransferManager transfers_;

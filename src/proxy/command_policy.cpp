@@ -13,6 +13,7 @@ CommandPolicy derive_policy(const CommandSpec& command) {
       {"cluster|emptyslots", kUnsupported},
       {"cluster|getkeysinslot", kForwardToSlot},
       {"cluster|myslots", kUnsupported},
+      {"client|caching", kStateless},
       {"client|link", kUnsupported},
       {"client|pause", kNodeBroadcast},
       {"client|unpause", kNodeBroadcast},

@@ -88,6 +88,7 @@ void execute_info(ProxyServices& proxy, Arguments arguments, ReplyWriter& reply)
   info.add_field("connected_clients", proxy.clients.get_totals().client_count);
   info.add_field("maxclients", settings.clients.max_client_count);
   info.add_field("blocked_clients", proxy.blocked_clients.size());
+  info.add_field("tracking_clients", proxy.clients.get_tracking_table().get_clients().size());
   info.add_field("pubsub_clients", proxy.clients.get_subscriptions().count_subscribers());
   info.begin_section("Memory");
   info.add_field("used_memory", usage.heap_bytes);

@@ -97,6 +97,7 @@ struct PendingRequest {
   bool discards_reply = false;
   bool ends_watch = false;
   bool may_block = false;
+  bool tracks_reads = false;  // See CLIENT TRACKING.
   // Its keys name no shard or several, so only running alone keeps its order.
   bool is_exclusive = false;
 

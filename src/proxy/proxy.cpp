@@ -21,7 +21,9 @@ Proxy::Proxy(ProxySettings settings, const ProxyIo& io, MonotonicTime now, uint6
       client_statistics_{.start_time = now, .run_id = random_()},
       links_(settings_, statistics_, io.links, now_, random_()),
       services_{settings_,           client_statistics_, statistics_, connections_, *this, links_,
-                links_.get_routes(), scripts_,           io.process,  random_,      now_} {}
+                links_.get_routes(), scripts_,           io.process,  random_,      now_} {
+  services_.tracking_relay = &tracking_relay_;
+}
 
 void Proxy::set_time(MonotonicTime now) {
   now_ = now;
@@ -83,6 +85,7 @@ void Proxy::run_iteration() {
   const bool has_route_changed = links_.take_route_change();
   if (has_route_changed) {
     feeds_.handle_route_change();
+    tracking_relay_.handle_route_change();
   }
   if (has_route_changed || now_ >= maintenance_time_) {
     run_maintenance();
@@ -94,6 +97,7 @@ void Proxy::run_iteration() {
     close_denied_subscribers();
   }
   run_ready_clients();
+  tracking_relay_.update_if_due();
   feeds_.update_if_due();
   links_.flush_links();  // The nodes work while the replies are sent.
   connections_.flush_connections();
@@ -223,6 +227,7 @@ Status Proxy::replace_credentials(std::vector<UserCredential> credentials) {
     }
   }
   scripts_.cancel_deferred_loads();  // Their credential indexes become invalid.
+  tracking_relay_.close_channels();
   settings_.retired_user_count += std::exchange(present, std::move(credentials)).size();
   const bool are_indexes_exhausted =
       settings_.retired_user_count + present.size() > kMaxLinkUserCount;
@@ -256,7 +261,8 @@ MonotonicTime Proxy::get_next_wakeup() const {
   return links_.has_route_changed()
              ? now_
              : std::min({maintenance_time_, block_deadline, connections_.get_next_wakeup(),
-                         links_.get_next_flush_time(), feeds_.get_next_wakeup()});
+                         links_.get_next_flush_time(), feeds_.get_next_wakeup(),
+                         tracking_relay_.get_next_wakeup()});
 }
 
 }  // namespace slotkv

@@ -4,6 +4,7 @@
 
 #include "proxy/proxy_client.h"
 #include "proxy/proxy_feeds.h"
+#include "proxy/tracking_relay.h"
 #include "util/byte_parts.h"
 
 namespace slotkv {
@@ -71,6 +72,8 @@ class Proxy final : public ClientReceiver, private ClientIo, private ClientDirec
   void close_client(ClientId id) override;
   std::vector<ClientSummary> list_clients() const override { return connections_.list_clients(); }
   SubscriptionTable& get_subscriptions() override { return connections_.get_subscriptions(); }
+  const Session* find_session(ClientId id) override { return connections_.find_session(id); }
+  TrackingTable& get_tracking_table() override { return connections_.get_tracking_table(); }
   void kill_client(ClientId id) override { connections_.abort_connection(id); }
   bool unblock_client(ClientId id, UnblockReason reason) override {
     return connections_.unblock_connection(id, reason);
@@ -105,6 +108,10 @@ class Proxy final : public ClientReceiver, private ClientIo, private ClientDirec
   MessageDispatcher dispatcher_{connections_, client_statistics_.pubsub,
                                 std::bind_front(&Proxy::hold_push, this)};
   ProxyFeeds feeds_{services_, dispatcher_};
+  TrackingRelay tracking_relay_{
+      services_, dispatcher_, [this](const ClientConnection& connection) {
+        return clients_.at(connection.session.id)->get_pipeline().has_partial_reply();
+      }};
   std::deque<std::pair<MonotonicTime, ClientId>> ended_clients_;  // With their next check.
   RequestList requests_;
   ByteBuffer scratch_;

@@ -109,6 +109,10 @@ bool ProxyClient::run_next_request(RequestList& requests, ReplyWriter& reply,
   if (!request.arguments.empty() && !run_request(request, result.request_bytes, reply)) {
     return false;
   }
+  if (Session& session = connection_.session; session.tracking && !session.transaction.is_open())
+      [[unlikely]] {
+    session.tracking->finish_command(request.command != nullptr ? request.command->name : "");
+  }
   parse_offset_ += result.request_bytes;
   finished_request_count_ += request.arguments.empty() || operation_ ? 0 : 1;
   connection_.lockstep.record_request();
@@ -410,6 +414,11 @@ std::unique_ptr<PendingRequest> ProxyClient::create_request(const Request& reque
 
 void ProxyClient::add_command(const Request& request, PendingRequest& pending) {
   pending.route.add_request(request);
+  if (const TrackedClient* tracking = connection_.session.tracking.get()) [[unlikely]] {
+    pending.tracks_reads |= tracking->tracks_next_request() &&
+                            (std::holds_alternative<ReadHandler>(request.command->handler) ||
+                             request.command->is_script());
+  }
   if (const CommandPolicy policy = get_command_policy(*request.command);
       policy == CommandPolicy::kForwardScript) {
     proxy_.scripts.record_request(request, connection_.session.credential_index,

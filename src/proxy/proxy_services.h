@@ -11,6 +11,7 @@
 namespace slotkv {
 
 class NodeBroadcast;
+class TrackingRelay;
 
 // The recent number of keys of the shard that owns `slot`.
 struct ShardSize {
@@ -32,6 +33,7 @@ struct ProxyServices {
   Random& random;
   const MonotonicTime& now;
 
+  TrackingRelay* tracking_relay = nullptr;
   bool is_stopping = false;  // No further request starts.
   uint64_t last_circuit_number = 0;
   AutoUnlinkList<ShardCircuit> circuits;

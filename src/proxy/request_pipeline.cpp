@@ -418,6 +418,7 @@ void RequestPipeline::finish_request(PendingRequest& request, std::string_view r
   request.circuit = nullptr;
   if (request.may_block) [[unlikely]] {
     end_waiter();
+    invalidate_blocking_read(request);
   }
   if (&request == exclusive_request_) [[unlikely]] {
     exclusive_request_ = nullptr;

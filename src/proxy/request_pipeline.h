@@ -32,6 +32,7 @@ class RequestPipeline {
 
   bool is_empty() const { return !first_request_; }
   bool has_exclusive_request() const { return exclusive_request_ != nullptr; }
+  bool has_partial_reply() const { return first_request_ && first_request_->has_partial_reply; }
   bool accepts_requests() const;
   void submit_request(std::unique_ptr<PendingRequest> request);
   // Outputs `bytes` after the replies of all submitted requests.
@@ -97,6 +98,7 @@ class RequestPipeline {
                         const ShardCircuit* circuit) const;
   void record_write(const RequestRoute& route, ShardState& state);
   void send_request(PendingRequest& request, ShardCircuit& circuit);
+  void send_adoption(PendingRequest& request, ShardCircuit& circuit, const FrameHeader& header);
   void register_as_waiting();
   std::string_view get_request_bytes(const PendingRequest& request) const;
   // Appends to `requests`, whose arguments may refer to `parser`.
@@ -120,6 +122,7 @@ class RequestPipeline {
                          std::span<const std::string_view> indexes_and_values);
   bool is_waiter_misrouted() const;
   void end_waiter();
+  void invalidate_blocking_read(const PendingRequest& request);
 
   // request_pipeline_order.cpp
   // Returns a later request that has run or is sent where `request` must precede it, or null.

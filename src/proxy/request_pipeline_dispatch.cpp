@@ -232,6 +232,9 @@ void RequestPipeline::send_request(PendingRequest& request, ShardCircuit& circui
     }
     request.loads_scripts = request.skipped_reply_count > request.preceding_reply_count;
   }
+  if (session.tracking) [[unlikely]] {
+    send_adoption(request, circuit, header);
+  }
   circuit.send_bytes(header, get_request_bytes(request));
   circuit.await_reply(request);
   if (request.may_block && connection_.has_hung_up) [[unlikely]] {

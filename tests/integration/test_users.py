@@ -92,7 +92,7 @@ def test_each_role_is_denied_exactly_its_commands(primary, connect_as):
     denied = {user: list_denied_commands(connect_as(user), commands) for user in ROLES}
     scripting = {name for name in commands if name.startswith(("eval", "script|"))}
     keyed = select_by_flag("write") | select_by_flag("readonly") | scripting | {"watch"}
-    keyed |= select_by_flag("pubsub")
+    keyed |= select_by_flag("pubsub") | {"client|tracking", "client|relay"}
 
     assert denied["ops"] == list_denied_commands(connect_as("default"), commands) == set()
     assert denied["shop"] == select_by_flag("admin") | {"flushall", "flushdb", "cluster|emptyslots"}

@@ -58,6 +58,7 @@ constexpr auto kFeatures = std::to_array<FeatureSpec>({
     {kFreezeClocks, "freeze-clocks", 0.1},
     {kProxy, "proxy"},
     {kQueue, "queue"},
+    {kTracking, "tracking", 0.2},
 });
 static_assert(kFeatures.size() == static_cast<size_t>(kCount));
 
@@ -73,6 +74,7 @@ constexpr auto kConflicts = std::to_array<std::pair<Feature, Feature>>({
     {kFlush, kScan},
     {kFlush, kPubSub},
     {kFlush, kQueue},
+    {kFlush, kTracking},
     {kFlush, kReadAtDeadline},
     // Their writes must not be refused.
     {kLowMemory, kSingleFault},

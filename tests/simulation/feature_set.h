@@ -30,6 +30,7 @@ enum class Feature : uint8_t {
   kReplaceNode,
   kScan,
   kSlotGroup,
+  kTracking,
   kUpgrade,
 
   // Faults.

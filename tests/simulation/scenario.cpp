@@ -17,6 +17,7 @@
 #include "simulation/queue_workload.h"
 #include "simulation/scan_client.h"
 #include "simulation/table_operations.h"
+#include "simulation/tracking_client.h"
 #include "util/log.h"
 
 namespace slotkv::simulation {
@@ -68,6 +69,9 @@ ClusterOptions draw_cluster_options(Random& random, const FeatureSet& features) 
   }
   if (features.contains(Feature::kPubSub)) {
     settings.keyspace_event_flags = *parse_event_flags(random.draw_boolean(0.5) ? "Ex" : "KEAnm");
+  }
+  if (features.contains(Feature::kTracking)) {
+    settings.clients.max_tracked_key_count = draw_size(8, 5);
   }
   if (features.contains(Feature::kRepair)) {
     settings.repair = {.delay = 1s,
@@ -203,6 +207,9 @@ class Scenario {
       if (queue_workload_) {
         queue_workload_->check_jobs();
       }
+      if (tracking_client_) {
+        tracking_client_->check_caches();
+      }
       if (pubsub_client_) {
         pubsub_client_->check_deliveries(scheduler_->count_faults() > 0 ||
                                          features_.contains(Feature::kReplaceNode) ||
@@ -271,6 +278,10 @@ class Scenario {
     }
     if (features_.contains(Feature::kPubSub)) {
       pubsub_client_.emplace(cluster_, end_time, get_scanned_slot());
+    }
+    if (features_.contains(Feature::kTracking)) {
+      tracking_client_.emplace(cluster_, end_time, get_scanned_slot(),
+                               proxy_faults_ ? &proxy_faults_->get_proxy() : nullptr);
     }
     if (features_.contains(Feature::kQueue)) {
       queue_workload_.emplace(cluster_, end_time, get_scanned_slot(),
@@ -391,6 +402,7 @@ class Scenario {
   std::optional<ScanClient> scan_client_;
   std::optional<PubSubClient> pubsub_client_;
   std::optional<QueueWorkload> queue_workload_;
+  std::optional<TrackingClient> tracking_client_;
   std::optional<ExpiryProbe> expiry_probe_;
   std::optional<Operator> operator_;
   std::deque<NodeReplacement> replacements_;

@@ -9,6 +9,7 @@
 #include "commands/server/client_attribute.h"
 #include "commands/server/server_flags.h"
 #include "protocol/link_chunk.h"
+#include "pubsub/tracking_table.h"
 
 namespace slotkv {
 namespace {
@@ -26,6 +27,10 @@ std::string format_client_flags(const Session& session) {
   flags += session.subscriber != nullptr ? "P" : "";
   flags += session.transaction.is_open() ? "x" : "";
   flags += session.blocked ? "b" : "";
+  if (const TrackedClient* client = session.tracking.get()) {
+    flags += client->has_broken_redirect ? "tR" : "t";
+    flags += client->options.is_broadcast ? "B" : "";
+  }
   flags += session.is_closing ? "c" : "";
   flags += session.allows_replica_reads ? "r" : "";
   return flags.empty() ? "N" : flags;
@@ -56,10 +61,11 @@ std::string format_client(const ConnectionContext& context, const ClientSummary&
   line += format_text("qbuf={} qbuf-free=0 argv-mem=0 multi-mem={} obl=0 oll=0 omem={} tot-mem={} ",
                       client.input_bytes, transaction.get_memory_bytes(), client.output_bytes,
                       client.input_bytes + transaction.get_memory_bytes() + client.output_bytes);
-  line += format_text("cmd={} user={} resp={} lib-name={} lib-ver={}\n",
-                      session.last_command != nullptr ? session.last_command->name : "NULL",
-                      session.user_name, static_cast<int>(session.resp_version),
-                      session.library_name, session.library_version);
+  line += format_text(
+      "cmd={} user={} redir={} resp={} lib-name={} lib-ver={}\n",
+      session.last_command != nullptr ? session.last_command->name : "NULL", session.user_name,
+      session.tracking ? static_cast<int64_t>(session.tracking->options.redirect_id.value) : -1,
+      static_cast<int>(session.resp_version), session.library_name, session.library_version);
   return line;
 }
 

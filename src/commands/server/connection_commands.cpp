@@ -148,6 +148,7 @@ void execute_reset(ConnectionContext& context, ReplyWriter& reply) {
   Session& session = context.session;
   session.transaction.reset();
   session.subscriber.reset();
+  session.tracking.reset();
   session.is_feed = false;
   session.resp_version = RespVersion::kResp2;
   session.reset_user(context.settings.credentials);

@@ -9,6 +9,7 @@
 #include "commands/server_context.h"
 #include "pubsub/feed_producer.h"
 #include "pubsub/info_fields.h"
+#include "pubsub/tracking_table.h"
 #include "storage/key_reader.h"
 #include "transfer/transfer_manager.h"
 
@@ -69,6 +70,7 @@ void add_clients_section(const NodeServices& node, InfoText& info) {
   info.add_text("paused_actions", !is_paused ? "none" : pause.includes_reads ? "all" : "write");
   info.add_number("paused_timeout_milliseconds",
                   is_paused ? (pause.end_time - node.now.monotonic) / 1ms : 0);
+  info.add_number("tracking_clients", node.control.get_tracking_table().get_clients().size());
   info.add_number("pubsub_clients", node.control.get_subscriptions().count_subscribers());
 }
 
@@ -125,6 +127,10 @@ void add_stats_section(const NodeServices& node, InfoText& info) {
   visit_pubsub_fields(node.control.get_subscriptions(), statistics.pubsub,
                       [&](std::string_view name, uint64_t value) { info.add_number(name, value); });
   info.add_number("pubsub_feeds", node.feeds.count_sessions());
+  const TrackingTable& tracking_table = node.control.get_tracking_table();
+  info.add_number("tracking_total_keys", tracking_table.count_keys());
+  info.add_number("tracking_total_items", tracking_table.count_reads());
+  info.add_number("tracking_total_prefixes", tracking_table.count_prefixes());
   info.add_number("total_error_replies", statistics.errors.count_errors());
   info.add_number("eventloop_cycles", statistics.batch_count);
   info.add_number("total_redirects", statistics.redirect_count);

@@ -18,6 +18,8 @@ class SlowBatchControl final : public NodeControl {
   std::vector<ClientSummary> list_clients() const override { return {}; }
   ClientTotals get_client_totals() const override { return {}; }
   SubscriptionTable& get_subscriptions() override { std::abort(); }
+  const Session* find_session(ClientId /*id*/) override { return nullptr; }
+  TrackingTable& get_tracking_table() override { std::abort(); }
   void kill_client(ClientId /*id*/) override {}
   bool unblock_client(ClientId /*id*/, UnblockReason /*reason*/) override { return false; }
   ProcessUsage read_process_usage() override { return {}; }

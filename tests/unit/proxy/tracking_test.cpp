@@ -1,0 +1,90 @@
+// Client tracking under faults, on nodes and through a proxy.
+
+#include "simulation/recording_subscriber.h"
+#include "unit/proxy/proxy_fixture.h"
+
+namespace slotkv::simulation {
+namespace {
+
+using testing::Contains;
+using testing::ElementsAre;
+using testing::IsEmpty;
+
+class TrackingTest : public ProxyTest {
+ protected:
+  // Returns a client that has sent `requests`, and discards their replies.
+  RecordingSubscriber start_reader(auto& server, std::string_view options,
+                                   std::string_view requests) {
+    RecordingSubscriber reader(world, server, "HELLO 3");
+    reader.send_request(format_text("CLIENT TRACKING ON {}\r\n{}", options, requests));
+    EXPECT_THAT(reader.take_texts(), testing::Not(Contains(StartsWith("-"))));
+    return reader;
+  }
+  void isolate_member(Machine& member) {
+    for (Machine* peer : cluster.list_running_peers(member)) {
+      network.cut_link(member, *peer);
+      network.cut_link(*peer, member);
+    }
+  }
+
+  static std::string format_invalidation(std::string_view name) {
+    return format_text("[invalidate, [{}]]", name);
+  }
+
+  const std::string full_invalidation = "[invalidate, nil]";
+};
+
+TEST_F(TrackingTest, CutOffMemberClearsTheCachesOfItsClients) {
+  for (Machine* member : {&replica, &primary}) {
+    RecordingSubscriber reader = start_reader(*member, "", "READONLY\r\nGET " + key);
+    EXPECT_THAT(reader.take_texts(2s), IsEmpty());
+    isolate_member(*member);
+    EXPECT_THAT(reader.take_texts(1200ms), Contains(full_invalidation));
+    network.restore_all_links();
+    world.run_for(2s);
+  }
+}
+
+TEST_F(TrackingTest, ReplicaInvalidatesByTheDeadline) {
+  const Duration deadline = world.get_elapsed() + 1s;
+  client.run_command({"SET", key, "cart", "PX", "1000"});
+  world.run_for(50ms);
+  RecordingSubscriber reader = start_reader(replica, "", "READONLY\r\nGET " + key);
+  EXPECT_THAT(reader.take_texts(600ms), IsEmpty());
+  EXPECT_THAT(reader.take_texts(deadline - world.get_elapsed()),
+              ElementsAre(format_invalidation(key)));
+}
+
+TEST_F(TrackingTest, ProxyClearsOnlyTheCachesThatDependOnASilentNode) {
+  RecordingSubscriber reader = start_reader(proxy, "", "GET " + key);
+  RecordingSubscriber other_reader = start_reader(proxy, "", "GET " + foreign_key);
+  EXPECT_THAT(reader.take_texts(3s), IsEmpty());
+  proxy.hold_link(primary);
+  EXPECT_THAT(reader.take_texts(1600ms), ElementsAre(full_invalidation));
+  EXPECT_THAT(other_reader.take_texts(), IsEmpty());
+}
+
+TEST_F(TrackingTest, SlowReplyDelaysAnInvalidationOnlyBriefly) {
+  RecordingSubscriber reader = start_reader(proxy, "", "GET " + key);
+  proxy.set_link_reading(foreign_primary, false);
+  reader.send_request("EXISTS " + foreign_key);
+  world.run_for(10ms);
+  client.run_command({"SET", key, "sold"});
+  EXPECT_THAT(reader.take_texts(350ms), ElementsAre(full_invalidation));
+  proxy.set_link_reading(foreign_primary, true);
+  EXPECT_THAT(reader.take_texts(), ElementsAre("0", format_invalidation(key)));
+}
+
+TEST_F(TrackingTest, BroadcastThroughAProxyFollowsAFailover) {
+  RecordingSubscriber reader = start_reader(proxy, "BCAST", "PING");
+  application.run_command({"SET", foreign_key, "1"});
+  EXPECT_THAT(reader.take_texts(), ElementsAre(format_invalidation(foreign_key)));
+  primary.kill_process();
+  wait_for_new_primary();
+  EXPECT_THAT(reader.take_texts(2s), Contains(full_invalidation));
+  application.run_command({"SET", key, "1"});
+  EXPECT_THAT(reader.take_texts(2s), ElementsAre(format_invalidation(key)));
+}
+
+}  // namespace
+}  // namespace slotkv::simulation
