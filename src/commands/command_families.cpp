@@ -24,6 +24,8 @@ std::vector<CommandSpec> collect_family_commands() {
       {"sorted-set", get_sorted_set_range_commands()},
       {"set", get_set_algebra_commands()},
       {"sorted-set", get_sorted_set_algebra_commands()},
+      {"geo", get_geo_commands()},
+      {"geo", get_geo_search_commands()},
       {"stream", get_stream_commands()},
       {"stream", get_stream_read_commands()},
       {"stream", get_stream_group_commands()},

@@ -29,6 +29,8 @@ std::span<const CommandSpec> get_sorted_set_commands();
 std::span<const CommandSpec> get_sorted_set_range_commands();
 std::span<const CommandSpec> get_set_algebra_commands();
 std::span<const CommandSpec> get_sorted_set_algebra_commands();
+std::span<const CommandSpec> get_geo_commands();
+std::span<const CommandSpec> get_geo_search_commands();
 std::span<const CommandSpec> get_stream_commands();
 std::span<const CommandSpec> get_stream_read_commands();
 std::span<const CommandSpec> get_stream_group_commands();

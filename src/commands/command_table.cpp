@@ -94,12 +94,13 @@ class CommandTable {
   return table;
 }
 
-// Returns the destination of SORT, or nothing.
+// Returns the destination of SORT, GEORADIUS or GEORADIUSBYMEMBER, or nothing.
 [[gnu::noinline]] Arguments find_store_key(Arguments arguments) {
   Arguments destination;
-  for (size_t index = 2; index + 1 < arguments.size(); ++index) {
+  const size_t first_index = equals_ignoring_case(arguments[0], "sort") ? 2 : 5;
+  for (size_t index = first_index; index + 1 < arguments.size(); ++index) {
     const std::string option = to_lower_case(arguments[index]);
-    if (option == "store") {
+    if (option == "store" || option == "storedist") {
       destination = arguments.subspan(++index, 1);
     } else if (option == "by" || option == "get") {
       ++index;

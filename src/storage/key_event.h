@@ -85,6 +85,8 @@ enum class KeyEvent : uint8_t {
   kXgroupDestroy,
   kXgroupCreateconsumer,
   kXgroupDelconsumer,
+  kGeosearchstore,
+  kGeoradiusstore,
 };
 
 struct KeyEventSpec {
@@ -155,6 +157,8 @@ inline constexpr auto kKeyEventSpecs = std::to_array<KeyEventSpec>({
     {KeyEvent::kXgroupDestroy, "xgroup-destroy", kStreamEvents},
     {KeyEvent::kXgroupCreateconsumer, "xgroup-createconsumer", kStreamEvents},
     {KeyEvent::kXgroupDelconsumer, "xgroup-delconsumer", kStreamEvents},
+    {KeyEvent::kGeosearchstore, "geosearchstore", kSortedSetEvents},
+    {KeyEvent::kGeoradiusstore, "georadiusstore", kSortedSetEvents},
 });
 
 static_assert([] {

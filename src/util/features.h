@@ -37,6 +37,7 @@ inline constexpr Feature kRecoveryPlansFeature{"recovery plans", kFormatVersion4
 inline constexpr Feature kRetainedSlotsFeature{"retained slots", kFormatVersion4};
 inline constexpr Feature kCommittedFeedFeature{"resumable feeds", kFormatVersion4};
 inline constexpr Feature kSortStoreFeature{"stored results of SORT", kFormatVersion4};
+inline constexpr Feature kGeoStoreFeature{"stored results of geospatial searches", kFormatVersion4};
 inline constexpr Feature kStreamsFeature{"streams", kFormatVersion4};
 
 // This one depends on the version of a link.

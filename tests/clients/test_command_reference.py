@@ -14,6 +14,7 @@ GROUP_TITLES = {
     "list": "Lists",
     "set": "Sets",
     "sorted-set": "Sorted sets",
+    "geo": "Geospatial indexes",
     "stream": "Streams",
     "generic": "Keys and expiry",
     "transactions": "Transactions",

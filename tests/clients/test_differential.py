@@ -7,7 +7,7 @@ import pytest
 
 from clients.differential.comparison import ServerPair
 from clients.differential.generator import generate_commands
-from clients.differential.grammar import REDIS_GRAMMAR, STREAM_GRAMMAR, VALKEY_GRAMMAR
+from clients.differential.grammar import GEO_GRAMMAR, REDIS_GRAMMAR, STREAM_GRAMMAR, VALKEY_GRAMMAR
 from clients.differential.typed_client import TypedClient
 from harness import Client, compute_slot, wait_until
 
@@ -126,6 +126,14 @@ def test_long_lived_streams_match_valkey(shard, start_oracle, connect_pair, seed
     pair = connect_pair(shard.wait_for_primary(), start_oracle("valkey", "--hz", 500), 2 + seed % 2)
 
     compare_random_commands(pair, STREAM_GRAMMAR, seed, COMMAND_COUNT)
+
+
+@pytest.mark.sanitize
+@pytest.mark.parametrize("protocol", [2, 3])
+def test_geospatial_commands_match_valkey(shard, start_oracle, connect_pair, protocol):
+    pair = connect_pair(shard.wait_for_primary(), start_oracle("valkey"), protocol)
+
+    compare_random_commands(pair, GEO_GRAMMAR, protocol, 3000)
 
 
 @pytest.mark.parametrize("protocol", [2, 3])

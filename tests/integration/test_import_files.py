@@ -143,7 +143,9 @@ def test_log_of_an_application_arrives_exactly(cluster, start_reference, name):
 
 def test_result_that_cannot_be_replayed_is_refused_or_skipped_whole(cluster, tmp_path):
     expected_errors = {
-        "GEOADD a 1 2 x; RENAME a b; ZADD b 1 y": "key 'b' has the result of a logged GEOADD",
+        "GEOADD c 1 2 x; GEORADIUS c 1 2 9 m STORE a; DEL c; RENAME a b; ZADD b 1 y": (
+            "key 'b' has the result of a logged GEORADIUS"
+        ),
         "BITOP DIFF b other a": "key 'b' has the result of a logged BITOP",
         "SETBIT a 536870912 1; BITOP OR b other a; DEL a": "the result of a logged SETBIT",
         "ARSET a 1 v; COPY a b; DEL a": "key 'b' has the result of a logged ARSET",

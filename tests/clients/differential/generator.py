@@ -236,6 +236,13 @@ def may_block_for_long(command: list[str]) -> bool:
     return bool(re.fullmatch(r"-0|\+?[0-9]{1,15}|0x10", timeout))
 
 
+def has_unspecified_order(command: list[str]) -> bool:
+    """Returns whether a mutation has removed the order of a geospatial search."""
+    words = {argument.upper() for argument in command}
+    is_search = command[0].startswith(("GEORADIUS", "GEOSEARCH"))
+    return is_search and ("ANY" in words or not words & {"ASC", "DESC"})
+
+
 def generate_commands(grammar: Mapping[str, str], seed: int) -> Iterator[list[str]]:
     random = Random(seed)
     syntaxes = [(name, parse_group("(", iter(text.split()))) for name, text in grammar.items()]
@@ -246,5 +253,9 @@ def generate_commands(grammar: Mapping[str, str], seed: int) -> Iterator[list[st
         while random.random() < MUTATION_PROBABILITY:
             mutate_arguments(arguments, syntax, random)
         command = name.split() + arguments
-        if not depends_on_timing(command) and not may_block_for_long(command):
+        if not (
+            depends_on_timing(command)
+            or may_block_for_long(command)
+            or has_unspecified_order(command)
+        ):
             yield command

@@ -10,16 +10,12 @@ namespace {
 
 // Returns the key that a command of Redis or Valkey writes, if slotkv has no such write.
 std::optional<std::string_view> find_foreign_output(std::string_view name, Arguments arguments) {
-  if (is_one_of(name, {"georadius", "georadiusbymember"})) {
-    const auto key = find_option_value(arguments, 5, "store");
-    return key ? key : find_option_value(arguments, 5, "storedist");
-  }
   if (arguments.size() > 2 && is_one_of(name, {"xgroup", "pfdebug"})) {
     return arguments[2];
   }
   // clang-format off
   if (arguments.size() > 1 && is_one_of(name, {
-          "pfcount", "geoadd", "geosearchstore", "move",
+          "pfcount", "move",
           "xackdel", "xcfgset", "xdelex", "xidmprecord", "xnack",
           "arset", "armset", "ardel", "ardelrange", "arinsert", "arring", "arseek",
           "saddex", "spersist", "spexpireat", "phset", "phmset", "phdel", "phpathdel"})) {
@@ -85,8 +81,9 @@ Result<CommandKeys> find_command_keys(std::string_view name, Arguments arguments
   const bool has_one_output = name.ends_with("store") || is_one_of(name, {"bitop", "pfmerge"});
   CommandKeys result;
   for (size_t index = 0; index < keys.size(); ++index) {
-    const bool is_output =
-        is_one_of(name, {"copy", "sort"}) ? index == 1 : index == 0 || !has_one_output;
+    const bool is_output = is_one_of(name, {"copy", "sort", "georadius", "georadiusbymember"})
+                               ? index == 1
+                               : index == 0 || !has_one_output;
     if (is_output) {
       result.outputs.push_back(keys[index].get_name());
     }

@@ -173,6 +173,9 @@ Status check_reproducible(std::string_view name, Arguments arguments) {
   if (name == "sort" && has_key_pattern(arguments.subspan(2))) {
     return Error{"its BY or GET pattern reads keys that it does not name"};
   }
+  if (is_one_of(name, {"georadius", "georadiusbymember", "geosearchstore"})) {
+    return Error{"its result depends on the source's search order and rounding"};
+  }
   if (name == "spop") {
     return Error{"its result is random"};
   }
