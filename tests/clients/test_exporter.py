@@ -32,6 +32,13 @@ def test_exporter_scrapes_a_primary_and_a_replica(shard, reserve_ports, cleanup)
         assert metrics["redis_up"] == metrics["redis_cluster_state"] == "1"
         assert metrics['redis_db_keys_expiring{db="db0"}'] == "1"
         assert metrics['redis_exporter_last_scrape_error{err=""}'] == "0"
+        assert float(metrics["redis_mem_fragmentation_ratio"]) >= 1
+        assert float(metrics["redis_memory_used_overhead_bytes"]) < float(
+            metrics["redis_memory_used_bytes"]
+        )
+        assert float(metrics["redis_replication_backlog_bytes"]) > 0
+        assert metrics["redis_tracking_clients"] == "0"
+    assert any("master_last_io_seconds_ago" in name for name in replica_metrics)
     assert primary_metrics["redis_connected_slaves"] == "2"
     assert primary_metrics['redis_commands_total{cmd="set"}'] == "1"
     assert [value for name, value in replica_metrics.items() if "master_link_up" in name] == ["1"]

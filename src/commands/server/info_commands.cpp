@@ -79,12 +79,19 @@ void add_memory_section(const NodeServices& node, InfoText& info) {
   const size_t client_bytes = node.control.get_client_totals().buffer_bytes;
   const ScriptCache& script_cache = node.scripts.get_cache();
   const size_t lua_bytes = node.scripts.get_interpreter_bytes();
-  info.add_size("used_memory", usage.get_total_bytes() + node.keyspace.get_undo_record_bytes() +
-                                   client_bytes + lua_bytes + script_cache.get_memory_bytes());
+  const size_t tracking_bytes = node.control.get_tracking_table().get_memory_bytes();
+  const uint64_t used_bytes = usage.get_total_bytes() + node.keyspace.get_undo_record_bytes() +
+                              client_bytes + tracking_bytes + lua_bytes +
+                              script_cache.get_memory_bytes();
+  info.add_size("used_memory", used_bytes);
   const ProcessUsage process = node.control.read_process_usage();
   info.add_size("used_memory_rss", process.resident_bytes);
   info.add_number("used_memory_dataset", usage.served_bytes);
+  info.add_number("used_memory_overhead", used_bytes - usage.served_bytes);
   info.add_number("used_memory_lua", lua_bytes);
+  info.add_number("used_memory_vm_eval", lua_bytes);
+  info.add_number("used_memory_vm_total", lua_bytes);
+  info.add_number("used_memory_scripts_eval", script_cache.get_memory_bytes());
   info.add_number("used_memory_scripts", script_cache.get_memory_bytes());
   info.add_number("number_of_cached_scripts", script_cache.count_scripts());
   info.add_size("maxmemory", node.settings.memory.max_memory_bytes);
@@ -96,6 +103,14 @@ void add_memory_section(const NodeServices& node, InfoText& info) {
   info.add_number("mem_retained_slots", usage.retained_bytes);
   info.add_number("allocator_allocated", process.heap_bytes);
   info.add_number("allocator_frag_bytes", node.keyspace.get_fragmented_bytes());
+  // The resident memory is that of the whole server, so the ratio covers only this node's slabs.
+  const uint64_t fragmented_bytes = node.keyspace.get_fragmented_bytes();
+  info.add_number("mem_fragmentation_bytes", fragmented_bytes);
+  info.add_text(
+      "mem_fragmentation_ratio",
+      format_text("{:.2f}", 1 + static_cast<double>(fragmented_bytes) /
+                                    static_cast<double>(std::max<uint64_t>(used_bytes, 1))));
+  info.add_number("mem_tracking_table", tracking_bytes);
   info.add_number("mem_undo_records", node.keyspace.get_undo_record_bytes());
   info.add_number("mem_pending_free", usage.dropped_served_bytes + usage.dropped_staged_bytes);
 }
@@ -161,6 +176,9 @@ void add_replica_fields(const ReplicatedLog& log, InfoText& info) {
   info.add_number("master_port", primary.port);
   info.add_text("master_link_status",
                 log.get_serving_role() == ServingRole::kReplica ? "up" : "down");
+  if (log.get_serving_role() == ServingRole::kReplica) {
+    info.add_number("master_last_io_seconds_ago", log.get_primary_silence() / 1s);
+  }
   info.add_number("slave_repl_offset", log.get_commit_index().value);
   info.add_number("slave_read_only", 1);
   info.add_number("connected_slaves", 0);
@@ -174,6 +192,9 @@ void add_replication_section(const NodeServices& node, InfoText& info) {
   is_reported_as_primary(log) ? add_primary_fields(log, info) : add_replica_fields(log, info);
   info.add_text("master_replid", format_identifier(log.get_shard_id()));
   info.add_number("master_repl_offset", log.get_commit_index().value);
+  info.add_number("repl_backlog_active", 1);
+  info.add_number("repl_backlog_size", node.settings.replication.max_backlog_bytes);
+  info.add_number("repl_backlog_histlen", log.get_memory_bytes());
   info.add_text("serving_role", kRoleNames[static_cast<size_t>(role)]);
   if (const std::string reason = node.shard.describe_unavailability(); !reason.empty()) {
     info.add_text("unavailable_reason", reason);
