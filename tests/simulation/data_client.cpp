@@ -29,7 +29,7 @@ bool is_command_error(const Reply& reply) {
       {"WRONGTYPE", "BUSYKEY", "no such key", "index out of range", "not an integer",
        "not a valid float", "must contain string values", "objects are the same",
        "should be of string type", "too long for LCS", "never evicted", "NOGROUP", "BUSYGROUP",
-       "requires the key to exist", "specified in XADD", "specified in XSETID"});
+       "requires the key to exist", "specified in XADD", "specified in XSETID", "ERR member "});
   return reply.text.starts_with("EXECABORT Transaction rolled back") &&
          std::ranges::any_of(kCauses, [&](std::string_view cause) {
            return reply.text.find(cause) != std::string::npos;
