@@ -46,7 +46,7 @@ SEEDED_BUGS = (
     SeededBug(
         "acknowledge-without-sync",
         "src/wal/segment_writer.cpp",
-        "if (durability_ == Durability::kFsync) {",
+        "if (durability_ == Durability::kFsync || requires_sync || is_overwriting_tail) {",
         "if (false) {",
     ),
     SeededBug(
@@ -240,34 +240,28 @@ SEEDED_BUGS = (
         "if (state.hard_state.is_active()) { return DiskTrust::kVerified; } if (!is_same_run || ",
     ),
     SeededBug(
-        "acknowledge-before-shared-sync",
-        "src/agent/host_agent.cpp",
-        "kind == NodeRequest::kSendAfterSync &&",
-        "false &&",
+        "release-unsuperseded-writes",
+        "src/wal/common_log.cpp",
+        "partition.release_writes_before(state.first_write);",
+        "partition.release_writes_before(UINT64_MAX);",
     ),
     SeededBug(
-        "release-before-flush",
-        "src/agent/shared_log_client.cpp",
-        "  unreleased_bytes_ += encoded_write_.size();",
-        "send_record({PartitionOperation::kRelease, partition_id_, encoded_write_.size()});",
-    ),
-    SeededBug(
-        "append-to-unnamed-partition",
-        "src/agent/shared_log_client.cpp",
-        " || stored_partition_id_ != partition_id_",
-        "",
-    ),
-    SeededBug(
-        "ignore-missing-partition",
+        "ignore-lost-writes",
         "src/wal/data_directory.cpp",
-        "DiskTrust::kUnverified) : DiskTrust::kDamaged;",
-        "DiskTrust::kUnverified) : trust;",
+        "if (stored.has_lost_writes && trust != DiskTrust::kEmpty) {",
+        "if (false) {",
     ),
     SeededBug(
-        "trust-old-shared-log",
-        "src/wal/shared_log.cpp",
-        " || (has_marker && marker->batch_count > contents.sequence)",
+        "join-writes-of-later-state",
+        "src/wal/stored_log.cpp",
+        " || header.state_generation > log.state.generation",
         "",
+    ),
+    SeededBug(
+        "activate-outdated-export",
+        "src/wal/data_directory.cpp",
+        "if (log_export.activation_count != activation_count_) {",
+        "if (false) {",
     ),
     SeededBug(
         "resume-feed-at-its-end",
@@ -279,12 +273,6 @@ SEEDED_BUGS = (
         "accept-repeated-feed-response",
         "src/pubsub/feed_reader.cpp",
         "header.cursor == cursor_ &&",
-        "",
-    ),
-    SeededBug(
-        "trust-shared-log-without-marker",
-        "src/wal/shared_log.cpp",
-        "contents.partitions.mark_unverified();",
         "",
     ),
     SeededBug(
@@ -336,7 +324,7 @@ def build_checks() -> Path:
             str(build_directory),
             "--target",
             "slotkv-simulate",
-            "agent_test",
+            "wal_test",
             "node_test",
             "proxy_test",
             "replication_test",
@@ -387,7 +375,7 @@ def find_first_violation(bug: SeededBug, seed_count: int) -> str | None:
     simulator += ["--max-failures", "1"]
     if failures := list_failures(simulator, build_directory, ("seed ", "../")):
         return failures[0]
-    for name in ("agent_test", "node_test", "proxy_test", "replication_test"):
+    for name in ("wal_test", "node_test", "proxy_test", "replication_test"):
         if failures := list_failures([f"tests/bin/{name}"], build_directory, ("[  FAILED  ]",)):
             return failures[0]
     return None

@@ -23,6 +23,7 @@ class CheckpointOutput {
   // Valid after finish_file.
   const CheckpointMetadata& get_metadata() const { return metadata_; }
 
+  bool is_other_checkpoint_open() const { return disk_.is_other_checkpoint_open(); }
   void begin_file();
   void append_chunk(ByteBuffer chunk);
   // Leads to kActive or kFailed. `metadata.position` must be committed. If the log does not contain

@@ -36,14 +36,19 @@ bool Checkpointer::poll_start() {
   }
   const std::vector<Member>& members = log_.get_committed_membership().members;
   const auto member = std::ranges::find(members, log_.get_node_id(), &Member::id);
-  return requested_index_ > active_index ||
-         schedule_.poll_start(
-             {.shard_time = shard_clock_.get_time(),
-              .member_index = static_cast<size_t>(member - members.begin()),
-              .member_count = std::max<size_t>(members.size(), 1),
-              .state_bytes = log_.get_state_bytes(),
-              .log_bytes = output_.count_weighted_log_bytes(),
-              .max_log_bytes = std::max(config_.checkpoint_log_bytes, output_.get_active_bytes())});
+  if (requested_index_ > active_index) {
+    return true;
+  }
+  const CheckpointSchedule::Inputs inputs{
+      .shard_time = shard_clock_.get_time(),
+      .member_index = static_cast<size_t>(member - members.begin()),
+      .member_count = std::max<size_t>(members.size(), 1),
+      .state_bytes = log_.get_state_bytes(),
+      .log_bytes = output_.count_weighted_log_bytes(),
+      .max_log_bytes = std::max(config_.checkpoint_log_bytes, output_.get_active_bytes())};
+  // The nodes of a server take turns, unless that makes a log half as long again.
+  return schedule_.poll_start(inputs) && (!output_.is_other_checkpoint_open() ||
+                                          inputs.log_bytes > inputs.max_log_bytes * 3 / 2);
 }
 
 uint64_t Checkpointer::get_log_offset() const {

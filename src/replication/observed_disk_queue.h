@@ -11,6 +11,7 @@ class ObservedDiskQueue final : public DiskQueue {
   ObservedDiskQueue(DiskQueue& disk, DiskHealthMonitor& monitor) : disk_(disk), monitor_(monitor) {}
 
   void submit_request(DiskRequest request) override;
+  bool is_other_checkpoint_open() const override { return disk_.is_other_checkpoint_open(); }
   void record_completion(const DiskCompletion& completion);
   void collect_problems(std::vector<HealthProblem>& problems) const {
     monitor_.collect_problems(problems);

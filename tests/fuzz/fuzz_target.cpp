@@ -9,6 +9,7 @@ std::vector<FuzzTarget> list_fuzz_targets() {
           get_cluster_message_target(),
           get_effects_target(),
           get_data_file_target(),
+          get_common_log_target(),
           get_rdb_target(),
           get_restore_target(),
           get_shared_log_target(),
