@@ -47,8 +47,8 @@ bool Checkpointer::poll_start() {
       .log_bytes = output_.count_weighted_log_bytes(),
       .max_log_bytes = std::max(config_.checkpoint_log_bytes, output_.get_active_bytes())};
   // The nodes of a server take turns, unless that makes a log half as long again.
-  return schedule_.poll_start(inputs) && (!output_.is_other_checkpoint_open() ||
-                                          inputs.log_bytes > inputs.max_log_bytes * 3 / 2);
+  return schedule_.poll_start(inputs) &&
+         (!output_.is_other_checkpoint_open() || inputs.log_bytes > inputs.max_log_bytes * 3 / 2);
 }
 
 uint64_t Checkpointer::get_log_offset() const {
