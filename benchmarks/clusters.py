@@ -29,7 +29,7 @@ class BenchmarkError(Exception):
 @dataclass(frozen=True)
 class LocalCluster:
     ports: range
-    process_ids: list[int]  # Of the nodes, parallel to ports.
+    process_ids: list[int]  # Of the nodes, parallel to ports. Those of one server are equal.
     agent_directories: list[Path] = field(default_factory=list)
 
     @property
@@ -39,12 +39,15 @@ class LocalCluster:
     def get_process_id(self, port: int) -> int:
         return self.process_ids[self.ports.index(port)]
 
+    def list_server_process_ids(self) -> list[int]:
+        return list(dict.fromkeys(self.process_ids))
+
     def read_agent_process_ids(self) -> list[int]:
         return [int((path / "agent.pid").read_text()) for path in self.agent_directories]
 
     def list_all_process_ids(self) -> list[int]:
-        """Returns those of the nodes, followed by those of the agents."""
-        return self.process_ids + self.read_agent_process_ids()
+        """Returns those of the servers, each once, followed by those of the agents."""
+        return self.list_server_process_ids() + self.read_agent_process_ids()
 
     def wait_for_primaries(self) -> list[int]:
         """Returns the ports of the primaries, once there are as many as shards."""
@@ -58,11 +61,11 @@ class LocalCluster:
         return ports
 
     def pin_nodes(self, cores: Sequence[int]) -> None:
-        """Restricts each node to one of `cores`, in rotation, and the agents to their union."""
-        for index, process_id in enumerate(self.process_ids):
+        """Restricts each server to one of `cores`, in rotation, and the agents to their union."""
+        for index, process_id in enumerate(self.list_server_process_ids()):
             _set_process_cores(process_id, [cores[index % len(cores)]])
         for process_id in self.read_agent_process_ids():
-            _set_process_cores(process_id, cores[: len(self.process_ids)])
+            _set_process_cores(process_id, cores[: len(self.list_server_process_ids())])
 
     def confine_processes(self, cores: Sequence[int]) -> None:
         """Lets every node and agent run on any of `cores`."""
@@ -144,10 +147,16 @@ def _print_log_problems(directory: Path, max_line_count: int = 10) -> None:
 
 @contextmanager
 def run_slotkv_cluster(
-    program_directory: Path, directory: Path, ports: range, server_flags: Sequence[str] = ()
+    program_directory: Path,
+    directory: Path,
+    ports: range,
+    server_flags: Sequence[str] = (),
+    server_count: int | None = None,
 ) -> Iterator[LocalCluster]:
+    """`server_count` is the number of servers on each of the three simulated hosts."""
     cli = program_directory / "slotkv"
     flags = ["--dir", directory, "--shards", len(ports) // NODES_PER_SHARD, "--base-port", ports[0]]
+    flags += ["--servers", server_count] if server_count else []
     try:
         run_program(cli, "local", "start", *flags, "--", "--marker-dir", directory, *server_flags)
         yield LocalCluster(

@@ -6,6 +6,7 @@ import shlex
 import tempfile
 from collections.abc import Iterator
 from contextlib import contextmanager
+from dataclasses import replace
 from fnmatch import fnmatch
 from pathlib import Path
 
@@ -42,7 +43,12 @@ def add_system_options(parser: argparse.ArgumentParser) -> None:
         help="adds the slotkv programs in DIRECTORY as systems; may be repeated",
     )
     add("--runs", type=int, default=3, help="repetitions of each configuration")
-    add("--server-cores", type=parse_cores, help="such as 0-2; each node is pinned to one")
+    add(
+        "--servers",
+        type=int,
+        help="server processes on each host of the slotkv-* systems (default: the agent's choice)",
+    )
+    add("--server-cores", type=parse_cores, help="such as 0-2; each server is pinned to one")
     add("--generator-cores", type=parse_cores, help="such as 3-5; one thread runs on each")
     add("--base-port", type=int, default=7000, help="lowest port to use")
     add(
@@ -68,7 +74,10 @@ def assign_cores(options: argparse.Namespace, node_count: int) -> None:
 
 
 def select_systems(options: argparse.Namespace) -> list[System]:
-    systems = list_slotkv_systems("slotkv", SLOTKV_PROGRAM_DIRECTORY, [])
+    systems = [
+        replace(system, server_count=options.servers)
+        for system in list_slotkv_systems("slotkv", SLOTKV_PROGRAM_DIRECTORY, [])
+    ]
     for variant in options.variant:
         label, _, value = variant.partition("=")
         if not value.strip():

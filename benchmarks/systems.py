@@ -18,6 +18,7 @@ class System:
     generator_flags: Sequence[str] = ()
     peer: str | None = None
     pooled_generator_flags: Sequence[str] = ()
+    server_count: int | None = None  # On each simulated host.
 
     def list_generator_flags(self, profile: str) -> list[str]:
         overrides = self.pooled_generator_flags if profile == "pooled" else ()
@@ -27,7 +28,7 @@ class System:
         arguments = (self.program_directory, directory, ports, self.server_flags)
         if self.peer:
             return run_peer_cluster(self.peer, *arguments)
-        return run_slotkv_cluster(*arguments)
+        return run_slotkv_cluster(*arguments, self.server_count)
 
 
 def list_slotkv_systems(label: str, program_directory: Path, flags: Sequence[str]) -> list[System]:

@@ -1,7 +1,9 @@
 #include "launch/local_node.h"
 
+#include <fcntl.h>
+#include <sys/file.h>
+
 #include <algorithm>
-#include <fstream>
 
 #include "util/endpoint.h"
 #include "util/file_descriptor.h"
@@ -11,22 +13,7 @@ namespace slotkv {
 
 namespace fs = std::filesystem;
 
-Status write_started_nodes(const LocalAgent& agent, const ProcessIdsByPort& process_ids) {
-  std::string text;
-  for (const auto& [port, process_id] : process_ids) {
-    text += format_text("{} {}\n", port, process_id);
-  }
-  return replace_process_file(agent.get_started_nodes_path(), text);
-}
-
-ProcessIdsByPort read_started_nodes(const LocalAgent& agent) {
-  ProcessIdsByPort process_ids;
-  std::ifstream file(agent.get_started_nodes_path());
-  for (uint16_t port = 0; file >> port;) {
-    file >> process_ids[port];
-  }
-  return process_ids;
-}
+bool LocalNode::is_disabled() const { return ::access(get_disabled_path().c_str(), F_OK) == 0; }
 
 Result<std::vector<LocalNode>> plan_local_nodes(const fs::path& cluster_directory,
                                                 uint16_t base_port, size_t node_count) {
@@ -57,6 +44,12 @@ Result<std::vector<LocalNode>> list_local_nodes(const fs::path& cluster_director
   }
   std::ranges::sort(nodes, {}, &LocalNode::port);
   return nodes;
+}
+
+bool is_data_directory_locked(const std::string& data_directory) {
+  const FileDescriptor directory(
+      ::open(data_directory.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
+  return directory && ::flock(directory.get(), LOCK_SH | LOCK_NB) != 0 && errno == EWOULDBLOCK;
 }
 
 bool is_absent(const fs::path& path) {

@@ -4,7 +4,6 @@
 
 #include <array>
 #include <filesystem>
-#include <map>
 #include <string>
 #include <vector>
 
@@ -28,23 +27,20 @@ struct LocalNode {
   std::filesystem::path get_data_path() const { return get_directory() / "data"; }
   std::filesystem::path get_pid_path() const { return get_directory() / "slotkv.pid"; }
   std::filesystem::path get_log_path() const { return get_directory() / "slotkv.log"; }
+  // While this file exists, the node is stopped.
+  std::filesystem::path get_disabled_path() const { return get_directory() / "disabled"; }
+  bool is_disabled() const;
 };
 
-// The files of an agent, besides its socket and shared log.
+// The files of an agent, besides its socket and its servers' directories.
 struct LocalAgent {
   std::filesystem::path cluster_directory;
   std::filesystem::path directory;  // The setting agent-dir.
 
   std::filesystem::path get_pid_path() const { return directory / "agent.pid"; }
   std::filesystem::path get_log_path() const { return directory / "agent.log"; }
-  std::filesystem::path get_started_nodes_path() const { return directory / "started-nodes"; }
+  std::filesystem::path get_assignment_path() const { return directory / "assignment"; }
 };
-
-// The nodes that an agent has forked at its start, which may exit before they write a PID file. The
-// agent writes the list before its own PID file.
-using ProcessIdsByPort = std::map<uint16_t, pid_t>;
-Status write_started_nodes(const LocalAgent& agent, const ProcessIdsByPort& process_ids);
-ProcessIdsByPort read_started_nodes(const LocalAgent& agent);
 
 // Returns nodes on consecutive ports. Fails unless all their peer ports exist.
 Result<std::vector<LocalNode>> plan_local_nodes(const std::filesystem::path& cluster_directory,
@@ -52,6 +48,8 @@ Result<std::vector<LocalNode>> plan_local_nodes(const std::filesystem::path& clu
 // Returns the nodes that have a configuration file, ordered by port.
 Result<std::vector<LocalNode>> list_local_nodes(const std::filesystem::path& cluster_directory);
 
+// Whether a server runs in `data_directory`, whoever has started it.
+bool is_data_directory_locked(const std::string& data_directory);
 bool is_absent(const std::filesystem::path& path);
 // Returns the canonical path of --dir, which need not exist.
 Result<std::filesystem::path> resolve_directory(const std::filesystem::path& path);

@@ -13,14 +13,6 @@ enum class ProcessField : uint8_t {
   kState = 3,
   kThreadCount = 20,
   kStartTime = 22,
-  kCodeStart = 26,
-  kCodeEnd = 27,
-  kStackStart = 28,
-  kDataStart = 45,
-  kDataEnd = 46,
-  kHeapStart = 47,
-  kEnvironmentStart = 50,
-  kEnvironmentEnd = 51,
 };
 
 // One reading of /proc/ID/stat. All fields are zero if the process does not exist.

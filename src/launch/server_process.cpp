@@ -20,8 +20,6 @@ namespace {
 
 namespace fs = std::filesystem;
 
-constexpr Duration kExitTimeout = 15s;
-
 fs::path get_process_directory(pid_t id) { return fs::path("/proc") / std::to_string(id); }
 
 pid_t read_pid_file(const fs::path& path) {
@@ -60,12 +58,12 @@ Status signal_and_wait(std::span<const ServerProcess> processes, int signal_numb
     process.send_signal(signal_number);
     process.send_signal(SIGCONT);  // A stopped process handles no other signal.
   }
-  const MonotonicTime deadline = read_monotonic_clock() + kExitTimeout;
+  const MonotonicTime deadline = read_monotonic_clock() + kServerExitTimeout;
   for (const ServerProcess& process : processes) {
     for (; process.is_running(); std::this_thread::sleep_for(5ms)) {
       if (read_monotonic_clock() >= deadline) {
         return make_error("process {} has not exited after {} s", process.get_id(),
-                          kExitTimeout / 1s);
+                          kServerExitTimeout / 1s);
       }
     }
   }
@@ -73,8 +71,6 @@ Status signal_and_wait(std::span<const ServerProcess> processes, int signal_numb
 }
 
 }  // namespace
-
-int get_restart_notice_signal() { return SIGRTMIN; }
 
 std::string get_sibling_program(std::string_view name) {
   std::error_code error;
@@ -91,10 +87,6 @@ std::string get_sibling_program(std::string_view name) {
     program = program.parent_path() / fs::read_symlink(program, error);
   }
   return program.parent_path() / name;
-}
-
-std::vector<std::string> make_server_command(const LocalNode& node) {
-  return {get_sibling_program("slotkv-server"), "--config", node.get_config_path()};
 }
 
 std::vector<char*> make_argument_pointers(std::vector<std::string>& command) {
@@ -138,9 +130,32 @@ Result<ServerProcess> ServerProcess::spawn_command(std::vector<std::string> comm
   return ServerProcess(id);
 }
 
+Result<ServerProcess> ServerProcess::spawn_server(const LocalNode& node) {
+  return spawn_command({get_sibling_program("slotkv-server"), "--config", node.get_config_path()},
+                       node.get_log_path());
+}
+
+Result<ServerProcess> ServerProcess::spawn_server(const LocalServer& server) {
+  std::error_code error;  // The log file then cannot be opened.
+  fs::create_directory(server.get_directory(), error);
+  return spawn_command(
+      {get_sibling_program("slotkv-server"), std::string(kNodesDirectoryFlag),
+       server.agent.cluster_directory, std::string(kServerDirectoryFlag), server.get_directory()},
+      server.get_log_path());
+}
+
 std::optional<ServerProcess> ServerProcess::find_server(const LocalNode& node) {
   const ServerProcess process(read_pid_file(node.get_pid_path()));
-  const bool is_server = has_path_argument(process.id_, "--config", node.get_config_path());
+  const bool is_server =
+      has_path_argument(process.id_, "--config", node.get_config_path()) ||
+      has_path_argument(process.id_, std::string(kNodesDirectoryFlag), node.cluster_directory);
+  return is_server && process.is_running() ? std::optional(process) : std::nullopt;
+}
+
+std::optional<ServerProcess> ServerProcess::find_server(const LocalServer& server) {
+  const ServerProcess process(read_pid_file(server.get_pid_path()));
+  const bool is_server =
+      has_path_argument(process.id_, std::string(kServerDirectoryFlag), server.get_directory());
   return is_server && process.is_running() ? std::optional(process) : std::nullopt;
 }
 
@@ -162,6 +177,13 @@ void ServerProcess::send_signal(int signal_number) const {
   }
 }
 
+std::vector<ServerProcess> remove_duplicate_processes(std::vector<ServerProcess> processes) {
+  std::set<pid_t> ids;
+  std::erase_if(processes,
+                [&](const ServerProcess& process) { return !ids.insert(process.get_id()).second; });
+  return processes;
+}
+
 std::vector<ServerProcess> find_servers(std::span<const LocalNode> nodes) {
   std::vector<ServerProcess> processes;
   for (const LocalNode& node : nodes) {
@@ -169,10 +191,22 @@ std::vector<ServerProcess> find_servers(std::span<const LocalNode> nodes) {
       processes.push_back(*process);
     }
   }
+  return remove_duplicate_processes(std::move(processes));
+}
+
+std::vector<ServerProcess> find_shared_servers(const LocalAgent& agent) {
+  std::vector<ServerProcess> processes;
+  std::error_code error;
+  for (const fs::directory_entry& entry : fs::directory_iterator(agent.directory, error)) {
+    const Result<LocalServer> server = parse_server_directory(agent.cluster_directory, entry);
+    if (const auto process = server ? ServerProcess::find_server(*server) : std::nullopt) {
+      processes.push_back(*process);
+    }
+  }
   return processes;
 }
 
-std::vector<ServerProcess> find_agents(const fs::path& cluster_directory) {
+std::vector<LocalAgent> list_local_agents(const fs::path& cluster_directory) {
   std::set<fs::path> candidates;
   std::error_code error;
   for (const fs::directory_entry& entry : fs::directory_iterator(cluster_directory, error)) {
@@ -181,9 +215,18 @@ std::vector<ServerProcess> find_agents(const fs::path& cluster_directory) {
     candidates.insert(
         fs::canonical(config ? fs::path((*config)["agent-dir"]) : entry.path(), error));
   }
-  std::vector<ServerProcess> agents;
+  candidates.erase(fs::path());
+  std::vector<LocalAgent> agents;
   for (const fs::path& candidate : candidates) {
-    if (const auto agent = ServerProcess::find_agent({cluster_directory, candidate})) {
+    agents.push_back({cluster_directory, candidate});
+  }
+  return agents;
+}
+
+std::vector<ServerProcess> find_agents(const fs::path& cluster_directory) {
+  std::vector<ServerProcess> agents;
+  for (const LocalAgent& files : list_local_agents(cluster_directory)) {
+    if (const auto agent = ServerProcess::find_agent(files)) {
       agents.push_back(*agent);
     }
   }

@@ -6,24 +6,21 @@
 #include <span>
 #include <string>
 
-#include "launch/local_node.h"
+#include "launch/local_server.h"
 
 namespace slotkv {
 
-// The signal with which a node tells its agent that it is exiting to be started again. It is a
-// real-time signal, so that those of several nodes are queued.
-int get_restart_notice_signal();
+// A server that takes longer to stop is killed.
+inline constexpr Duration kServerExitTimeout = 15s;
 
 // Returns the path of the program `name` beside the path by which this process was started. It
 // keeps the symbolic links in that path, which an upgrade may change.
 std::string get_sibling_program(std::string_view name);
-// The command line of a node, by which find_server recognizes its process.
-std::vector<std::string> make_server_command(const LocalNode& node);
 // Returns an argv that points into `command`.
 std::vector<char*> make_argument_pointers(std::vector<std::string>& command);
 
-// The process of a node or an agent. It is identified by its ID and start time, so a later process
-// with the same ID is never mistaken for it.
+// The process of a server or an agent. It is identified by its ID and start time, so a later
+// process with the same ID is never mistaken for it.
 class ServerProcess {
  public:
   explicit ServerProcess(pid_t id);
@@ -31,11 +28,13 @@ class ServerProcess {
   // Runs `command` in a new session, with its output appended to `log_path`.
   static Result<ServerProcess> spawn_command(std::vector<std::string> command,
                                              const std::filesystem::path& log_path);
-  static Result<ServerProcess> spawn_server(const LocalNode& node) {
-    return spawn_command(make_server_command(node), node.get_log_path());
-  }
-  // Returns the process in the node's PID file, if it was started with the node's configuration.
+  // Starts a dedicated server for `node`.
+  static Result<ServerProcess> spawn_server(const LocalNode& node);
+  static Result<ServerProcess> spawn_server(const LocalServer& server);
+  // Returns the process in the node's PID file, if it was started with the node's configuration, or
+  // is a shared server of the node's cluster directory.
   static std::optional<ServerProcess> find_server(const LocalNode& node);
+  static std::optional<ServerProcess> find_server(const LocalServer& server);
   // Returns the process in the agent's PID file, if it runs in both of the agent's directories.
   static std::optional<ServerProcess> find_agent(const LocalAgent& agent);
 
@@ -49,7 +48,13 @@ class ServerProcess {
   uint64_t start_time_;
 };
 
+std::vector<ServerProcess> remove_duplicate_processes(std::vector<ServerProcess> processes);
+// Lists each process once, however many of `nodes` it holds.
 std::vector<ServerProcess> find_servers(std::span<const LocalNode> nodes);
+// Includes those that hold no node at present.
+std::vector<ServerProcess> find_shared_servers(const LocalAgent& agent);
+// Returns the agents that have a directory in `cluster_directory`, or that one of its nodes names.
+std::vector<LocalAgent> list_local_agents(const std::filesystem::path& cluster_directory);
 // Returns the agents whose --dir is `cluster_directory`.
 std::vector<ServerProcess> find_agents(const std::filesystem::path& cluster_directory);
 

@@ -17,12 +17,15 @@ void add_process_metrics(const NodeServices& node, PrometheusText& text) {
                   format_metric_label("node", format_identifier(node.log.get_node_id())),
                   format_metric_label("shard", format_identifier(node.log.get_shard_id()))),
       1);
-  text.begin_gauge("uptime_seconds", "Time since the process started.");
+  text.add_gauge("server_process_id", "The process ID of the node's server.", usage.process_id);
+  text.add_gauge("server_nodes", "Nodes in the node's server.", usage.node_count);
+  text.begin_gauge("uptime_seconds", "Time since the node started.");
   text.add_sample("", node.now.monotonic - node.statistics.start_time);
-  text.begin_counter("cpu_seconds_total", "CPU time of all threads.");
+  text.begin_counter("cpu_seconds_total", "The node's equal share of its server's CPU time.");
   text.add_sample(R"(mode="user")", usage.user_cpu_time);
   text.add_sample(R"(mode="system")", usage.system_cpu_time);
-  text.add_gauge("resident_memory_bytes", "Resident set size.", usage.resident_bytes);
+  text.add_gauge("resident_memory_bytes", "The node's equal share of its server's resident set.",
+                 usage.resident_bytes);
 }
 
 void add_command_metrics(const NodeStatistics& statistics, PrometheusText& text) {

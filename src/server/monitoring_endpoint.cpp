@@ -44,9 +44,10 @@ Status MonitoringEndpoint::start_thread() {
   return {};
 }
 
-Status MonitoringEndpoint::attach_event_loop(Poller& loop_poller) {
+Status MonitoringEndpoint::attach_event_loop(Poller& loop_poller, uint64_t token_id) {
   is_loading_ = false;
-  return loop_poller.add_descriptor(loop_event_, {EventSource::kMonitoring}, EPOLLIN | EPOLLET);
+  return loop_poller.add_descriptor(loop_event_, {EventSource::kMonitoring, token_id},
+                                    EPOLLIN | EPOLLET);
 }
 
 void MonitoringEndpoint::publish_report(MonitoringReport report) {

@@ -19,8 +19,9 @@ class MonitoringEndpoint {
 
   MonitoringEndpoint(Poller poller, FileDescriptor socket);
 
-  // From now on, the event loop answers each EventSource::kMonitoring event with publish_report.
-  Status attach_event_loop(Poller& loop_poller);
+  // From now on, the event loop answers each EventSource::kMonitoring event with `token_id` by
+  // publish_report.
+  Status attach_event_loop(Poller& loop_poller, uint64_t token_id);
   void publish_report(MonitoringReport report);
 
  private:

@@ -3,98 +3,204 @@
 #include <algorithm>
 
 #include "commands/server_context.h"
-#include "runtime/agent/partition_recovery.h"
+#include "launch/own_command.h"
+#include "placement/maintenance_rule.h"
+#include "replication/replicated_log.h"
+#include "runtime/process.h"
 #include "runtime/termination_signals.h"
 #include "runtime/time_slice.h"
-#include "server/loading_responder.h"
 #include "server/loop_watchdog.h"
+#include "topology/cluster_map.h"
 #include "util/log.h"
+#include "util/text_file.h"
 #include "wal/posix_file_system.h"
 
 namespace slotkv {
+namespace {
 
-Server::Server(NodeSettings settings, ServerResources resources, ServerControl& control)
-    : settings_(std::move(settings)),
-      control_(control),
+NodeReport describe_node(const ServedNode& node) {
+  NodeReport report{.phase = node.get_phase()};
+  if (const NodeServices* services = node.find_services()) {
+    const NodeId id = services->log.get_node_id();
+    if (const ShardRecord* shard = services->cluster_map.find_shard_of_node(id)) {
+      report.shard_id = shard->id;
+      report.can_stop = !shard->find_node(id)->is_voter || check_safe_to_stop(*shard, id);
+    }
+  }
+  return report;
+}
+
+void retire_pid_file(const ServedNode& node) {
+  if (const std::string& path = node.get_initial_settings().pid_file; !path.empty()) {
+    retire_process_file(path);
+  }
+}
+
+}  // namespace
+
+Server::Server(ServerOptions options, ServerResources resources)
+    : options_(std::move(options)),
+      run_id_(generate_random_seed()),
       poller_(std::move(resources.poller)),
-      file_system_(std::move(resources.file_system)),
-      marker_store_(std::move(resources.marker_store)),
-      log_(*file_system_, resources.data_path, open_posix_directory,
-           {.durability = settings_.durability,
+      tls_(std::move(resources.tls)),
+      clients_(poller_, tls_.clients, resources.max_client_count),
+      peers_(poller_, std::move(resources.peer_options)),
+      log_(*options_.log_directory, options_.log_path, open_posix_directory,
+           {.durability = options_.settings.durability,
             .reads_ahead = true,
             .read_clock = read_monotonic_clock},
-           generate_random_seed()),
-      directory_(*file_system_, resources.data_path, *marker_store_, log_, generate_random_seed()),
-      clients_(poller_, resources.tls.clients, resources.max_client_count),
-      peers_(poller_, std::move(resources.peer_options)),
-      peer_port_(
-          peers_.add_node(settings_.address.get_peer_endpoint(), std::move(resources.peer_socket))),
-      client_tls_(resources.tls.clients),
-      client_socket_(std::move(resources.client_socket)),
-      metrics_socket_(std::move(resources.metrics_socket)) {}
+           generate_random_seed()) {}
 
-Status Server::run_until_stopped() {
-  if (metrics_socket_) {
-    SLOTKV_ASSIGN_OR_RETURN(monitoring_,
-                            MonitoringEndpoint::start_endpoint(std::move(metrics_socket_)));
-  }
-  SLOTKV_RETURN_IF_ERROR(load_node());
-  SLOTKV_RETURN_IF_ERROR(start_serving());
+Status Server::initialize_loop() {
+  block_termination_signals();
+  SLOTKV_RETURN_IF_ERROR(tasks_.attach_poller(poller_));
+  SLOTKV_RETURN_IF_ERROR(disk_threads_.attach_poller(poller_));
+  prefaulter_.start_threads();
+  watchdog_ = start_loop_watchdog(loop_.get_monitor(), [this] { peers_.send_busy_signals(); });
+  return handle_termination_signals(poller_, options_.pid_file);
+}
+
+void Server::run_until_stopped() {
   request_time_slice(kEventLoopTimeSlice);
-  while (!node_->is_shutdown_complete()) {
+  while (!is_finished()) {
     loop_.run_iteration(wait_for_events());
+    tasks_.run_posted_tasks();
+    for (const auto& [port, node] : nodes_) {
+      if (node->get_phase() == NodePhase::kStopping) [[unlikely]] {
+        node->advance_stop();
+      }
+    }
   }
-  log_info("stopped");
+  for (const auto& [port, node] : nodes_) {
+    retire_pid_file(*node);
+  }
+  tasks_.close_queue();
+}
+
+bool Server::is_finished() const {
+  return is_stopping_ && std::ranges::all_of(nodes_, [](const auto& entry) {
+           return entry.second->get_phase() == NodePhase::kLoading;
+         });
+}
+
+Status Server::run_node(NodeSettings settings, NodeResources resources,
+                        const std::stop_token& stop_token) {
+  const uint16_t port = settings.address.client_port;
+  const LogScope scope(port);
+  auto node = std::make_unique<ServedNode>(std::move(settings), std::move(resources),
+                                           ServerIo{*this, poller_, loop_, clients_, tls_.clients,
+                                                    multiplexer_, peers_, log_, disk_scheduler_});
+  usage_divider_.add_node(port, read_process_usage());
+  tasks_.run_task([&] {
+    node->attach_transports();
+    nodes_[port] = node.get();
+  });
+  Status status = serve_node(*node, stop_token);
+  retire_pid_file(*node);
+  status ? log_info("stopped") : log_error("{}", status.get_error().message);
+  tasks_.run_task([&] {
+    node->detach_transports();
+    nodes_.erase(port);
+  });
+  usage_divider_.remove_node(port, read_process_usage());
+  return status;
+}
+
+Status Server::serve_node(ServedNode& node, const std::stop_token& stop_token) {
+  SLOTKV_RETURN_IF_ERROR(node.load_data());
+  bool is_serving = false;
+  tasks_.run_task([&] {
+    if (is_serving = !is_stopping_; is_serving) {
+      node.start_serving();
+    }
+  });
+  if (!is_serving) {
+    return {};
+  }
+  const std::stop_callback stop_callback(
+      stop_token, [&] { stop_node_later(node.get_initial_settings().address.client_port); });
+  return node.wait_until_stopped();
+}
+
+void Server::stop_node_later(uint16_t port) {
+  tasks_.post_task([this, port] {
+    if (nodes_.contains(port)) {
+      nodes_.at(port)->begin_stop();
+    }
+  });
+}
+
+void Server::stop_nodes(std::string_view cause) {
+  is_stopping_ = true;
+  for (const auto& [port, node] : nodes_) {
+    const LogScope scope(port);
+    log_info("{}", cause);
+    node->begin_stop();
+  }
+}
+
+void Server::request_stop() {
+  tasks_.post_task([this] { stop_nodes("the server is stopping"); });
+}
+
+ServerReport Server::collect_report() {
+  ServerReport report;
+  tasks_.run_task([&] {
+    std::map<uint16_t, uint64_t> request_counts;
+    for (const auto& [port, node] : nodes_) {
+      report[port] = describe_node(*node);
+      if (const NodeServices* services = node->find_services()) {
+        request_counts[port] = services->statistics.request_count;
+      }
+    }
+    saturation_detector_.record_sample(read_monotonic_clock(), read_loop_cpu_time(),
+                                       request_counts);
+    for (auto& [port, node] : report) {
+      node.load_percent = saturation_detector_.get_load_percent(port);
+    }
+  });
+  return report;
+}
+
+void Server::reload_files() {
+  tasks_.post_task([this] {
+    for (const auto& [port, node] : nodes_) {
+      node->request_credential_reload();
+    }
+  });
+  if (tls_.clients.is_enabled()) {
+    reload_certificates(options_.settings, tls_);
+  }
+}
+
+ProcessUsage Server::read_usage_share(uint16_t port) {
+  ProcessUsage usage = usage_divider_.compute_share(port, read_process_usage());
+  usage.server_id = run_id_;
+  return usage;
+}
+
+Status Server::restart_node(uint16_t port, const std::function<Status()>& prepare_restart) {
+  if (!options_.check_node_restart) {
+    return restart_server([&](const NodeServices& /*node*/) { return prepare_restart(); });
+  }
+  SLOTKV_RETURN_IF_ERROR(options_.check_node_restart(port));
+  SLOTKV_RETURN_IF_ERROR(prepare_restart());
+  log_info("restarting at an admin's request");
+  stop_node_later(port);
   return {};
 }
 
-Status Server::load_node() {
-  SLOTKV_ASSIGN_OR_RETURN(const std::jthread responder_thread,
-                          LoadingResponder::start_thread(client_socket_, client_tls_,
-                                                         clients_.get_max_connection_count()));
-  const MonotonicTime start_time = read_monotonic_clock();
-  prefaulter_.start_threads();
-  const auto prefault_handler = std::bind_front(&MemoryPrefaulter::request_prefault, &prefaulter_);
-  // The second attempt follows a quarantine, and finds an empty directory.
-  for (int attempt = 0; attempt < 2; ++attempt) {
-    node_.emplace(settings_,
-                  NodeIo{client_io_, peer_port_, disk_, *this, prefault_handler, &control_},
-                  read_clocks(), generate_random_seed());
-    const Result<LoadOutcome> outcome =
-        directory_.load_contents(node_->get_loader(), [this](SharedPartitionId id) {
-          return recover_shared_partition(settings_.agent_directory, settings_.marker_directory,
-                                          id);
-        });
-    if (!outcome) {
-      return make_error("cannot load data directory {}: {}", settings_.data_directory,
-                        outcome.get_error().message);
-    }
-    if (*outcome == LoadOutcome::kLoaded) {
-      log_info("loaded data directory {} in {} ms", settings_.data_directory,
-               (read_monotonic_clock() - start_time) / 1ms);
-      return {};
+Status Server::restart_server(const NodeCheck& check_node) {
+  SLOTKV_RETURN_IF_ERROR(check_own_command());
+  for (const auto& [port, node] : nodes_) {
+    const NodeServices* services = node->find_services();
+    if (const Status status = services != nullptr ? check_node(*services) : Status(); !status) {
+      return nodes_.size() == 1 ? status
+                                : make_error("port {}: {}", port, status.get_error().message);
     }
   }
-  return make_error("data directory {} corrupts newly written files", settings_.data_directory);
-}
-
-Status Server::start_serving() {
-  hosted_node_ = &loop_.add_node(*node_);
-  SLOTKV_RETURN_IF_ERROR(clients_.add_listener(std::move(client_socket_), *hosted_node_));
-  client_io_.start_links(*hosted_node_);
-  block_termination_signals();
-  SLOTKV_RETURN_IF_ERROR(disk_threads_.attach_poller(poller_));
-  disk_scheduler_.add_node(disk_,
-                           std::bind_front(&HostedNode::handle_disk_completion, hosted_node_));
-  watchdog_ = start_loop_watchdog(loop_.get_monitor(), [this] { peers_.send_busy_signals(); });
-  SLOTKV_RETURN_IF_ERROR(handle_termination_signals(poller_, settings_.pid_file));
-  SLOTKV_RETURN_IF_ERROR(control_.attach_event_loop(poller_, *node_, peers_));
-  SLOTKV_RETURN_IF_ERROR(peers_.start_node(peer_port_, *hosted_node_));
-  if (monitoring_) {
-    SLOTKV_RETURN_IF_ERROR(monitoring_->attach_event_loop(poller_));
-  }
-  log_info("listening on {} with port={} peer-port={}", settings_.bind_host,
-           settings_.address.client_port, settings_.address.peer_port);
+  is_restart_requested_ = true;
+  tasks_.post_task([this] { stop_nodes("restarting at an admin's request"); });
   return {};
 }
 
@@ -119,14 +225,13 @@ Duration Server::prepare_poll(MonotonicTime now, MonotonicTime deadline) {
 void Server::deliver_client_events(MonotonicTime now) {
   clients_.handle_events(events_, now);
   for (const PollEvent& event : events_) {
-    if (event.token.source == EventSource::kSignal && event.token.id == kControlEventId) {
-      hosted_node_->modify_node();
-      control_.handle_event();
-    } else if (event.token.source == EventSource::kSignal) {
-      log_info("received {}: stopping", get_termination_signal_name());
-      hosted_node_->modify_node().begin_shutdown();
+    if (event.token.source == EventSource::kSignal) {
+      stop_nodes(format_text("received {}: stopping", get_termination_signal_name()));
     } else if (event.token.source == EventSource::kMonitoring) {
-      monitoring_->publish_report(build_monitoring_report(node_->get_services()));
+      if (const auto node = nodes_.find(static_cast<uint16_t>(event.token.id));
+          node != nodes_.end()) {
+        node->second->publish_monitoring_report();
+      }
     }
   }
 }

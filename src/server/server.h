@@ -1,40 +1,61 @@
 #pragma once
 
-#include <optional>
+#include <map>
 
-#include "clients/link_multiplexer.h"
-#include "node/event_loop.h"
 #include "runtime/cpu_control.h"
 #include "runtime/disk_threads.h"
 #include "runtime/memory_prefaulter.h"
-#include "runtime/network/client_transport.h"
-#include "runtime/network/peer_transport.h"
-#include "runtime/process.h"
-#include "server/monitoring_endpoint.h"
-#include "server/server_control.h"
-#include "server/server_resources.h"
-#include "wal/disk_scheduler.h"
+#include "server/loop_task_queue.h"
+#include "server/saturation_detector.h"
+#include "server/served_node.h"
+#include "server/usage_divider.h"
 
 namespace slotkv {
 
-// Connects a Node to sockets, a disk, clocks and signals, and runs its event loop.
-class Server final : private LoopHost, private ProcessMonitor {
- public:
-  Server(NodeSettings settings, ServerResources resources, ServerControl& control);
+struct ServerOptions {
+  NodeSettings settings;  // Only the process-wide ones count.
+  std::string pid_file;
+  std::shared_ptr<FileSystem> log_directory;  // Locked.
+  std::string log_path;                       // Canonical.
+  // Checks that a node can start again in this process. If it is empty, the restart of a node
+  // replaces the process.
+  std::function<Status(uint16_t port)> check_node_restart;
+};
 
-  // Loads the data directory, and serves until SIGTERM, SIGINT or `control` has stopped the node. A
-  // second signal ends it at once.
-  Status run_until_stopped();
+// One process with one event loop, which serves any number of nodes. Each node also has a thread of
+// its own, which loads and frees it while the others serve.
+class Server final : private LoopHost, private NodeHost {
+ public:
+  Server(ServerOptions options, ServerResources resources);
+
+  // Call it before any other function. The calling thread becomes the event loop.
+  Status initialize_loop();
+  // Serves until SIGTERM, SIGINT, request_stop or an admin's restart has stopped all nodes. It does
+  // not wait for those that are loading. A second signal ends the process at once.
+  void run_until_stopped();
+  bool is_restart_requested() const { return is_restart_requested_; }
+
+  // The rest is for other threads.
+
+  // Loads and serves one node, until `stop_token`, an admin or the server stops it. Logs a failure.
+  Status run_node(NodeSettings settings, NodeResources resources,
+                  const std::stop_token& stop_token);
+  ServerReport collect_report();
+  // Reloads the credentials of all nodes and the TLS certificates.
+  void reload_files();
+  void request_stop();
+  bool is_stopping() const { return is_stopping_; }
 
  private:
-  Status load_node();
-  Status start_serving();
+  Status serve_node(ServedNode& node, const std::stop_token& stop_token);
+  void stop_node_later(uint16_t port);
+  void stop_nodes(std::string_view cause);
+  bool is_finished() const;
+
   // Returns whether the poll has covered the clients.
   bool wait_for_events();
   Duration prepare_poll(MonotonicTime now, MonotonicTime deadline);
 
-  ProcessUsage read_process_usage() override { return slotkv::read_process_usage(); }
-  MonotonicTime read_time() override { return read_monotonic_clock(); }
   ClockReading read_clocks() override { return slotkv::read_clocks(); }
   Duration read_loop_cpu_time() override { return read_cpu_time(CLOCK_THREAD_CPUTIME_ID); }
   Duration read_tick_clock() override {
@@ -49,32 +70,32 @@ class Server final : private LoopHost, private ProcessMonitor {
   void start_log_write() override { disk_scheduler_.start_log_write(); }
   void flush_peer_messages() override { peers_.flush_messages(); }
 
-  NodeSettings settings_;  // As of the start. The node has the current ones.
-  ServerControl& control_;
+  ProcessUsage read_usage_share(uint16_t port) override;
+  void request_prefault(std::span<char> range) override { prefaulter_.request_prefault(range); }
+  Status restart_node(uint16_t port, const std::function<Status()>& prepare_restart) override;
+  Status restart_server(const NodeCheck& check_node) override;
+
+  const ServerOptions options_;
+  const uint64_t run_id_;
   Poller poller_;
-  std::unique_ptr<FileSystem> file_system_;
-  std::unique_ptr<MarkerStore> marker_store_;
-  CommonLog log_;
-  DataDirectory directory_;
-  NodeDiskQueue disk_{directory_};
-  DiskScheduler disk_scheduler_{log_, disk_threads_};
-  DiskThreads disk_threads_;
+  ServerTlsContexts tls_;
   ClientTransport clients_;
   LinkMultiplexer multiplexer_{clients_, std::bind_front(&ClientTransport::set_receiver, &clients_),
-                               generate_random_seed()};
-  MultiplexedClientIo client_io_{multiplexer_};
+                               run_id_};
   PeerTransport peers_;
-  PeerPort& peer_port_;
+  CommonLog log_;
+  DiskScheduler disk_scheduler_{log_, disk_threads_};
+  DiskThreads disk_threads_;
   MemoryPrefaulter prefaulter_;
-  std::optional<Node> node_;
-  EventLoop loop_{*this, settings_};
-  HostedNode* hosted_node_ = nullptr;
+  EventLoop loop_{*this, options_.settings};
+  LoopTaskQueue tasks_;
+  UsageDivider usage_divider_;
+  SaturationDetector saturation_detector_;
+  std::map<uint16_t, ServedNode*> nodes_;  // By client port. Their threads own them.
+  std::atomic<bool> is_stopping_ = false;
+  bool is_restart_requested_ = false;
+  std::span<const PollEvent> events_;  // Of the last poll.
   std::jthread watchdog_;
-  TlsContext client_tls_;
-  FileDescriptor client_socket_;
-  FileDescriptor metrics_socket_;                   // Until `monitoring_` takes it.
-  std::unique_ptr<MonitoringEndpoint> monitoring_;  // Null without metrics-port.
-  std::span<const PollEvent> events_;               // Of the last poll.
 };
 
 }  // namespace slotkv

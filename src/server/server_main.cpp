@@ -9,9 +9,10 @@
 #include "runtime/process.h"
 #include "runtime/stderr_log.h"
 #include "runtime/termination_signals.h"
-#include "server/server.h"
+#include "server/assigned_nodes.h"
 #include "util/log.h"
 #include "util/text_file.h"
+#include "wal/posix_file_system.h"
 
 // jemalloc's options. Only freed ranges of 64 MiB or more return to the kernel at once, so that
 // buffers for large values reuse their pages.
@@ -21,48 +22,23 @@ extern "C" const char* const malloc_conf = "max_background_threads:1,oversize_th
 namespace slotkv {
 namespace {
 
-void exit_on_error(const auto& result) {
-  if (!result) {
-    log_error("{}", result.get_error().message);
-    std::exit(EXIT_FAILURE);
+// Returns once the threads of the nodes may be joined, unless it ends or replaces the process.
+void run_server(Server& server, const std::string& pid_file, const std::atomic<bool>& has_failed) {
+  std::jthread reloader = start_hangup_handler([&] { server.reload_files(); });
+  server.run_until_stopped();
+  reloader = {};
+  bool is_failure = has_failed;
+  if (!is_failure && server.is_restart_requested() && !restore_termination_signals()) {
+    log_error("{}", execute_own_command().message);
+    is_failure = true;
   }
-}
-
-void run_node(const ServerArguments& arguments) {
-  Result<NodeSettings> settings = load_settings(arguments);
-  exit_on_error(settings);
-  Result<ServerResources> resources = acquire_server_resources(*settings);
-  exit_on_error(resources);
-  // The data directory is locked by now, so this cannot replace the file of a running server.
-  if (!settings->pid_file.empty()) {
-    exit_on_error(write_pid_file(settings->pid_file));
+  if (!pid_file.empty()) {
+    retire_process_file(pid_file);
   }
-  log_info("slotkv-server {} is starting: pid={} data-dir={}; descriptors allow {} clients",
-           SLOTKV_VERSION, ::getpid(), settings->data_directory, resources->max_client_count);
-
-  ServerControl control(*settings);
-  exit_on_error(control.load_requests());
-  settings->profile.is_draining = control.get_drain_reason() != DrainReason::kNone;
-  std::jthread reloader = start_hangup_handler([&, tls = resources->tls] {
-    control.request_reload();
-    if (tls.clients.is_enabled()) {
-      reload_certificates(*settings, tls);
-    }
-  });
-  Server server(*settings, *std::move(resources), control);
-  Status status = server.run_until_stopped();
-  reloader = {};  // std::exit frees the global state of OpenSSL.
-  if (status && control.should_execute_again() && !restore_termination_signals()) {
-    status = execute_own_command();
-  }
-  if (!settings->pid_file.empty()) {
-    retire_process_file(settings->pid_file);
-  }
-  exit_on_error(status);
 #ifndef SLOTKV_SANITIZE  // LeakSanitizer cannot follow the unaligned pointers of the storage layer.
-  // Destroying the server would free the keys one by one, and wait for a disk that may be stalled.
-  // No acknowledged write depends on an unfinished disk request.
-  std::exit(EXIT_SUCCESS);
+  // The nodes' threads would finish their loads, free the keys one by one, and wait for a disk that
+  // may be stalled. No acknowledged write depends on an unfinished disk request.
+  std::_Exit(is_failure ? EXIT_FAILURE : EXIT_SUCCESS);
 #endif
 }
 
@@ -94,17 +70,61 @@ void initialize_server_process() {
   install_stderr_log();
 }
 
-void check_server_settings(const ServerArguments& arguments) {
-  const Result<NodeSettings> settings = load_settings(arguments);
-  exit_on_error(settings);
-  exit_on_error(load_tls_contexts(*settings));
-  std::exit(EXIT_SUCCESS);
+Status run_dedicated_server(const ServerArguments& arguments, bool is_check) {
+  SLOTKV_ASSIGN_OR_RETURN(const NodeSettings settings, load_settings(arguments));
+  if (is_check) {
+    SLOTKV_RETURN_IF_ERROR(load_tls_contexts(settings));
+    return {};
+  }
+  start_allocator_thread();
+  SLOTKV_ASSIGN_OR_RETURN(ServerResources resources, acquire_server_resources(settings, 1));
+  SLOTKV_ASSIGN_OR_RETURN(NodeResources node_resources, acquire_node_resources(settings));
+  Server server({settings, settings.pid_file, node_resources.file_system, node_resources.data_path},
+                std::move(resources));
+  SLOTKV_RETURN_IF_ERROR(server.initialize_loop());
+  std::atomic<bool> has_failed = false;
+  std::jthread node_thread = start_thread_with_blocked_signals([&](const std::stop_token& token) {
+    if (!server.run_node(settings, std::move(node_resources), token)) {
+      has_failed = true;
+      server.request_stop();
+    }
+  });
+  run_server(server, /*pid_file=*/"", has_failed);
+  node_thread = {};
+  if (has_failed) {
+    std::_Exit(EXIT_FAILURE);  // The node has logged the error.
+  }
+  return {};
 }
 
-void run_server(const ServerArguments& arguments) {
+Status run_shared_server(const LocalServer& files, bool is_check) {
+  SLOTKV_ASSIGN_OR_RETURN(const SharedServerSettings shared,
+                          load_shared_server_settings(files, /*is_strict=*/is_check));
+  if (is_check) {
+    SLOTKV_RETURN_IF_ERROR(load_tls_contexts(shared.settings));
+    return {};
+  }
   start_allocator_thread();
-  run_node(arguments);
-  std::exit(EXIT_SUCCESS);
+  SLOTKV_ASSIGN_OR_RETURN(ServerResources resources,
+                          acquire_server_resources(shared.settings, shared.node_count));
+  SLOTKV_ASSIGN_OR_RETURN(const std::shared_ptr<FileSystem> directory,
+                          open_posix_file_system(files.get_directory()));
+  const auto check_node_restart = [&](uint16_t port) -> Status {
+    SLOTKV_RETURN_IF_ERROR(load_node_settings(files, port));
+    return {};
+  };
+  Server server(
+      {shared.settings, files.get_pid_path(), directory, files.get_directory(), check_node_restart},
+      std::move(resources));
+  SLOTKV_RETURN_IF_ERROR(server.initialize_loop());
+  SLOTKV_RETURN_IF_ERROR(write_pid_file(files.get_pid_path()));
+  log_info("slotkv-server {} is starting: pid={} node_count={}", SLOTKV_VERSION, ::getpid(),
+           shared.node_count);
+  AssignedNodes nodes(files, shared.settings, server);
+  const std::jthread assignment_thread =
+      start_thread_with_blocked_signals(std::bind_front(&AssignedNodes::run_until_stopped, &nodes));
+  run_server(server, files.get_pid_path(), /*has_failed=*/false);
+  return {};
 }
 
 }  // namespace slotkv

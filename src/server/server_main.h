@@ -1,7 +1,8 @@
 #pragma once
 
-// The body of slotkv-server, which slotkv-agent also runs in the processes that it forks.
+// The body of slotkv-server. slotkv-agent shares its flags.
 
+#include "launch/local_server.h"
 #include "server/startup_settings.h"
 
 namespace CLI {
@@ -16,10 +17,9 @@ void define_server_flags(CLI::App& app, ServerArguments& arguments);
 // Sets up the signals and the log. Call it before starting threads.
 void initialize_server_process();
 
-// Validates the settings and the files that they name, and exits the process.
-[[noreturn]] void check_server_settings(const ServerArguments& arguments);
-
-// Runs a node until it is stopped, and exits the process.
-[[noreturn]] void run_server(const ServerArguments& arguments);
+// Both validate the settings and the files that they name. Unless `is_check`, they then serve until
+// the server is stopped, and exit the process or replace it.
+Status run_dedicated_server(const ServerArguments& arguments, bool is_check);
+Status run_shared_server(const LocalServer& files, bool is_check);
 
 }  // namespace slotkv

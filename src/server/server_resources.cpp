@@ -10,6 +10,8 @@ namespace {
 
 // HTTP connections, their listener and poller, and two eventfds.
 constexpr size_t kMonitoringDescriptorCount = HttpServer::kMaxConnectionCount + 6;
+// The files, listeners and log of each node besides the first, and its pollers while it loads.
+constexpr size_t kNodeDescriptorCount = 16;
 
 Result<FileDescriptor> bind_endpoint(const Endpoint& endpoint) {
   SLOTKV_ASSIGN_OR_RETURN(const SocketAddress address, resolve_numeric_endpoint(endpoint));
@@ -18,14 +20,22 @@ Result<FileDescriptor> bind_endpoint(const Endpoint& endpoint) {
 
 }  // namespace
 
-Result<ServerResources> acquire_server_resources(const NodeSettings& settings) {
+Result<ServerResources> acquire_server_resources(const NodeSettings& settings, size_t node_count) {
   const uint64_t descriptor_limit = raise_descriptor_limit();
   SLOTKV_ASSIGN_OR_RETURN(const DescriptorBudget budget, divide_descriptors(descriptor_limit));
+  const size_t reserved_count =
+      (node_count - 1) * kNodeDescriptorCount +
+      (settings.metrics_port != 0 ? node_count * kMonitoringDescriptorCount : 0);
+  if (reserved_count >= budget.max_client_count) {
+    return make_error(
+        "the descriptor limit (ulimit -n) of {} leaves none for the clients of {} nodes",
+        descriptor_limit, node_count);
+  }
   reserve_descriptor_table(descriptor_limit);
   SLOTKV_ASSIGN_OR_RETURN(Poller poller, Poller::create());
   ServerResources resources = {
       .poller = std::move(poller),
-      .max_client_count = budget.max_client_count,
+      .max_client_count = budget.max_client_count - reserved_count,
       .peer_options = {
           .credentials = {settings.cluster_secret, kLatestFormatVersion, settings.accepted_secret},
           .max_link_count = budget.max_peer_link_count}};
@@ -33,6 +43,11 @@ Result<ServerResources> acquire_server_resources(const NodeSettings& settings) {
   SLOTKV_ASSIGN_OR_RETURN(resources.tls, load_tls_contexts(settings));
   resources.peer_options.accepting_tls = resources.tls.accepted_peers;
   resources.peer_options.dialing_tls = resources.tls.dialed_peers;
+  return resources;
+}
+
+Result<NodeResources> acquire_node_resources(const NodeSettings& settings) {
+  NodeResources resources;
   SLOTKV_ASSIGN_OR_RETURN(resources.file_system, open_posix_file_system(settings.data_directory));
   SLOTKV_ASSIGN_OR_RETURN(resources.data_path, resolve_directory_path(settings.data_directory));
   SLOTKV_ASSIGN_OR_RETURN(resources.marker_store,
@@ -46,7 +61,6 @@ Result<ServerResources> acquire_server_resources(const NodeSettings& settings) {
     SLOTKV_ASSIGN_OR_RETURN(const SocketAddress address,
                             resolve_endpoint({settings.metrics_bind_host, settings.metrics_port}));
     SLOTKV_ASSIGN_OR_RETURN(resources.metrics_socket, bind_socket(address));
-    resources.max_client_count -= kMonitoringDescriptorCount;
   }
   return resources;
 }

@@ -1,5 +1,8 @@
 #pragma once
 
+// What a server and its nodes need from the operating system. A node acquires all of it before it
+// loads its data, so that a wrong setting is reported at once and changes no data.
+
 #include <memory>
 
 #include "config/node_settings.h"
@@ -10,24 +13,25 @@
 
 namespace slotkv {
 
-// What a server needs from the operating system. All of it is acquired before the data is loaded,
-// so that a wrong setting is reported at once and changes no data.
 struct ServerResources {
   Poller poller;
-  std::unique_ptr<FileSystem> file_system;  // Locked.
+  ServerTlsContexts tls;
+  size_t max_client_count = 0;  // For all nodes together.
+  PeerTransportOptions peer_options;
+};
+
+struct NodeResources {
+  std::shared_ptr<FileSystem> file_system;  // Locked.
   std::string data_path;                    // Canonical.
   std::unique_ptr<MarkerStore> marker_store;
-  ServerTlsContexts tls;
-
-  FileDescriptor client_socket;  // Bound, but not yet listening.
-  size_t max_client_count = 0;
-
+  // Bound, but not yet listening.
+  FileDescriptor client_socket;
   FileDescriptor peer_socket;
-  PeerTransportOptions peer_options;
-
   FileDescriptor metrics_socket;  // Only with metrics-port.
 };
 
-Result<ServerResources> acquire_server_resources(const NodeSettings& settings);
+// Sets aside descriptors for `node_count` nodes with `settings`.
+Result<ServerResources> acquire_server_resources(const NodeSettings& settings, size_t node_count);
+Result<NodeResources> acquire_node_resources(const NodeSettings& settings);
 
 }  // namespace slotkv

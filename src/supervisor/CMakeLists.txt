@@ -1,5 +1,5 @@
 slotkv_add_library(supervisor slotkv_server slotkv_launch)
 
 slotkv_add_server_program(slotkv-agent slotkv_supervisor)
-# The agent contains the server, and `slotkv local start` runs both.
+# `slotkv local start` runs both.
 add_dependencies(slotkv-server slotkv-agent)

@@ -1,15 +1,20 @@
 #include "supervisor/host_startup.h"
 
 #include <fcntl.h>
+#include <sys/file.h>
 #include <sys/stat.h>
 
 #include <algorithm>
+#include <ranges>
+#include <set>
 
+#include "launch/agent_socket.h"
+#include "placement/shard_planner.h"
 #include "runtime/process.h"
 #include "runtime/socket/tcp_socket.h"
 #include "server/server_tls.h"
-#include "supervisor/forked_nodes.h"
 #include "supervisor/node_config.h"
+#include "supervisor/server_planner.h"
 #include "util/log.h"
 
 namespace slotkv {
@@ -36,16 +41,38 @@ bool is_own_agent(const AgentOptions& options, const LocalAgent& files) {
 
 // Nodes derive the agent's run ID from the modification time of the PID file. A restart changes
 // only that, which works on a full disk.
-Status record_start(const AgentOptions& options, const LocalAgent& files,
-                    const ProcessIdsByPort& started_ids) {
+Status record_start(const AgentOptions& options, const LocalAgent& files) {
   const std::string path = files.get_pid_path();
   if (is_own_agent(options, files)) {
     return ::utimensat(AT_FDCWD, path.c_str(), nullptr, 0) == 0
                ? Status()
                : make_system_error("cannot update " + path);
   }
-  SLOTKV_RETURN_IF_ERROR(write_started_nodes(files, started_ids));
   return write_pid_file(path);
+}
+
+Result<FileDescriptor> lock_agent_directory(const LocalAgent& files) {
+  std::error_code error;
+  std::filesystem::create_directories(files.directory, error);
+  FileDescriptor directory(::open(files.directory.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
+  if (!directory) {
+    return make_system_error("cannot open agent-dir " + files.directory.native());
+  }
+  if (::flock(directory.get(), LOCK_EX | LOCK_NB) != 0) {
+    return make_error("another slotkv-agent already uses agent-dir {}", files.directory.native());
+  }
+  return directory;
+}
+
+HostSupervisor make_supervisor(const AgentOptions& options, const LocalAgent& files,
+                               Assignment assignment,
+                               std::map<uint16_t, std::string> data_directories) {
+  HostSupervisor supervisor(files, std::move(assignment), std::move(data_directories),
+                            /*restarts_servers=*/options.start_policy == StartPolicy::kAlways);
+  if (options.start_policy == StartPolicy::kOnce) {
+    supervisor.request_start_of_stopped_servers();
+  }
+  return supervisor;
 }
 
 class HostLauncher {
@@ -59,41 +86,50 @@ class HostLauncher {
 
   Status check_settings() {
     SLOTKV_RETURN_IF_ERROR(load_nodes());
-    SLOTKV_RETURN_IF_ERROR(load_tls_contexts(nodes_.front().settings));
+    if (!is_managing_nodes()) {
+      return {};  // Each node reports its own errors.
+    }
+    const NodeSettings& settings = nodes_.front().settings;
+    SLOTKV_RETURN_IF_ERROR(load_tls_contexts(settings));
+    if (::access(settings.marker_directory.c_str(), W_OK | X_OK) != 0) {
+      return make_system_error("cannot write to marker-dir " + settings.marker_directory);
+    }
     return {};
   }
 
   Result<StartedHost> start_host() {
-    SLOTKV_RETURN_IF_ERROR(load_nodes());
+    SLOTKV_RETURN_IF_ERROR(check_settings());
     if (const std::vector<ServerProcess> others = find_agents(directory_);
         is_managing_nodes() && !others.empty()) {
       return make_error("another slotkv-agent already runs in {}: pid={}", directory_.native(),
                         others.front().get_id());
     }
-    const NodeSettings& settings = nodes_.front().settings;
-    StartedHost host{{directory_, settings.agent_directory},
-                     settings,
-                     true,
-                     NodeSupervisor(is_managing_nodes())};
-    ForkedNodes forked_nodes;
-    SLOTKV_RETURN_IF_ERROR(forked_nodes.fork_nodes(select_nodes_to_start()));
-    std::error_code error;
-    std::filesystem::create_directories(settings.agent_directory, error);
-    host.directory = FileDescriptor(::open(settings.agent_directory.c_str(), O_PATH | O_CLOEXEC));
-    if (!host.directory) {
-      return make_system_error("cannot open " + settings.agent_directory);
+    const LocalAgent files{directory_, nodes_.front().settings.agent_directory};
+    const bool has_running_servers =
+        !find_shared_servers(files).empty() || std::ranges::any_of(nodes_, is_node_running);
+    // Otherwise a node whose port is busy is left to its server, which retries.
+    if (is_managing_nodes() && !has_running_servers && !is_own_agent(options_, files)) {
+      for (const PlannedNode& node : nodes_) {
+        SLOTKV_RETURN_IF_ERROR(node.files.is_disabled() ? Status()
+                                                        : check_ports_free(node.settings));
+      }
     }
+    // The directory of a predecessor in this process is closed by now.
+    SLOTKV_ASSIGN_OR_RETURN(FileDescriptor directory, lock_agent_directory(files));
+    SLOTKV_ASSIGN_OR_RETURN(Assignment assignment, plan_assignment(files, has_running_servers));
     if (is_managing_nodes()) {
-      SLOTKV_RETURN_IF_ERROR(prepare_nodes(has_predecessor(host.files)));
+      SLOTKV_RETURN_IF_ERROR(write_node_configs());
     }
-    ProcessIdsByPort process_ids = forked_nodes.get_process_ids();
-    SLOTKV_RETURN_IF_ERROR(record_start(options_, host.files, process_ids));
-    forked_nodes.release_nodes();
+    SLOTKV_RETURN_IF_ERROR(write_assignment(files, assignment));
+    SLOTKV_RETURN_IF_ERROR(record_start(options_, files));
+    SLOTKV_ASSIGN_OR_RETURN(FileDescriptor socket, listen_on_agent_socket(files));
+    std::map<uint16_t, std::string> data_directories;
     for (const PlannedNode& node : nodes_) {
-      host.supervisor.add_node(node.files, node.settings.data_directory,
-                               process_ids[node.files.port]);
+      data_directories[node.files.port] = node.settings.data_directory;
     }
-    return host;
+    return StartedHost{
+        files, std::move(directory), std::move(socket),
+        make_supervisor(options_, files, std::move(assignment), std::move(data_directories))};
   }
 
  private:
@@ -101,8 +137,11 @@ class HostLauncher {
     LocalNode files;
     NodeSettings settings;
     NodeConfig config;
-    bool is_starting = false;
   };
+
+  static bool is_node_running(const PlannedNode& node) {
+    return is_data_directory_locked(node.settings.data_directory);
+  }
 
   bool is_managing_nodes() const { return options_.start_policy == StartPolicy::kAlways; }
 
@@ -139,8 +178,10 @@ class HostLauncher {
     SLOTKV_ASSIGN_OR_RETURN(const auto own_directory,
                             resolve_directory(arguments.flags.at("agent-dir")));
     SLOTKV_ASSIGN_OR_RETURN(const std::vector<LocalNode> nodes, list_local_nodes(directory_));
+    std::set<std::string> agent_directories;
     for (const LocalNode& files : nodes) {
       SLOTKV_ASSIGN_OR_RETURN(ServerConfig config, read_server_config(files.get_config_path()));
+      agent_directories.insert(config["agent-dir"]);
       if (const auto directory = resolve_directory(config["agent-dir"]);
           directory && *directory == own_directory) {
         SLOTKV_ASSIGN_OR_RETURN(const NodeSettings settings,
@@ -152,34 +193,51 @@ class HostLauncher {
       return make_error("{} has no node with agent-dir={}", directory_.native(),
                         own_directory.native());
     }
+    host_count_ = agent_directories.size();
+    // A local cluster assigns its ports to the shards round-robin.
+    const size_t shard_count = std::max<size_t>(nodes.size() / kNodesPerShard, 1);
+    std::ranges::stable_sort(nodes_, {}, [&](const PlannedNode& node) {
+      return (node.files.port - nodes.front().port) % shard_count;
+    });
     return {};
   }
 
-  std::vector<LocalNode> select_nodes_to_start() {
-    std::vector<LocalNode> selected_nodes;
-    for (PlannedNode& node : nodes_) {
-      node.is_starting =
-          options_.start_policy != StartPolicy::kNever && !ServerProcess::find_server(node.files) &&
-          !(is_managing_nodes() && is_data_directory_locked(node.settings.data_directory));
-      if (node.is_starting) {
-        selected_nodes.push_back(node.files);
-      }
+  // The stored assignment includes the moves so far. It is replaced only if the nodes or --servers
+  // have changed, and no node would have to stop for that.
+  Result<Assignment> plan_assignment(const LocalAgent& files, bool has_running_servers) const {
+    Assignment stored;
+    if (!is_absent(files.get_assignment_path())) {
+      SLOTKV_ASSIGN_OR_RETURN(stored, read_assignment(files));
     }
-    return selected_nodes;
-  }
-
-  // Whether this process has restarted itself, or succeeds an agent whose nodes still run.
-  bool has_predecessor(const LocalAgent& files) const {
-    return is_own_agent(options_, files) || !std::ranges::all_of(nodes_, &PlannedNode::is_starting);
-  }
-
-  // If `is_resuming`, a node whose port is busy is left to the supervisor, which retries.
-  Status prepare_nodes(bool is_resuming) const {
+    const size_t requested_count = options_.server_count == 0 && !is_managing_nodes()
+                                       ? stored.requested_server_count
+                                       : options_.server_count;
+    std::vector<uint16_t> ports;
     for (const PlannedNode& node : nodes_) {
-      if (node.is_starting && !is_resuming) {
-        SLOTKV_RETURN_IF_ERROR(check_ports_free(node.settings));
-      }
+      ports.push_back(node.files.port);
     }
+    const size_t default_count =
+        choose_server_count(ports.size(), count_permitted_cores() / host_count_);
+    Assignment planned{requested_count,
+                       divide_ports(ports, requested_count > 0 ? requested_count : default_count)};
+    const bool has_same_count = requested_count == stored.requested_server_count;
+    const bool has_same_ports = std::ranges::equal(planned.servers_by_port | std::views::keys,
+                                                   stored.servers_by_port | std::views::keys);
+    if (stored.servers_by_port.empty() ||
+        (!has_running_servers && !(has_same_count && has_same_ports))) {
+      return planned;
+    }
+    if (!has_same_count) {
+      log_info("the new --servers applies once the agent starts while all its nodes are stopped");
+    }
+    planned.requested_server_count = stored.requested_server_count;
+    for (auto& [port, index] : planned.servers_by_port) {
+      index = stored.servers_by_port.try_emplace(port, index).first->second;
+    }
+    return planned;
+  }
+
+  Status write_node_configs() const {
     for (const PlannedNode& node : nodes_) {
       const std::string path = node.files.get_config_path();
       SLOTKV_RETURN_IF_ERROR(replace_text_file(path, node.config.text));
@@ -192,7 +250,8 @@ class HostLauncher {
 
   const AgentOptions& options_;
   std::filesystem::path directory_;
-  std::vector<PlannedNode> nodes_;
+  std::vector<PlannedNode> nodes_;  // Ordered by shard, as far as that is known.
+  size_t host_count_ = 1;           // The agents that share this machine.
 };
 
 }  // namespace
@@ -207,31 +266,23 @@ Result<StartedHost> start_host(const AgentOptions& options) {
 
 Result<StartedHost> resume_supervision(const AgentOptions& options) {
   SLOTKV_ASSIGN_OR_RETURN(const auto directory, resolve_directory(options.directory));
-  SLOTKV_ASSIGN_OR_RETURN(const std::vector<LocalNode> nodes, list_local_nodes(directory));
-  const bool is_managing_nodes = options.start_policy == StartPolicy::kAlways;
-  StartedHost host{.supervisor = NodeSupervisor(is_managing_nodes)};
-  for (const LocalNode& node : nodes) {
-    const bool is_planned =
-        node.port >= options.base_port && node.port < options.base_port + options.node_count;
-    Result<ServerConfig> config = read_server_config(node.get_config_path());
-    if (!config || (is_managing_nodes && !is_planned)) {
+  for (const LocalAgent& files : list_local_agents(directory)) {
+    FileDescriptor descriptor(::open(files.directory.c_str(), O_PATH | O_CLOEXEC));
+    if (!is_own_agent(options, files)) {
       continue;
     }
-    const LocalAgent files{directory, (*config)["agent-dir"]};
-    FileDescriptor descriptor(::open(files.directory.c_str(), O_PATH | O_CLOEXEC));
-    if (is_own_agent(options, files)) {
-      host.files = files;
-      host.directory = std::move(descriptor);
-      host.supervisor.add_node(node, (*config)["data-dir"], /*started_id=*/0);
+    SLOTKV_ASSIGN_OR_RETURN(Assignment assignment, read_assignment(files));
+    std::map<uint16_t, std::string> data_directories;
+    for (const auto& [port, index] : assignment.servers_by_port) {
+      Result<ServerConfig> config =
+          read_server_config(LocalNode{directory, port}.get_config_path());
+      data_directories[port] = config ? (*config)["data-dir"] : "";
     }
+    return StartedHost{
+        files, std::move(descriptor), FileDescriptor(),
+        make_supervisor(options, files, std::move(assignment), std::move(data_directories))};
   }
-  if (!host.directory) {
-    return make_error("this process is not the agent of any node in {}", directory.native());
-  }
-  if (options.start_policy == StartPolicy::kOnce) {
-    host.supervisor.request_start_of_stopped_nodes();
-  }
-  return host;
+  return make_error("this process is not the agent of any node in {}", directory.native());
 }
 
 }  // namespace slotkv

@@ -1,7 +1,7 @@
 #pragma once
 
 #include "server/startup_settings.h"
-#include "supervisor/node_supervisor.h"
+#include "supervisor/host_supervisor.h"
 
 namespace slotkv {
 
@@ -13,6 +13,7 @@ enum class StartPolicy : uint8_t { kAlways, kOnce, kNever };
 struct AgentOptions {
   std::string directory;
   size_t node_count = 0;
+  size_t server_count = 0;  // Zero selects the default.
   uint16_t base_port = kDefaultBasePort;
   StartPolicy start_policy = StartPolicy::kAlways;
   ServerArguments server_arguments;
@@ -22,18 +23,16 @@ struct AgentOptions {
 
 struct StartedHost {
   LocalAgent files;
-  NodeSettings settings;    // Those of the first node, which the agent uses too.
-  bool is_started = false;  // False after resume_supervision.
-  NodeSupervisor supervisor;
-  FileDescriptor directory;  // Without a service, lets ServerProcess::find_agent find this process.
+  FileDescriptor directory;  // Locked. It lets ServerProcess::find_agent find this process.
+  FileDescriptor socket;     // Empty after resume_supervision.
+  HostSupervisor supervisor;
 };
 
-// Opens the agent's service, and starts or adopts its nodes. The process must have one thread. A
-// failure leaves no new process behind.
+// Writes the nodes' configuration files and their assignment. It starts no process.
 Result<StartedHost> start_host(const AgentOptions& options);
 
 // For an agent that has restarted itself, but cannot start again. Supervises the nodes with their
-// present configuration files, without a service. Fails unless this process is their agent.
+// present configuration files. Fails unless this process is their agent.
 Result<StartedHost> resume_supervision(const AgentOptions& options);
 
 // Fails if start_host would reject the settings. Changes nothing.

@@ -1,11 +1,9 @@
-#include <poll.h>
 #include <sys/signalfd.h>
 
 #include <CLI/CLI.hpp>
 
 #include "launch/own_command.h"
 #include "runtime/process.h"
-#include "server/credential_files.h"
 #include "server/server_main.h"
 #include "supervisor/host_startup.h"
 #include "util/command_line.h"
@@ -30,6 +28,11 @@ void define_flags(CLI::App& app, AgentOptions& options) {
   app.add_option("--nodes", options.node_count, "Number of nodes (required)")
       ->transform(normalize_decimal)
       ->check(CLI::Range(size_t{1}, kMaxNodeCount));
+  app.add_option("--servers", options.server_count,
+                 "Number of server processes, each with one event loop (default: one for each 12 "
+                 "nodes, and at most one for each core)")
+      ->transform(normalize_decimal)
+      ->check(CLI::Range(size_t{1}, kMaxNodeCount));
   app.add_option("--base-port", options.base_port, "First of the nodes' consecutive ports")
       ->transform(normalize_decimal)
       ->check(CLI::Range(1, UINT16_MAX))
@@ -48,13 +51,18 @@ void define_flags(CLI::App& app, AgentOptions& options) {
     app.get_option(format_text("--{}", name))->group("");  // Hides it.
   }
   app.get_option("--agent-dir")
-      ->description("Directory for the agent's socket and shared log (default: DIR/agent)");
+      ->description(
+          "Directory for the files of the agent and of its servers, with their write-ahead logs "
+          "(default: DIR/agent)");
   app.footer(
       "SIGTERM stops the nodes and then the agent. SIGUSR2 restarts only the agent. SIGHUP reloads "
       "the credentials and TLS certificates of all.");
 }
 
-enum class NextStep : uint8_t { kExit, kRestartAgent, kRestartWithNodes, kRetryRestart };
+enum class NextStep : uint8_t { kExit, kRestartAgent };
+
+// A node of release 0.3.0 sends this signal when it exits to be started again.
+int get_restart_notice_signal() { return SIGRTMIN; }
 
 signalfd_siginfo read_signal(const FileDescriptor& signals) {
   signalfd_siginfo signal_info{};
@@ -62,75 +70,39 @@ signalfd_siginfo read_signal(const FileDescriptor& signals) {
   return signal_info;
 }
 
-// Waits until the nodes that have announced a restart have exited, and briefly for the others to
-// announce theirs, so that one new agent forks them all.
-void wait_for_restarting_nodes(std::span<const ServerProcess> processes, pid_t first_id) {
-  constexpr Duration kNoticeTimeout = 1s;
-  constexpr Duration kExitTimeout = 15s;
-  constexpr timespec kPollInterval{.tv_nsec = 5ms / 1ns};
-  const sigset_t notice_set = make_signal_set({get_restart_notice_signal()});
-  std::set<pid_t> announced_ids{first_id};
-  MonotonicTime notice_time = read_monotonic_clock();
-  const auto is_awaited = [&](const ServerProcess& process) {
-    const Duration timeout =
-        announced_ids.contains(process.get_id()) ? kExitTimeout : kNoticeTimeout;
-    return read_monotonic_clock() < notice_time + timeout && process.is_running();
-  };
-  for (bool is_waiting = true; is_waiting;) {
-    is_waiting = std::ranges::any_of(processes, is_awaited);
-    for (siginfo_t notice{}; ::sigtimedwait(&notice_set, &notice, &kPollInterval) > 0;
-         is_waiting = true) {
-      announced_ids.insert(notice.si_pid);
-      notice_time = read_monotonic_clock();
-    }
-  }
-}
-
-void reload_files(StartedHost& host) {
-  for (const ServerProcess& process : host.supervisor.list_processes()) {
-    process.send_signal(SIGHUP);
-  }
-}
-
-// Returns the signal that stops or restarts the agent. An agent without a service retries its
+// Returns the signal that stops or restarts the agent. An agent without a socket retries its
 // restart at each SIGALRM.
-signalfd_siginfo wait_for_final_signal(StartedHost& host, const FileDescriptor& signals) {
+int wait_for_final_signal(StartedHost& host, const FileDescriptor& signals) {
   while (true) {
-    ::alarm(host.is_started ? 0 : kRestartRetrySeconds);
-    host.supervisor.run_until_readable(signals);
-    const signalfd_siginfo signal_info = read_signal(signals);
-    if (signal_info.ssi_signo == SIGTERM || signal_info.ssi_signo == SIGINT) {
-      return signal_info;
+    ::alarm(host.socket ? 0 : kRestartRetrySeconds);
+    host.supervisor.run_until_readable(signals, host.socket);
+    const auto signal_number = static_cast<int>(read_signal(signals).ssi_signo);
+    if (signal_number == SIGTERM || signal_number == SIGINT) {
+      return signal_number;
     }
-    if (signal_info.ssi_signo == SIGHUP) {
-      reload_files(host);
+    if (signal_number == SIGHUP) {
+      for (const ServerProcess& process : host.supervisor.list_processes()) {
+        process.send_signal(SIGHUP);
+      }
+    } else if (signal_number == get_restart_notice_signal()) {
+      host.supervisor.request_start_of_stopped_servers();
     } else if (const Status status = check_own_command(); !status) {
       log_error("not restarting the agent: {}", status.get_error().message);
-      if (static_cast<int>(signal_info.ssi_signo) == get_restart_notice_signal()) {
-        wait_for_restarting_nodes(host.supervisor.list_processes(),
-                                  static_cast<pid_t>(signal_info.ssi_pid));
-        host.supervisor.request_start_of_stopped_nodes();
-      }
     } else {
-      return signal_info;
+      return signal_number;
     }
   }
 }
 
 Result<NextStep> supervise_host(StartedHost& host, const FileDescriptor& signals) {
-  const signalfd_siginfo signal_info = wait_for_final_signal(host, signals);
+  const int signal_number = wait_for_final_signal(host, signals);
   ::alarm(0);
-  if (signal_info.ssi_signo == SIGUSR2 || signal_info.ssi_signo == SIGALRM) {
-    log_info("restarting the agent while its nodes keep running");
-    return host.is_started ? NextStep::kRestartAgent : NextStep::kRetryRestart;
+  if (signal_number == SIGUSR2 || signal_number == SIGALRM) {
+    log_info("restarting the agent while its servers keep running");
+    return NextStep::kRestartAgent;
   }
   const std::vector<ServerProcess> processes = host.supervisor.list_processes();
-  if (static_cast<int>(signal_info.ssi_signo) == get_restart_notice_signal()) {
-    log_info("restarting the agent, to fork the nodes that an admin restarts");
-    wait_for_restarting_nodes(processes, static_cast<pid_t>(signal_info.ssi_pid));
-    return NextStep::kRestartWithNodes;
-  }
-  log_info("stopping {} nodes", processes.size());
+  log_info("stopping {} servers", processes.size());
   SLOTKV_RETURN_IF_ERROR(stop_servers(processes));
   retire_process_file(host.files.get_pid_path());
   log_info("stopped");
@@ -154,10 +126,8 @@ Result<NextStep> serve_host(const AgentOptions& options, const FileDescriptor& s
   if (!host) {
     return supervise_after_failed_restart(options, host.get_error(), signals);
   }
-  SLOTKV_RETURN_IF_ERROR(host);
-  start_allocator_thread();
   log_info("slotkv-agent {} is running: pid={} agent-dir={}", SLOTKV_VERSION, ::getpid(),
-           host->settings.agent_directory);
+           host->files.directory.native());
   return supervise_host(*host, signals);
 }
 
@@ -179,12 +149,9 @@ Status run_agent(AgentOptions options, std::vector<std::string> command) {
   SLOTKV_ASSIGN_OR_RETURN(NextStep next_step, serve_host(options, signals));
   while (next_step != NextStep::kExit) {
     command.front() = get_sibling_program("slotkv-agent");
-    if (options.start_policy != StartPolicy::kAlways && next_step != NextStep::kRetryRestart) {
-      std::erase_if(command,
-                    [](const std::string& word) { return word.starts_with("--start-nodes="); });
-      const bool starts_nodes = next_step == NextStep::kRestartWithNodes;
-      options.start_policy = starts_nodes ? StartPolicy::kOnce : StartPolicy::kNever;
-      command.emplace_back(starts_nodes ? "--start-nodes=once" : "--start-nodes=never");
+    if (options.start_policy == StartPolicy::kOnce) {
+      options.start_policy = StartPolicy::kNever;
+      command.emplace_back("--start-nodes=never");
     }
     ::execv(command.front().c_str(), make_argument_pointers(command).data());
     const Error error = make_system_error("cannot start " + command.front());
@@ -199,7 +166,7 @@ Status run_agent(AgentOptions options, std::vector<std::string> command) {
 
 int main(int argc, char** argv) {
   CLI::App app(
-      "Runs the slotkv nodes of one machine, with one log and one link to each other machine.",
+      "Runs the slotkv nodes of one machine in a few servers, and restarts those that exit.",
       "slotkv-agent");
   slotkv::AgentOptions options;
   slotkv::define_flags(app, options);

@@ -2,6 +2,7 @@
 
 #include <array>
 #include <cstdint>
+#include <functional>
 #include <string>
 #include <string_view>
 
@@ -20,19 +21,25 @@ inline std::string_view get_drain_reason_name(DrainReason reason) {
   return kDrainReasonNames[static_cast<size_t>(reason)];
 }
 
+struct NodeServices;
+using NodeCheck = std::function<Status(const NodeServices&)>;
+
 // What an admin can ask of a node's process.
 class ProcessControl {
  public:
   virtual ~ProcessControl() = default;
 
-  // Whether the next process would find no data, although this one keeps writing to its open files.
+  // Whether the next run would find no data, although this one keeps writing to its open files.
   virtual bool is_data_directory_deleted() const = 0;
   virtual DrainReason get_drain_reason() const = 0;
-  // Later processes of this node start with `reason`.
+  // Later runs of this node start with `reason`.
   virtual Status store_drain_reason(DrainReason reason) = 0;
-  // Stops the node after this iteration, and replaces its process with the installed program.
-  // Fails if that program rejects the node's settings.
+  // Stops the node after this iteration, and starts it again. In a dedicated server, that is
+  // request_server_restart. Fails if the node's settings are invalid.
   virtual Status request_restart(bool should_erase_data) = 0;
+  // Stops all nodes of the process, and replaces it with the installed program. Fails if that
+  // program rejects their settings, or if `check_node` fails for one of them.
+  virtual Status request_server_restart(const NodeCheck& check_node) = 0;
   // Changes once a new agent has written its nodes' configuration. Empty if no agent runs.
   virtual std::string read_agent_run_id() const = 0;
   virtual Status restart_agent() = 0;

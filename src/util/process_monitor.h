@@ -6,9 +6,11 @@
 
 namespace slotkv {
 
-// What only the operating system knows.
+// What only the operating system knows. A node gets an equal share of its server's figures.
 struct ProcessUsage {
   int64_t process_id = 0;
+  uint64_t server_id = 0;  // Random. It changes when the process restarts itself.
+  size_t node_count = 1;
   uint64_t resident_bytes = 0;
   uint64_t heap_bytes = 0;   // Allocated with malloc and not yet freed. Zero without jemalloc.
   Duration user_cpu_time{};  // Of all threads.

@@ -22,6 +22,7 @@ from harness.waiting import wait_until
 
 NODES_PER_SHARD = 3
 LOG_TAIL_LINE_COUNT = 60
+DEDICATED_SERVER_COUNT = 4096  # At least as many servers as a host has nodes.
 # Keeps a loaded test machine from causing a failover that the test did not ask for.
 EXTENDED_TIMEOUTS = {
     "election-timeout-ms": 2000,
@@ -89,7 +90,8 @@ class Cluster:
 
     `settings` maps server flags, named without dashes in front, to values. `fault_injection`
     enables `network` and Node.set_disk_fault. `default_timeouts` leaves out EXTENDED_TIMEOUTS.
-    `host_count` is the --hosts of `slotkv local start`.
+    `host_count` is the --hosts of `slotkv local start`, and `server_count` its --servers. By
+    default each node has a dedicated server, so that a test can kill or pause it alone.
     """
 
     def __init__(
@@ -100,6 +102,7 @@ class Cluster:
         fault_injection: bool = False,
         default_timeouts: bool = False,
         host_count: int | None = None,
+        server_count: int | None = None,
         program_directory: Path = BUILD_DIRECTORY / "bin",
     ) -> None:
         self.nodes: list[Node] = []
@@ -107,6 +110,9 @@ class Cluster:
         self.agents: list[Agent] = []
         self.password = password
         self._host_flags = [] if host_count is None else ["--hosts", host_count]
+        # Release 0.3.0 has only dedicated servers.
+        if program_directory == BUILD_DIRECTORY / "bin":
+            self._host_flags += ["--servers", server_count or DEDICATED_SERVER_COUNT]
         self._program_directory = program_directory
         self._resources = ExitStack()
         self._root_directory = self._create_temporary_directory(None)

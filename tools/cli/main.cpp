@@ -226,6 +226,11 @@ class CommandLine {
         ->check(CLI::Range(0, UINT16_MAX))
         ->default_str(std::to_string(kDefaultLocalHostCount));
     command
+        .add_option("--servers", local_.server_count,
+                    "Number of server processes on each host. Default: one for each 12 nodes")
+        ->transform(normalize_decimal)
+        ->check(CLI::Range(1, UINT16_MAX));
+    command
         .add_option("--zones", local_.zone_count,
                     "Number of zones, to which the hosts are assigned in turn. Default: none")
         ->transform(normalize_decimal)

@@ -87,13 +87,19 @@ Status check_can_erase(const NodeServices& node) {
   return check_safe_to_stop(*shard, log.get_node_id());
 }
 
-// CLUSTER RESTART run-id [ERASE]. With the ID, a repeated request cannot restart the next process.
+// CLUSTER RESTART run-id [ERASE|SERVER]. With the ID, a repeated request cannot restart the next
+// run.
 Status restart_node(ServerContext& context) {
+  const bool restarts_server =
+      context.arguments.size() == 4 && equals_ignoring_case(context.arguments[3], "server");
   SLOTKV_ASSIGN_OR_RETURN(const bool should_erase,
-                          parse_final_keyword(context.arguments, 3, "erase"));
+                          parse_final_keyword(context.arguments, restarts_server ? 4 : 3, "erase"));
   const NodeServices& node = context.node;
   if (parse_identifier(context.arguments[2]) != node.statistics.run_id) {
     return make_error("this process has run_id={}", format_identifier(node.statistics.run_id));
+  }
+  if (restarts_server) {
+    return node.process->request_server_restart(check_can_restart);
   }
   SLOTKV_RETURN_IF_ERROR(should_erase ? check_can_erase(node) : check_can_restart(node));
   return node.process->request_restart(should_erase);
@@ -142,7 +148,7 @@ void execute_processstate(ServerContext& context, ReplyWriter& reply) {
     return reply.write_error(kNoProcessError);
   }
   const MonotonicTime now = node.now.monotonic;
-  reply.write_map_header(8);
+  reply.write_map_header(9);
   write_field(reply, "run_id", format_identifier(node.statistics.run_id));
   write_field(reply, "agent_run_id", node.process->read_agent_run_id());
   write_field(reply, "uptime_ms", (now - node.statistics.start_time) / 1ms);
@@ -151,6 +157,7 @@ void execute_processstate(ServerContext& context, ReplyWriter& reply) {
   write_field(reply, "restart_mark_age_ms", (now - node.restart_mark_time.value_or(now)) / 1ms);
   write_field(reply, "redirect_count", node.statistics.redirect_count);
   write_field(reply, "commit_problem", describe_commit_problem(node));
+  write_field(reply, "server_id", format_identifier(node.control.read_process_usage().server_id));
 }
 
 // clang-format off
@@ -164,7 +171,7 @@ constexpr auto kCommands = std::to_array<CommandSpec>({
     {"cluster|processstate", 2, execute_processstate, {}, kAdminQuery,
      "Returns this process's part in a drain or a rolling restart."},
     {"cluster|restart", -3, execute_process_operation<restart_node>, {}, kAdminAction,
-     "Restarts this node, if its shard does not need it. Arguments: run-id [ERASE]."},
+     "Restarts this node, if its shard does not need it. Arguments: run-id [ERASE|SERVER]."},
     {"cluster|restartagent", 2, execute_process_operation<restart_host_agent>, {}, kAdminAction,
      "Restarts the agent of this node's host, but none of its nodes."},
     {"cluster|undrain", -2, execute_process_operation<end_drain>, {}, kAdminAction,

@@ -49,7 +49,10 @@ void add_server_section(const NodeServices& node, InfoText& info) {
   info.add_text("redis_mode", "cluster");
   info.add_text("server_mode", "cluster");
   info.add_number("arch_bits", 8 * sizeof(void*));
-  info.add_number("process_id", node.control.read_process_usage().process_id);
+  const ProcessUsage process = node.control.read_process_usage();
+  info.add_number("process_id", process.process_id);
+  info.add_text("server_id", format_identifier(process.server_id));
+  info.add_number("server_node_count", process.node_count);
   info.add_text("run_id", format_identifier(node.statistics.run_id));
   info.add_number("tcp_port", node.settings.address.client_port);
   info.add_number("server_time_usec", Duration(node.now.wall.time_since_epoch()).count());

@@ -56,6 +56,21 @@ void check_members(const ClusterSnapshot& snapshot, const ShardRecord& shard, Pr
   }
 }
 
+// An agent ends this within a second, by a move that closes the connections of one member.
+void check_distinct_servers(const ClusterSnapshot& snapshot, const ShardRecord& shard,
+                            Problems& problems) {
+  std::set<std::string_view> server_ids;
+  for (const NodeRecord& node : shard.nodes) {
+    const NodeState* state = snapshot.find_state(node.id);
+    if (state != nullptr && !state->server_id.empty() &&
+        !server_ids.insert(state->server_id).second) {
+      problems.push_back(format_text(
+          "shard {}: {} shares its server with another member, until its agent moves one of them",
+          abbreviate_id(shard.id), format_address(node.address)));
+    }
+  }
+}
+
 bool has_map_changed(const NodeState& node, const ClusterSnapshot* earlier) {
   const NodeState* earlier_node = earlier != nullptr && earlier->states.contains(node.id)
                                       ? earlier->find_state(node.id)
@@ -106,6 +121,7 @@ Problems find_topology_problems(const ClusterSnapshot& snapshot, const ClusterSn
   check_slot_coverage(snapshot.map, problems);
   for (const auto& [id, shard] : snapshot.map.get_shards()) {
     check_members(snapshot, shard, problems);
+    check_distinct_servers(snapshot, shard, problems);
   }
   check_slot_ownership(snapshot, earlier, problems);
   check_map_agreement(snapshot, earlier, problems);
@@ -158,18 +174,6 @@ void check_memory_limits(const ClusterSnapshot& snapshot, const ShardRecord& sha
   }
 }
 
-void check_shared_logs(const ClusterSnapshot& snapshot, Problems& problems) {
-  std::set<std::string> hosts;
-  for (const NodeRecord& node : snapshot.map.list_members()) {
-    const NodeState* state = snapshot.find_state(node.id);
-    if (state != nullptr && state->has_shared_log_failed && hosts.insert(node.get_host()).second) {
-      problems.push_back(format_text(
-          "host {}: the last write of its shared log failed or stalled; see the agent's log",
-          node.get_host()));
-    }
-  }
-}
-
 Status to_status(const Problems& problems) {
   return problems.empty() ? Status() : Error{problems.front()};
 }
@@ -217,7 +221,6 @@ std::vector<std::string> find_problems(const ClusterSnapshot& snapshot,
     collect_reported_problems(snapshot, shard, problems);
     check_memory_limits(snapshot, shard, problems, warnings);
   }
-  check_shared_logs(snapshot, problems);
   return problems;
 }
 
@@ -228,10 +231,6 @@ std::vector<std::string> find_warnings(const ClusterSnapshot& snapshot) {
     check_memory_limits(snapshot, shard, problems, warnings);
   }
   for (const auto& [id, state] : snapshot.states) {
-    if (state && state->is_agent_missing) {
-      warnings.push_back(format_text("{} is not attached to the agent of its agent-dir",
-                                     format_address(state->address)));
-    }
     if (state && state->is_retiring && state->role == NodeRole::kPrimary) {
       warnings.push_back(format_text(
           "shard {} is being removed; if `remove-shard` has ended, repeat it or add --cancel",

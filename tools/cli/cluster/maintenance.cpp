@@ -49,6 +49,7 @@ ProcessState parse_process_state(const Endpoint& endpoint, const client::Reply& 
   return {.endpoint = endpoint,
           .run_id = reply.get_field("run_id").text,
           .agent_run_id = reply.get_field("agent_run_id").text,
+          .server_id = reply.get_field("server_id").text,
           .uptime = reply.get_field("uptime_ms").integer * 1ms,
           .is_drained_for_restart =
               reply.get_field("drain_reason").text == get_drain_reason_name(DrainReason::kRestart),
@@ -214,10 +215,16 @@ Status undrain_nodes(ClusterClient& cluster, std::span<const NodeRecord> nodes,
 
 Status restart_processes(ClusterClient& cluster, std::span<const ProcessState> processes,
                          bool should_erase_data) {
+  std::set<std::string_view> restarted_server_ids;
   for (const ProcessState& process : processes) {
     client::Command command{"CLUSTER", "RESTART", process.run_id};
     if (should_erase_data) {
       command.emplace_back("ERASE");
+    } else if (!process.server_id.empty()) {
+      if (!restarted_server_ids.insert(process.server_id).second) {
+        continue;
+      }
+      command.emplace_back("SERVER");
     }
     SLOTKV_RETURN_IF_ERROR(wait_for_precondition(cluster, [&] {
       const auto reply = cluster.get_connections().run_command(process.endpoint, command);

@@ -17,6 +17,7 @@ struct ProcessState {
   Endpoint endpoint;
   std::string run_id;
   std::string agent_run_id;  // Empty if no agent runs.
+  std::string server_id;     // Equal for the nodes of one process. Empty in release 0.3.0.
   Duration uptime{};
   bool is_drained_for_restart = false;
   std::optional<Duration> restart_mark_age;

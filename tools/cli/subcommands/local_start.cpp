@@ -9,9 +9,9 @@
 #include "cli/console.h"
 #include "cli/retry.h"
 #include "cli/subcommands/subcommands.h"
+#include "launch/agent_socket.h"
 #include "launch/server_process.h"
 #include "util/file_descriptor.h"
-#include "util/text_file.h"
 
 namespace slotkv::cli {
 namespace {
@@ -82,7 +82,7 @@ class ClusterLauncher {
     SLOTKV_RETURN_IF_ERROR(configure_nodes(overrides, options.host_count, options.zone_count));
     SLOTKV_ASSIGN_OR_RETURN(const client::Credentials credentials,
                             client::load_credentials(credential_options_));
-    SLOTKV_RETURN_IF_ERROR(start_processes(timeout));
+    SLOTKV_RETURN_IF_ERROR(start_processes(options));
     ClusterClient cluster(credentials, timeout);
     const auto check_processes = [&] { return check_all_running(); };
     SLOTKV_RETURN_IF_ERROR(
@@ -110,9 +110,8 @@ class ClusterLauncher {
 
   // Stops the started servers, restores changed configurations and deletes new, empty nodes.
   Status roll_back() {
+    SLOTKV_RETURN_IF_ERROR(kill_servers(spawned_agents_));  // SIGTERM would stop older servers too.
     SLOTKV_RETURN_IF_ERROR(stop_servers(spawned_processes_));
-    // SIGTERM would also stop the nodes that were running before.
-    SLOTKV_RETURN_IF_ERROR(kill_servers(spawned_agents_));
     for (size_t index = 0; index < previous_configs_.size(); ++index) {
       SLOTKV_RETURN_IF_ERROR(write_node_config(nodes_[index], previous_configs_[index]));
     }
@@ -141,16 +140,11 @@ class ClusterLauncher {
     agent_directories_ = list_distinct_agents(agent_directories);
     for (size_t index = 0; index < nodes_.size(); ++index) {
       const LocalNode& node = nodes_[index];
-      // Like the client ports, the metrics and agent ports are consecutive.
+      // Like the client ports, the metrics ports are consecutive.
       ServerConfig config = overrides;
       offset_port_setting(config, "metrics-port", node.port - nodes_.front().port);
       if (const std::string& agent_directory = agent_directories[index]; !agent_directory.empty()) {
         config["agent-dir"] = agent_directory;
-        for (const char* name : {"agent-port", "agent-proxy-port"}) {
-          offset_port_setting(
-              config, name,
-              std::distance(agent_directories_.begin(), agent_directories_.find(agent_directory)));
-        }
       }
       if (!is_new_cluster_) {
         config.insert(previous_configs_[index].begin(), previous_configs_[index].end());
@@ -170,68 +164,89 @@ class ClusterLauncher {
     return {};
   }
 
-  // A new agent forks those of its nodes that are down. All other nodes are started directly.
-  Status start_processes(Duration timeout) {
+  // The agents only assign the nodes to servers, so that a failed start knows what to stop.
+  Status start_processes(const LocalStartOptions& options) {
     for (const std::string& directory : agent_directories_) {
       const LocalAgent agent{nodes_.front().cluster_directory, directory};
       if (!ServerProcess::find_agent(agent)) {
-        SLOTKV_RETURN_IF_ERROR(start_agent(agent, timeout));
+        SLOTKV_RETURN_IF_ERROR(start_agent(agent, options));
       }
+      SLOTKV_ASSIGN_OR_RETURN(const Assignment assignment, read_assignment(agent));
+      SLOTKV_RETURN_IF_ERROR(start_shared_servers(agent, assignment));
     }
     for (const LocalNode& node : nodes_) {
+      if (node.is_disabled()) {
+        return make_error("the node on port {} is disabled: delete {}", node.port,
+                          node.get_disabled_path().native());
+      }
       if (!processes_.contains(node.port)) {
-        SLOTKV_RETURN_IF_ERROR(start_node(node));
+        SLOTKV_ASSIGN_OR_RETURN(const ServerProcess process, start_server(node));
+        processes_.emplace(node.port, NodeProcess{process});
       }
     }
     return {};
   }
 
-  Status start_agent(const LocalAgent& agent, Duration timeout) {
+  Status start_agent(const LocalAgent& agent, const LocalStartOptions& options) {
     if (std::error_code error; fs::create_directory(agent.directory, error) && is_new_cluster_) {
       created_directories_.push_back(agent.directory);
     }
-    // The agent may get the ID in a stale PID file, so only a new list shows that it has started.
-    const fs::path list_path = agent.get_started_nodes_path();
-    retire_process_file(list_path);
-    std::vector<std::string> command = {get_sibling_program("slotkv-agent"), "--start-nodes=once"};
+    std::vector<std::string> command = {get_sibling_program("slotkv-agent"), "--start-nodes=never"};
     command.insert(command.end(),
                    {"--dir", agent.cluster_directory, "--agent-dir", agent.directory});
+    if (options.server_count) {
+      command.push_back(format_text("--servers={}", *options.server_count));
+    }
     SLOTKV_ASSIGN_OR_RETURN(const ServerProcess process,
                             ServerProcess::spawn_command(command, agent.get_log_path()));
     spawned_agents_.push_back(process);
     const std::string name = format_text("the agent in {}", agent.directory.native());
     const auto check_started = [&] {
-      return !is_absent(list_path) && ServerProcess::find_agent(agent)
-                 ? Status()
-                 : make_error("{} is still starting", name);
+      return query_agent_process_id(agent) ? Status() : make_error("{} is still starting", name);
     };
     const auto check_running = [&] {
       return process.is_running()
                  ? Status()
                  : make_error("{} exited: {}", name, read_last_log_line(agent.get_log_path()));
     };
-    SLOTKV_RETURN_IF_ERROR(retry_until_success(timeout, check_started, check_running));
-    for (const auto& [port, process_id] : read_started_nodes(agent)) {
-      processes_.emplace(port, spawned_processes_.emplace_back(process_id));
+    return retry_until_success(options.timeout, check_started, check_running);
+  }
+
+  Status start_shared_servers(const LocalAgent& agent, const Assignment& assignment) {
+    std::map<ServerIndex, ServerProcess> processes;
+    for (const auto& [port, index] : assignment.servers_by_port) {
+      if (index == kDedicatedServer) {
+        continue;
+      }
+      const LocalServer server{agent, index};
+      if (!processes.contains(index)) {
+        SLOTKV_ASSIGN_OR_RETURN(const ServerProcess process, start_server(server));
+        processes.emplace(index, process);
+      }
+      processes_.emplace(port, NodeProcess{processes.at(index), server});
     }
     return {};
   }
 
-  Status start_node(const LocalNode& node) {
-    std::optional<ServerProcess> process = ServerProcess::find_server(node);
-    if (!process) {
-      SLOTKV_ASSIGN_OR_RETURN(process, ServerProcess::spawn_server(node));
-      spawned_processes_.push_back(*process);
+  // `files` is a LocalNode or a LocalServer.
+  Result<ServerProcess> start_server(const auto& files) {
+    if (const std::optional<ServerProcess> process = ServerProcess::find_server(files)) {
+      return *process;
     }
-    processes_.emplace(node.port, *process);
-    return {};
+    SLOTKV_ASSIGN_OR_RETURN(const ServerProcess process, ServerProcess::spawn_server(files));
+    return spawned_processes_.emplace_back(process);
   }
 
   Status check_all_running() const {
     for (const LocalNode& node : nodes_) {
-      if (!processes_.at(node.port).is_running()) {
+      const auto& [process, server] = processes_.at(node.port);
+      const bool is_running = process.is_running();
+      if (!is_running ||
+          (server &&
+           read_server_report(*server, process.get_id())[node.port].phase == NodePhase::kFailed)) {
         return make_error("the node on port {} exited: {}", node.port,
-                          read_last_log_line(node.get_log_path()));
+                          read_last_log_line(server && !is_running ? server->get_log_path()
+                                                                   : node.get_log_path()));
       }
     }
     return {};
@@ -252,6 +267,11 @@ class ClusterLauncher {
     return {};
   }
 
+  struct NodeProcess {
+    ServerProcess process;
+    std::optional<LocalServer> shared_server;
+  };
+
   std::vector<LocalNode> nodes_;
   bool is_new_cluster_;
   client::CredentialOptions credential_options_;
@@ -261,7 +281,7 @@ class ClusterLauncher {
   std::vector<NodeState> states_;
 
   std::set<std::string> agent_directories_;
-  std::map<uint16_t, ServerProcess> processes_;  // By port.
+  std::map<uint16_t, NodeProcess> processes_;  // By port.
 
   std::vector<ServerProcess> spawned_agents_;
   std::vector<ServerProcess> spawned_processes_;

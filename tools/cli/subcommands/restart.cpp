@@ -36,15 +36,38 @@ NodeList select_remaining_nodes(const NodeList& nodes, std::span<const ProcessSt
   return remaining_nodes;
 }
 
-// Each batch has nodes of one host, and at most one member of a shard.
-std::vector<NodeList> plan_batches(const ClusterMap& map, const NodeList& nodes) {
-  std::map<std::pair<NodeLocation, const ShardRecord*>, size_t> member_counts;
+// Returns the servers that hold one of `remaining_nodes`, each with all its nodes.
+std::vector<NodeList> group_by_server(const NodeList& nodes, std::span<const ProcessState> states,
+                                      const NodeList& remaining_nodes) {
+  std::vector<NodeList> servers;
+  std::map<std::string_view, size_t> server_indexes;
+  for (size_t index = 0; index < nodes.size(); ++index) {
+    const std::string& id = states[index].server_id;
+    if (id.empty() || server_indexes.emplace(id, servers.size()).second) {
+      servers.emplace_back();
+    }
+    (id.empty() ? servers.back() : servers[server_indexes.at(id)]).push_back(nodes[index]);
+  }
+  std::erase_if(servers, [&](const NodeList& server) {
+    return std::ranges::find_first_of(server, remaining_nodes, {}, &NodeRecord::id,
+                                      &NodeRecord::id) == server.end();
+  });
+  return servers;
+}
+
+// Each batch has whole servers of one host, and at most one member of a shard.
+std::vector<NodeList> plan_batches(const ClusterMap& map, std::span<const NodeList> servers) {
+  const auto is_same_shard = [&](const NodeRecord& left, const NodeRecord& right) {
+    const ShardRecord* shard = map.find_shard_of_node(left.id);
+    return shard != nullptr && shard->find_node(right.id) != nullptr;
+  };
   std::map<std::pair<NodeLocation, size_t>, NodeList> batches_by_key;
-  for (const NodeRecord& node : nodes) {
-    const NodeLocation location{node.get_zone(), node.get_host()};
-    const ShardRecord* shard = map.find_shard_of_node(node.id);
-    const size_t batch_index = shard != nullptr ? member_counts[{location, shard}]++ : 0;
-    batches_by_key[{location, batch_index}].push_back(node);
+  for (const NodeList& server : servers) {
+    std::pair key(NodeLocation{server.front().get_zone(), server.front().get_host()}, size_t{0});
+    while (std::ranges::find_first_of(server, batches_by_key[key], is_same_shard) != server.end()) {
+      ++key.second;
+    }
+    std::ranges::copy(server, std::back_inserter(batches_by_key[key]));
   }
   std::vector<NodeList> batches(batches_by_key.size());
   std::ranges::transform(batches_by_key, batches.begin(),
@@ -99,8 +122,9 @@ Status restart_batch(ClusterClient& cluster, const NodeList& nodes, Duration cli
   return status ? undrain_status : status;
 }
 
-// Ends the drain of an interrupted run, and returns the marked nodes that are left to restart.
-Result<NodeList> prepare_restart(ClusterClient& cluster, const NodeList& nodes, bool restarts_all) {
+// Ends the drain of an interrupted run, and returns the marked servers that are left to restart.
+Result<std::vector<NodeList>> prepare_restart(ClusterClient& cluster, const NodeList& nodes,
+                                              bool restarts_all) {
   std::vector<ProcessState> states;
   SLOTKV_RETURN_IF_ERROR(wait_for_precondition(cluster, [&]() -> Status {
     SLOTKV_ASSIGN_OR_RETURN(states, fetch_process_states(cluster, nodes));
@@ -112,23 +136,28 @@ Result<NodeList> prepare_restart(ClusterClient& cluster, const NodeList& nodes, 
     SLOTKV_RETURN_IF_ERROR(check_nodes_can_stop(cluster, remaining_nodes));
     return run_on_nodes(cluster, remaining_nodes, {"CLUSTER", "MARKRESTART"});
   }));
-  return remaining_nodes;
+  return group_by_server(nodes, states, remaining_nodes);
 }
 
 }  // namespace
 
 Status run_restart(ClusterClient& cluster, const MaintenanceOptions& options) {
   SLOTKV_ASSIGN_OR_RETURN(const NodeList nodes, select_host_nodes(cluster, options.host));
-  const Result<NodeList> remaining_nodes = prepare_restart(cluster, nodes, options.restarts_all);
-  if (!remaining_nodes) {
-    return make_error("cannot restart safely: {}", remaining_nodes.get_error().message);
+  const Result<std::vector<NodeList>> servers =
+      prepare_restart(cluster, nodes, options.restarts_all);
+  if (!servers) {
+    return make_error("cannot restart safely: {}", servers.get_error().message);
   }
-  if (remaining_nodes->size() < nodes.size()) {
+  size_t remaining_count = 0;
+  for (const NodeList& server : *servers) {
+    remaining_count += server.size();
+  }
+  if (remaining_count < nodes.size()) {
     print_line(
         "Resuming an interrupted restart: {} of {} nodes are left. --all restarts every node.",
-        remaining_nodes->size(), nodes.size());
+        remaining_count, nodes.size());
   }
-  const std::vector<NodeList> batches = plan_batches(cluster.get_map(), *remaining_nodes);
+  const std::vector<NodeList> batches = plan_batches(cluster.get_map(), *servers);
   for (size_t batch_number = 1; const NodeList& batch : batches) {
     const std::string& host = batch.front().get_host();
     print_line("[{}/{}] Restarting {} nodes of host {}.", batch_number++, batches.size(),
@@ -138,7 +167,7 @@ Status run_restart(ClusterClient& cluster, const MaintenanceOptions& options) {
       return make_error("stopped at host {}: {}", host, status.get_error().message);
     }
   }
-  print_line("Restarted {} nodes.", remaining_nodes->size());
+  print_line("Restarted {} nodes.", remaining_count);
   SLOTKV_RETURN_IF_ERROR(wait_until_balanced(cluster, nodes));
   return {};
 }

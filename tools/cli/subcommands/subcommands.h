@@ -25,6 +25,7 @@ struct LocalStartOptions {
   // If given for an existing directory, these three must match it.
   std::optional<size_t> shard_count;
   std::optional<uint16_t> base_port;
+  std::optional<size_t> server_count;  // For each host.
   std::optional<size_t> host_count;
   size_t zone_count = 0;  // Zero leaves the zones as they are.
   client::CredentialOptions credential_options;

@@ -1,0 +1,35 @@
+#pragma once
+
+// Decides which server holds which node. It performs no I/O.
+
+#include <optional>
+#include <span>
+
+#include "launch/local_server.h"
+
+namespace slotkv {
+
+// One event loop carries this many nodes at the on-sale's load (docs/performance.md).
+inline constexpr size_t kNodesPerServer = 12;
+
+size_t choose_server_count(size_t node_count, size_t core_count);
+
+// Divides `ports` into `server_count` consecutive ranges of equal size. `cluster create` gives a
+// shard the same index on each of its hosts, so the servers of those hosts hold the same shards.
+std::map<uint16_t, ServerIndex> divide_ports(std::span<const uint16_t> ports, size_t server_count);
+
+struct NodeMove {
+  uint16_t port = 0;
+  ServerIndex target = kDedicatedServer;
+  std::string_view reason;
+};
+
+// Returns the moves that can start now, and applies them to `assignment`. It is the only place
+// that keeps two members of a shard out of one server. No shard has two members moving at once.
+// `reports` has those of the running shared servers. Saturated servers are split into at most
+// `idle_core_count` new ones.
+std::vector<NodeMove> plan_moves(Assignment& assignment,
+                                 const std::map<ServerIndex, ServerReport>& reports,
+                                 size_t idle_core_count);
+
+}  // namespace slotkv
