@@ -26,21 +26,27 @@ void FaultInjector::skew_wall_clock(Machine& machine) {
 }
 
 void FaultInjector::change_wall_clock(Machine& machine, Duration error) {
-  Machine& faulty = begin_clock_fault(machine);
-  log_info("the wall clock of {} is off by {} ms", faulty.get_name(), error / 1ms);
-  faulty.set_wall_clock_error(error);
+  Machine* faulty = begin_clock_fault(machine);
+  if (faulty == nullptr) {
+    return;
+  }
+  log_info("the wall clock of {} is off by {} ms", faulty->get_name(), error / 1ms);
+  faulty->set_wall_clock_error(error);
 }
 
 void FaultInjector::step_monotonic_clock(Machine& machine) {
   constexpr std::array<Duration, 3> kSteps{300ms, 3s, 1h};
-  Machine& faulty = begin_clock_fault(machine);
+  Machine* faulty = begin_clock_fault(machine);
+  if (faulty == nullptr) {
+    return;
+  }
   const Duration step = world_.draw_element(kSteps);
   const bool steps_wall_clock = random_.draw_boolean(0.3);
-  log_info("the monotonic clock of {} steps by {} ms: steps_wall_clock={}", faulty.get_name(),
+  log_info("the monotonic clock of {} steps by {} ms: steps_wall_clock={}", faulty->get_name(),
            step / 1ms, steps_wall_clock);
-  faulty.advance_monotonic_clock(step);
+  faulty->advance_monotonic_clock(step);
   if (steps_wall_clock) {
-    faulty.set_wall_clock_error(step);
+    faulty->set_wall_clock_error(step);
   }
 }
 
@@ -65,21 +71,41 @@ void FaultInjector::slow_both_clocks(Machine& machine) {
 }
 
 void FaultInjector::change_clock_rates(Machine& machine, ClockRates rates) {
-  Machine& faulty = begin_clock_fault(machine);
-  log_info("the clock rates of {} change: monotonic={:.3f} wall={:.3f}", faulty.get_name(),
+  Machine* faulty = begin_clock_fault(machine);
+  if (faulty == nullptr) {
+    return;
+  }
+  log_info("the clock rates of {} change: monotonic={:.3f} wall={:.3f}", faulty->get_name(),
            rates.monotonic, rates.wall);
-  faulty.set_clock_rates(rates);
+  faulty->set_clock_rates(rates);
 }
 
-Machine& FaultInjector::begin_clock_fault(Machine& candidate) {
+bool FaultInjector::claim_wrong_clocks(const Machine& machine) {
+  const std::vector<Machine*>& machines = machine.get_host().get_machines();
+  for (const Machine* other : machines) {
+    const auto faulty = faulty_clocks_.find(cluster_.get_shard_of(*other).id);
+    if (faulty != faulty_clocks_.end() && faulty->second != other) {
+      return false;
+    }
+  }
+  for (Machine* other : machines) {
+    faulty_clocks_[cluster_.get_shard_of(*other).id] = other;
+  }
+  return true;
+}
+
+Machine* FaultInjector::begin_clock_fault(Machine& candidate) {
   // A spare could take its wrong clocks to a shard that already has some.
   Machine* member = has_spares_ && candidate.has_role(ServingRole::kUnconfigured)
                         ? cluster_.get_shard_of(candidate).machines.front()
                         : &candidate;
-  Machine& machine =
-      is_single_fault_
-          ? candidate
-          : *faulty_clocks_.emplace(cluster_.get_shard_of(candidate).id, member).first->second;
+  const auto faulty = faulty_clocks_.find(cluster_.get_shard_of(candidate).id);
+  Machine& machine = is_single_fault_                 ? candidate
+                     : faulty != faulty_clocks_.end() ? *faulty->second
+                                                      : *member;
+  if (!is_single_fault_ && !claim_wrong_clocks(machine)) {
+    return nullptr;
+  }
   if (is_single_fault_ || random_.draw_boolean(0.5)) {
     correct_clocks(machine);
   }
@@ -95,7 +121,7 @@ Machine& FaultInjector::begin_clock_fault(Machine& candidate) {
       correct_clocks(machine);
     });
   }
-  return machine;
+  return &machine;
 }
 
 }  // namespace slotkv::simulation

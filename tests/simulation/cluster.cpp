@@ -10,17 +10,28 @@ namespace slotkv::simulation {
 namespace {
 
 constexpr size_t kMachinesPerShard = Cluster::kFounderCount + 1;
+constexpr size_t kSharedServersPerHost = 2;
 
 }  // namespace
 
 Cluster::Cluster(const ClusterOptions& options)
     : world_(options.random_seed), shards_(options.shard_count) {
+  while (options.shares_hosts &&
+         hosts_.size() < kFounderCount + (options.shares_last_host ? 1 : 0)) {
+    hosts_.emplace_back(world_, format_text("host{}", hosts_.size()), kSharedServersPerHost);
+  }
   for (size_t shard_index = 0; shard_index < options.shard_count; ++shard_index) {
     Shard& shard = shards_[shard_index];
     shard = {ShardId{shard_index + 1}, get_initial_slots(shard_index).last};
     for (size_t count = 0; count < kMachinesPerShard; ++count) {
+      const size_t host_index =
+          count < kFounderCount ? (shard_index + count) % kFounderCount : count;
+      Host* host = host_index < hosts_.size() ? &hosts_[host_index] : nullptr;
       Machine& machine =
-          machines_.emplace_back(world_, network_, machines_.size(), options.settings);
+          machines_.emplace_back(world_, network_, machines_.size(), options.settings, host);
+      if (host != nullptr && machine.get_format_version() == kLatestFormatVersion) {
+        machine.select_server(&host->get_shared_servers().front());
+      }
       shard.machines.push_back(&machine);
       if (count < kFounderCount) {
         machine.start_process();

@@ -13,6 +13,11 @@ struct ClusterOptions {
   size_t shard_count = 1;
   uint64_t random_seed = 1;
   NodeSettings settings;
+  // Whether each host has one founder of every shard, all in the first of its two shared servers.
+  // An outdated program runs in a server of its own.
+  bool shares_hosts = false;
+  // The same for the empty machines, which share a fourth host.
+  bool shares_last_host = false;
 };
 
 struct Shard {
@@ -35,6 +40,8 @@ class Cluster {
   World& get_world() { return world_; }
   Network& get_network() { return network_; }
   std::deque<Machine>& get_machines() { return machines_; }
+  // Only the shared ones.
+  std::deque<Host>& get_hosts() { return hosts_; }
   const std::vector<Shard>& get_shards() const { return shards_; }
   const Shard& get_shard_of(const Machine& machine) const;
   // Shard i initially owns the i-th of equal ranges.
@@ -66,6 +73,7 @@ class Cluster {
 
   World world_;
   Network network_{world_};
+  std::deque<Host> hosts_;
   std::deque<Machine> machines_;
   std::vector<Shard> shards_;
 };

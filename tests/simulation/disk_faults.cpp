@@ -132,26 +132,36 @@ Status FaultInjector::check_forced_recoveries() const {
   return {};
 }
 
-bool FaultInjector::claim_data_loss(const Machine& machine) {
-  const ShardId shard_id = cluster_.get_shard_of(machine).id;
-  const Machine*& last_loser = last_data_losses_[shard_id];
-  if (machine.is_serving()) {
-    moved_machines_.erase(&machine);
+bool FaultInjector::claim_data_losses(const std::vector<Machine*>& machines) {
+  for (const Machine* machine : machines) {
+    const ShardId shard_id = cluster_.get_shard_of(*machine).id;
+    const Machine* last_loser = last_data_losses_[shard_id];
+    if (machine->is_serving()) {
+      moved_machines_.erase(machine);
+    }
+    if (forced_recoveries_.contains(shard_id) || moved_machines_.contains(machine) ||
+        (last_loser != nullptr && last_loser != machine && !last_loser->is_serving())) {
+      return false;
+    }
   }
-  if (forced_recoveries_.contains(shard_id) || moved_machines_.contains(&machine) ||
-      (last_loser != nullptr && last_loser != &machine && !last_loser->is_serving())) {
-    return false;
+  for (Machine* machine : machines) {
+    const ShardId shard_id = cluster_.get_shard_of(*machine).id;
+    last_data_losses_[shard_id] = machine;
+    recovery_operator_.record_damage(shard_id);
+    machine->expect_data_loss();
   }
-  last_loser = &machine;
-  recovery_operator_.record_damage(shard_id);
   return true;
+}
+
+bool FaultInjector::claim_power_loss(const Machine& machine) {
+  return durability_ == Durability::kFsync || claim_data_losses(machine.get_host().get_machines());
 }
 
 bool FaultInjector::stop_for_data_loss(Machine& machine) {
   if (!claim_data_loss(machine)) {
     return false;
   }
-  const bool is_reboot = random_.draw_boolean(0.5);
+  const bool is_reboot = random_.draw_boolean(0.5) && claim_power_loss(machine);
   log_info("{} loses data{}", machine.get_name(), is_reboot ? " and reboots" : "");
   is_reboot ? machine.lose_power() : machine.kill_process();
   schedule_restart(machine, draw_outage());

@@ -35,13 +35,42 @@ std::span<const FaultInjector::Fault> FaultInjector::list_faults() {
       {kSlewClocks, &FaultInjector::slew_clocks},
       {kSlowBothClocks, &FaultInjector::slow_both_clocks},
       {kFreezeClocks, &FaultInjector::freeze_clocks},
+      {kMoveNode, &FaultInjector::move_node},
+      {kMoveCrashedNodes, &FaultInjector::move_crashed_nodes},
+      {kStopServer, &FaultInjector::stop_server},
+      {kKillDuringDiskTask, &FaultInjector::kill_during_disk_task},
+      {kKillDuringLoad, &FaultInjector::kill_during_load},
+      {kSaturateCpu, &FaultInjector::saturate_cpu},
+      {kBreakServerLink, &FaultInjector::break_server_link},
+      {kFailCommonLog, &FaultInjector::fail_common_log},
+      {kFailHostDisk, &FaultInjector::fail_host_disk},
+      {kStallDiskTasks, &FaultInjector::stall_disk_tasks},
+      {kOldStoppedNode, &FaultInjector::restore_stopped_node},
+      {kOldHostDisk, &FaultInjector::restore_old_host_disk},
+      {kOldCommonLog, &FaultInjector::restore_old_common_log},
+      {kEmptyCommonLog, &FaultInjector::empty_common_log},
+      {kCorruptCommonLog, &FaultInjector::corrupt_common_log},
   });
   return kFaults;
+}
+
+FaultInjector::FaultInjector(Cluster& cluster, Duration end_time, Durability durability,
+                             bool is_single_fault, bool has_spares)
+    : Actor(cluster, end_time),
+      durability_(durability),
+      is_single_fault_(is_single_fault),
+      has_spares_(has_spares) {
+  for (Machine& machine : cluster_.get_machines()) {
+    machine.enable_durability_checks();
+    machine.set_shared_crash_handler(
+        [this, &machine] { schedule_restart(machine, draw_outage()); });
+  }
 }
 
 void FaultInjector::upgrade_program(Machine& machine) {
   terminate_process(machine, [this, &machine] {
     machine.set_format_version(kLatestFormatVersion);
+    select_random_server(machine);
     schedule_restart(machine, world_.draw_duration(1ms, 100ms));
   });
 }
@@ -52,7 +81,9 @@ void FaultInjector::heal_cluster() {
   network.get_conditions() = {};
   for (Machine& machine : cluster_.get_machines()) {
     network.set_extra_delay(machine, {});
-    machine.get_disk().get_faults() = {};
+    for (MemoryFileSystem* directory : machine.get_host().list_directories()) {
+      directory->get_faults() = {};
+    }
     machine.set_clock_rates({});
     machine.set_extra_disk_latency({});
     start_unless_fenced(machine);
@@ -117,7 +148,10 @@ void FaultInjector::stall_event_loop(Machine& machine) {
   const bool is_computing = random_.draw_boolean(0.5);
   const Duration duration = draw_outage();
   machine.stall_event_loop(duration, is_computing);
-  if (is_computing && machine.has_role(ServingRole::kPrimary)) {
+  if (is_computing &&
+      std::ranges::any_of(machine.get_server().list_machines(), [](const Machine* other) {
+        return other->has_role(ServingRole::kPrimary);
+      })) {
     slow_command_duration_ = duration;
   }
 }
@@ -139,7 +173,7 @@ void FaultInjector::slow_down_host(Machine& machine) {
 }
 
 void FaultInjector::cut_power(Machine& machine) {
-  if (durability_ == Durability::kFsync || claim_data_loss(machine)) {
+  if (claim_power_loss(machine)) {
     machine.lose_power();
     schedule_restart(machine, draw_outage());
   }

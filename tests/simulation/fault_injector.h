@@ -27,11 +27,7 @@ class FaultInjector final : public Actor {
   static std::span<const Fault> list_faults();
 
   FaultInjector(Cluster& cluster, Duration end_time, Durability durability, bool is_single_fault,
-                bool has_spares)
-      : Actor(cluster, end_time),
-        durability_(durability),
-        is_single_fault_(is_single_fault),
-        has_spares_(has_spares) {}
+                bool has_spares);
 
   // Restarts the process with a program of the latest format version.
   void upgrade_program(Machine& machine);
@@ -93,9 +89,33 @@ class FaultInjector final : public Actor {
   // succeeds.
   void schedule_after_lag(Machine& machine, std::function<bool()> inject_fault);
   // Returns whether `machine` may lose data now, and if so records that it has.
-  bool claim_data_loss(const Machine& machine);
+  bool claim_data_loss(Machine& machine) { return claim_data_losses({&machine}); }
+  // The same for all of `machines` or none.
+  bool claim_data_losses(const std::vector<Machine*>& machines);
+  // The same for what the host of `machine` loses with its power.
+  bool claim_power_loss(const Machine& machine);
   // Stops the process if it may lose data, and schedules its restart.
   bool stop_for_data_loss(Machine& machine);
+
+  // Does nothing if the node runs, or its program or host cannot share a server.
+  void select_random_server(Machine& machine);
+  void move_node(Machine& machine);
+  void move_crashed_nodes(Machine& machine);
+  void stop_server(Machine& machine);
+  void kill_during_disk_task(Machine& machine);
+  void kill_during_load(Machine& machine);
+  void saturate_cpu(Machine& machine);
+  void break_server_link(Machine& machine);
+  void fail_common_log(Machine& machine);
+  void fail_host_disk(Machine& machine);
+  void stall_disk_tasks(Machine& machine);
+  void restore_stopped_node(Machine& machine);
+  void restore_old_host_disk(Machine& machine);
+  void restore_old_common_log(Machine& machine);
+  void empty_common_log(Machine& machine);
+  void corrupt_common_log(Machine& machine);
+  // After a lag, ends the server of `machine` and damages its log, if its nodes may lose data.
+  void schedule_log_loss(Machine& machine, std::function<void(MemoryFileSystem&)> damage_log);
 
   void step_wall_clock(Machine& machine);
   void skew_wall_clock(Machine& machine);
@@ -107,7 +127,10 @@ class FaultInjector final : public Actor {
   void change_clock_rates(Machine& machine, ClockRates rates);
   // Returns the machine of the same shard as `candidate` whose clocks may be wrong, and may end its
   // last clock fault. Schedules the end of the fault and, at random, a failover to that machine.
-  Machine& begin_clock_fault(Machine& candidate);
+  // Returns null if the other shards of its host forbid that.
+  Machine* begin_clock_fault(Machine& candidate);
+  // Returns whether the clocks of the host of `machine` may be wrong, and if so records that.
+  bool claim_wrong_clocks(const Machine& machine);
 
   Durability durability_;
   bool is_single_fault_;

@@ -59,6 +59,22 @@ constexpr auto kFeatures = std::to_array<FeatureSpec>({
     {kProxy, "proxy"},
     {kQueue, "queue"},
     {kTracking, "tracking", 0.2},
+    {kSharedServers, "shared-servers", 0.6},
+    {kMoveNode, "move-node"},
+    {kMoveCrashedNodes, "move-crashed-nodes"},
+    {kStopServer, "stop-server"},
+    {kKillDuringDiskTask, "kill-during-disk-task"},
+    {kKillDuringLoad, "kill-during-load"},
+    {kSaturateCpu, "saturate-cpu"},
+    {kBreakServerLink, "break-server-link"},
+    {kFailCommonLog, "fail-common-log"},
+    {kFailHostDisk, "fail-host-disk"},
+    {kStallDiskTasks, "stall-disk-tasks"},
+    {kOldStoppedNode, "old-stopped-node"},
+    {kOldHostDisk, "old-host-disk"},
+    {kOldCommonLog, "old-common-log"},
+    {kEmptyCommonLog, "empty-common-log"},
+    {kCorruptCommonLog, "corrupt-common-log"},
 });
 static_assert(kFeatures.size() == static_cast<size_t>(kCount));
 
@@ -90,6 +106,8 @@ constexpr auto kUndrawnPairs = std::to_array<std::pair<Feature, Feature>>({
     {kReplaceNode, kRepair},
 });
 
+bool requires_shared_servers(Feature feature) { return feature >= kMoveNode; }
+
 }  // namespace
 
 Status FeatureSelection::check_compatibility() const {
@@ -105,6 +123,9 @@ Status FeatureSelection::check_compatibility() const {
 FeatureSet::FeatureSet(const FeatureSelection& selection, Random& random) {
   for (const Feature feature : selection.required) {
     features_.set(static_cast<size_t>(feature));
+    if (requires_shared_servers(feature)) {
+      features_.set(static_cast<size_t>(kSharedServers));
+    }
   }
   for (const FeatureSpec& spec : kFeatures) {
     if (random.draw_boolean(spec.probability) && selection.draws_others &&
@@ -125,6 +146,9 @@ std::string FeatureSet::format_names() const {
 }
 
 bool FeatureSet::is_compatible(Feature feature) const {
+  if (requires_shared_servers(feature) && !contains(kSharedServers)) {
+    return false;
+  }
   const auto is_conflict = [&](const auto& conflict) {
     return (conflict.first == feature && contains(conflict.second)) ||
            (conflict.second == feature && contains(conflict.first));

@@ -29,6 +29,7 @@ enum class Feature : uint8_t {
   kRepair,  // The empty machines are spares, which any shard claims after a short delay.
   kReplaceNode,
   kScan,
+  kSharedServers,  // Each host runs one node of every shard, at first in one server.
   kSlotGroup,
   kTracking,
   kUpgrade,
@@ -62,6 +63,23 @@ enum class Feature : uint8_t {
   kSlowBothClocks,
   kFreezeClocks,
   kForcedRecovery,
+
+  // Faults that imply kSharedServers. They must come last.
+  kMoveNode,
+  kMoveCrashedNodes,
+  kStopServer,
+  kKillDuringDiskTask,
+  kKillDuringLoad,
+  kSaturateCpu,
+  kBreakServerLink,
+  kFailCommonLog,
+  kFailHostDisk,
+  kStallDiskTasks,
+  kOldStoppedNode,
+  kOldHostDisk,
+  kOldCommonLog,
+  kEmptyCommonLog,
+  kCorruptCommonLog,
 
   kCount,
 };

@@ -42,7 +42,10 @@ ForcedRecovery::ForcedRecovery(Cluster& cluster, Machine& survivor)
   std::erase(discarded_machines_, &survivor);
   for (Machine* machine : discarded_machines_) {
     log_info("discarding {}", machine->get_name());
-    random_.draw_boolean(0.8) ? machine->kill_process() : machine->lose_power();
+    // The other nodes of its host must not lose unsynced writes.
+    const bool may_lose_power = machine->get_host().get_machines().size() == 1 ||
+                                machine->get_settings().durability == Durability::kFsync;
+    random_.draw_boolean(0.2) && may_lose_power ? machine->lose_power() : machine->kill_process();
   }
 }
 
@@ -94,6 +97,7 @@ void ForcedRecovery::restart_discarded_nodes() {
 void ForcedRecovery::erase_machine(Machine& machine) {
   log_info("erasing {}", machine.get_name());
   machine.kill_process();
+  machine.expect_data_loss();
   machine.get_disk() = MemoryFileSystem(random_());
   machine.start_process();
 }

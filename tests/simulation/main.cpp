@@ -60,6 +60,11 @@ class SeedRunner {
         total_.longest_single_fault_outage / 1ms);
     fmt::print("automatic repairs: {}; delivered jobs: {}\n", total_.repair_count,
                total_.delivered_job_count);
+    fmt::print(
+        "shared servers: {} commits for several nodes, {} export tasks, {} reads of another log, "
+        "{} waits for a tick\n",
+        total_.servers.shared_commit_count, total_.servers.export_task_count,
+        total_.servers.foreign_read_count, total_.servers.tick_wait_count);
     fmt::print("seeds: {} passed, {} failed\n", passed_count_, failed_count_.load());
     return failed_count_ == 0;
   }

@@ -86,6 +86,15 @@ void Network::reset_links(Machine& machine) {
   }
 }
 
+void Network::break_links(Machine& first, Machine& second) {
+  for (const PeerChannel channel : {PeerChannel::kReplication, PeerChannel::kPubSub}) {
+    if (world_.get_random().draw_boolean(0.7)) {
+      send_reset(first, second, channel);
+      send_reset(second, first, channel);
+    }
+  }
+}
+
 bool Network::is_cut(const Machine& sender, const Machine& recipient) const {
   return cut_links_.contains({sender.get_index(), recipient.get_index()});
 }
@@ -109,7 +118,7 @@ void Network::schedule_delivery(Machine& sender, Machine& recipient, PeerChannel
       draw_delay(sender, recipient, channel),
       [this, &sender, &recipient, endpoint = sender.get_address().get_peer_endpoint(), channel,
        message = std::move(message)]() mutable {
-        if (recipient.is_running()) {
+        if (recipient.is_listening()) {
           sender.set_link_state(recipient, /*is_established=*/true);
           if (has_unreadable_version(message, recipient)) {
             return;

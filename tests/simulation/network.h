@@ -57,6 +57,8 @@ class Network {
                     std::string message);
   // Resets the links of a machine whose process has died.
   void reset_links(Machine& machine);
+  // Resets some of the links between two running machines.
+  void break_links(Machine& first, Machine& second);
 
  private:
   using Link = std::pair<size_t, size_t>;

@@ -10,7 +10,8 @@ namespace {
 
 Command make_seed_command(const Machine& seed) {
   return {"CONFIG", "SET", "rejoin-seed",
-          format_text("{}:7000@{}", seed.get_name(), seed.get_address().peer_port)};
+          format_text("{}@{}", format_endpoint(seed.get_address().get_client_endpoint()),
+                      seed.get_address().peer_port)};
 }
 
 bool has_present_address(const Machine& machine, const Machine& peer) {

@@ -34,9 +34,11 @@ const World* logged_world = nullptr;
 
 void print_log_line(LogLevel /*level*/, std::string_view message) {
   const std::chrono::duration<double> elapsed = logged_world->get_elapsed();
-  std::puts(
-      format_text("{:10.6f} {:9} {}", elapsed.count(), logged_world->get_actor_name(), message)
-          .c_str());
+  std::string actor(logged_world->get_actor_name());
+  if (const uint16_t port = LogScope::get_current_port(); port != 0 && actor.starts_with("host")) {
+    actor = format_text("machine{}", port - Machine::kFirstClientPort);
+  }
+  std::puts(format_text("{:10.6f} {:9} {}", elapsed.count(), actor, message).c_str());
   std::fflush(stdout);
 }
 
@@ -80,6 +82,13 @@ ClusterOptions draw_cluster_options(Random& random, const FeatureSet& features) 
   }
   if (features.contains(Feature::kUpgrade)) {
     settings.replication.initial_format_version = kMinPeerFormatVersion;
+  }
+  if (features.contains(Feature::kSharedServers)) {
+    options.shard_count = std::max<size_t>(options.shard_count, 2);
+    options.shares_hosts = true;
+    // Two spares of one host could join the same shard.
+    options.shares_last_host = !features.contains(Feature::kRepair);
+    settings.health.balance_delay = 300ms;
   }
   return options;
 }
@@ -370,6 +379,11 @@ class Scenario {
       coverage.repair_count +=
           machine.is_running() ? machine.get_services().statistics.repairs.completed_count : 0;
     }
+    for (Host& host : cluster_.get_hosts()) {
+      for (Server& server : host.get_shared_servers()) {
+        coverage.servers += server.get_coverage();
+      }
+    }
     coverage.fault_count = scheduler_->count_faults();
     coverage.delivered_message_count = pubsub_client_ ? pubsub_client_->count_deliveries() : 0;
     coverage.delivered_job_count = queue_workload_ ? queue_workload_->count_deliveries() : 0;
@@ -430,6 +444,7 @@ Coverage& Coverage::operator+=(const Coverage& other) {
   repair_count += other.repair_count;
   forced_recovery_count += other.forced_recovery_count;
   upgraded_shard_count += other.upgraded_shard_count;
+  servers += other.servers;
   longest_single_fault_outage =
       std::max(longest_single_fault_outage, other.longest_single_fault_outage);
   return *this;

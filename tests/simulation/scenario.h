@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "simulation/feature_set.h"
+#include "simulation/server_coverage.h"
 #include "util/clock.h"
 
 namespace slotkv::simulation {
@@ -26,6 +27,7 @@ struct Coverage {
   uint64_t repair_count = 0;  // Completed by the processes that run at the end.
   uint64_t forced_recovery_count = 0;
   uint64_t upgraded_shard_count = 0;
+  ServerCoverage servers;  // Of the shared ones.
   Duration longest_single_fault_outage{};
 
   Coverage& operator+=(const Coverage& other);

@@ -90,6 +90,7 @@ class PeerPort final : public PeerSender {
   void send_parts(const Endpoint& recipient, PeerChannel channel,
                   std::span<const std::string_view> parts) override;
   std::optional<FormatVersion> find_peer_version(const Endpoint& peer) const override;
+  bool is_link_shared(const Endpoint& peer) const override;
 
  private:
   friend class PeerRouter;

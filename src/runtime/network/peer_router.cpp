@@ -31,6 +31,8 @@ std::optional<FormatVersion> PeerPort::find_peer_version(const Endpoint& peer) c
   return router_.find_peer_version(*this, peer);
 }
 
+bool PeerPort::is_link_shared(const Endpoint& peer) const { return router_.is_link_shared(peer); }
+
 void PeerRouter::skip_idle_time(Duration pause) {
   for_each_route([&](PeerRoute& route) { route.activity_time += pause; });
 }

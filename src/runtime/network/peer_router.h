@@ -31,6 +31,10 @@ class PeerRouter {
   void send_parts(PeerPort& node, const Endpoint& recipient, PeerChannel channel,
                   std::span<const std::string_view> parts);
   std::optional<FormatVersion> find_peer_version(const PeerPort& node, const Endpoint& peer) const;
+  bool is_link_shared(const Endpoint& peer) const {
+    return started_nodes_.size() > 1 &&
+           directories_[static_cast<size_t>(PeerChannel::kReplication)].contains(peer);
+  }
   // Returns the route, which is created if necessary, and attached if its peer is reachable.
   PeerRoute& use_route(PeerPort& node, const Endpoint& peer, PeerChannel channel);
 

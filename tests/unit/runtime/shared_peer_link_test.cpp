@@ -137,6 +137,7 @@ TEST_F(SharedPeerLinkTest, AJoiningNodeUsesTheExistingLink) {
   RecordingPeer& new_node = right.add_node();
   ASSERT_TRUE(deliver_message(new_node, left_a));
   ASSERT_TRUE(deliver_message(left_b, new_node));
+  EXPECT_TRUE(left_b.port.is_link_shared(new_node.endpoint));
   EXPECT_EQ(left.transport.count_links(), 1);
 }
 
@@ -243,6 +244,7 @@ TEST_F(SharedPeerLinkTest, APeerOfFormat3GetsOneLinkForEachPair) {
   ASSERT_TRUE(deliver_message(old_node, left_b));
   EXPECT_EQ(old_server.transport.count_links(), 2);
   EXPECT_EQ(left_a.port.find_peer_version(old_node.endpoint), kFormatVersion3);
+  EXPECT_FALSE(left_a.port.is_link_shared(old_node.endpoint));
 
   const Endpoint endpoint = left_a.endpoint;
   left.remove_node(left_a);
