@@ -57,6 +57,8 @@ CommandGenerator::CommandGenerator(World& world, const KeyGroup& group,
   for (const CommandSpec& command : get_command_table()) {
     if (is_data_command(command) && !find_templates(command.name).empty() &&
         (has_streams_ || command.group != "stream") &&
+        (kGeoStoreFeature.is_enabled(format_version) || command.group != "geo" ||
+         !command.is_write()) &&
         (kSortStoreFeature.is_enabled(format_version) || command.name != "sort")) {
       (command.is_write() ? write_names_ : read_names_).push_back(command.name);
     }

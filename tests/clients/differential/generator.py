@@ -237,7 +237,10 @@ def may_block_for_long(command: list[str]) -> bool:
 
 
 def has_unspecified_order(command: list[str]) -> bool:
-    """Returns whether a mutation has removed the order of a geospatial search."""
+    """Returns whether a mutation has removed a search's order, or lets members share a position."""
+    if command[0] == "GEOADD":
+        triples = [word for word in command[2:] if word.upper() not in ("NX", "XX", "CH")]
+        return len(triples) % 3 == 0 and not all(name.startswith("@") for name in triples[2::3])
     words = {argument.upper() for argument in command}
     is_search = command[0].startswith(("GEORADIUS", "GEOSEARCH"))
     return is_search and ("ANY" in words or not words & {"ASC", "DESC"})

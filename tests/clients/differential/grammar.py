@@ -49,19 +49,19 @@ STREAM_GRAMMAR = {
 POSITION = "( 13.361389 38.115556 | 15.087269 37.502669 | -179.9 -70 | 0 0 | 1 86 )"
 RADIUS = "( 0 | 200 | 170 | 30000 | -1 ) ( KM | M | MI | FT )"
 GEO_DETAILS = "[ WITHDIST ] [ WITHCOORD ] [ WITHHASH ]"
-GEO_AREA = f"( FROMMEMBER A | FROMLONLAT {POSITION} ) ( BYRADIUS {RADIUS} | BYBOX 400 {RADIUS} )"
+GEO_AREA = f"( FROMMEMBER @1 | FROMLONLAT {POSITION} ) ( BYRADIUS {RADIUS} | BYBOX 400 {RADIUS} )"
 
 # Each member has its own positions, because the order of equal distances is unspecified.
 GEO_GRAMMAR = {
     "GEOADD": "GEO [ NX | XX ] [ CH ] "
-    "{ 13.361389 38.115556 A | 15.087269 37.502669 B | 179.9 -70.1 C | 14 38 A | 0 90 D }",
-    "GEODIST": "GEO ( A | B ) ( A | C | D ) [ KM | MI | FT | A ]",
-    "GEOHASH": "GEO { A | B | C | D }",
-    "GEOPOS": "GEO { A | B | C | D }",
+    "{ 13.361389 38.115556 @1 | 15.087269 37.502669 @2 | 179.9 -70.1 @3 | 14 38 @1 | 0 90 @4 }",
+    "GEODIST": "GEO ( @1 | @2 ) ( @1 | @3 | @4 ) [ KM | MI | FT | @1 ]",
+    "GEOHASH": "GEO { @1 | @2 | @3 | @4 }",
+    "GEOPOS": "GEO { @1 | @2 | @3 | @4 }",
     "GEORADIUS": f"GEO {POSITION} {RADIUS} ASC ( {GEO_DETAILS} | STORE zset )",
     "GEORADIUS_RO": f"GEO {POSITION} {RADIUS} DESC {GEO_DETAILS} [ COUNT count ]",
-    "GEORADIUSBYMEMBER": f"GEO ( A | C ) {RADIUS} ASC ( {GEO_DETAILS} | STORE zset )",
-    "GEORADIUSBYMEMBER_RO": f"GEO ( A | C ) {RADIUS} {GEO_DETAILS} ASC COUNT count",
+    "GEORADIUSBYMEMBER": f"GEO ( @1 | @3 ) {RADIUS} ASC ( {GEO_DETAILS} | STORE zset )",
+    "GEORADIUSBYMEMBER_RO": f"GEO ( @1 | @3 ) {RADIUS} {GEO_DETAILS} ASC COUNT count",
     "GEOSEARCH": f"GEO ( {GEO_AREA} | BYPOLYGON 3 12 36 18 37 13 40 ) ASC {GEO_DETAILS}",
     "GEOSEARCHSTORE": f"zset GEO {GEO_AREA} DESC [ COUNT count ]",
 }
