@@ -5,12 +5,13 @@
 // disk, and complete, interrupted and partial plans (journal/copy-order.md).
 
 #include <cstddef>
+#include <cstdint>
 #include <string>
 
 namespace slotkv::recovery_model {
 
 // Each value after kNone replaces one part of the order of copies by a rule that loses writes.
-enum class OrderingBug {
+enum class OrderingBug : uint8_t {
   kNone,
   kActivatedCopyAlwaysWins,
   kAbortFollowsEverySeal,
