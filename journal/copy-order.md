@@ -50,12 +50,27 @@ The unit tests run 6 steps with one loss, and 4 with two. The former rules are v
 
 The model has one slot, so it has no job whose slots differ in epoch. `lagging_survivor_test.cpp` has those.
 
+## The simulation
+
+`lagging_survivor_test.cpp` now writes throughout, cancels migrations, and lets deposed primaries survive. Before the plan it counts the keys
+of every served, prepared and retained copy, and afterwards it requires every acknowledged one.
+
+| Planner | Seeds, most from 932000000 | Seeds that lost writes |
+|---|---|---|
+| The former | 304 | 3, which lost 10, 41 and 101 writes |
+| This one | 2,883 | 0 |
+
+An earlier run on real processes had restored three old disks under load, and lost 70 writes with the plan's warning. It was not reproduced, so
+its cause is unknown: those writes may have been in no surviving copy.
+
 ## What failed
 
 - The first version broke ties by handoff epoch before origin. A source that had resumed writes and then released its copy in an interrupted
   plan lost to its own earlier seal. That needs six steps and two losses, and the model found it before any other test had run.
 - The first oracle forgot a partial plan's writes once a later plan had lost them. If their disk returns, two copies conflict, and no
   order is right. The oracle now requires the warning there.
+- The simulation's first oracle reported 3 of 602 seeds for one write each. The survivor had an attempt that never committed, and the
+  acknowledgement belonged to its repetition under the next primary.
 
 ## Costs and limits
 

@@ -234,6 +234,9 @@ TEST_P(LaggingSurvivorTest, KeepsEveryAcknowledgedWriteOfASurvivingCopy) {
 }
 
 INSTANTIATE_TEST_SUITE_P(Seeds, LaggingSurvivorTest, testing::Range<uint64_t>(0, 60));
+// These lose writes if copies are ordered by handoff epochs and job progress.
+INSTANTIATE_TEST_SUITE_P(Regressions, LaggingSurvivorTest,
+                         testing::Values<uint64_t>(932000004, 932000219, 932000242));
 
 }  // namespace
 }  // namespace slotkv::simulation
