@@ -95,6 +95,8 @@ disk names A, but then a cluster that was stopped node by node could not move. S
 
 ## Learners
 
+[second-faults.md](second-faults.md) has replaced this rule with one for every silent voter.
+
 A spare that reboots during a repair must not wait for the dead voter. The first rule let any learner recover with a majority
 of verified voters, because a majority would know of its promotion. `models/restart.pml` passed, but with four nodes it has
 only one entry and no addresses, and there it finds no error even with `BUG_LEARNER_PROBES_ONE_VOTER`. The rule was wrong.

@@ -14,6 +14,12 @@
 // With DISCARDS_PROPOSALS, a leader that wins the next term truncates what it has not committed, as
 // after a missed pause (RaftNode::discard_outdated_entries).
 //
+// With SKIPS_VOTERS, the node skips the silent voters if they and it are no quorum, and votes and
+// acknowledgements carry its new address epoch. Without it, it needs every voter, as in format 3.
+//
+// SUSPEND_VOTER and LIFT_SUSPENSION begin and end a suspension of node 2. With HAS_WITNESS,
+// a write-once register may name one other voter as the survivor at any time (suspension.h).
+//
 // check passes: -DREMOVE_VOTER
 // check passes: -DADD_THEN_REMOVE_VOTER
 // check passes: -DADD_FOURTH_VOTER
@@ -36,6 +42,28 @@
 // check fails: -DADD_FOURTH_VOTER -DBUG_UNCOMMITTED_VOTER_CAMPAIGNS
 // check fails: -DSWAP_ONE_OF_THREE_VOTERS -DBUG_QUORUM_OF_LATEST_VOTERS_ONLY
 // check fails: -DSWAP_ONE_OF_THREE_VOTERS -DBUG_PROBES_NO_SWAPPING_LEARNER
+// check passes: -DSKIPS_VOTERS -DADD_THEN_REMOVE_VOTER
+// check passes: -DSKIPS_VOTERS -DADD_FOURTH_VOTER
+// check passes: -DSKIPS_VOTERS -DSWAP_ONE_OF_THREE_VOTERS
+// check passes: -DFIVE_VOTERS
+// check fails: -DFIVE_VOTERS -DBUG_COUNTS_OLD_VOTE
+// check fails: -DFIVE_VOTERS -DBUG_COUNTS_OLD_ACKNOWLEDGEMENT
+// check fails: -DFIVE_VOTERS -DBUG_PROBES_ONLY_A_MAJORITY
+// check passes: -DSUSPEND_VOTER
+// check passes: -DSUSPEND_VOTER -DHAS_WITNESS
+// check passes: -DLIFT_SUSPENSION
+// check passes: -DLIFT_SUSPENSION -DHAS_WITNESS
+// check fails: -DSUSPEND_VOTER -DBUG_COUNTS_SUSPENDED_VOTER
+// check fails: -DSUSPEND_VOTER -DHAS_WITNESS -DBUG_SKIPS_WITHOUT_WITNESS
+// check fails: -DSUSPEND_VOTER -DHAS_WITNESS -DBUG_WITNESS_FORGETS
+// check fails: -DLIFT_SUSPENSION -DBUG_COUNTS_OLD_ACKNOWLEDGEMENT
+// check fails: -DLIFT_SUSPENSION -DBUG_IGNORES_PENDING_CHANGE
+//
+// These show that the rule is not vacuous: the named node can skip a voter.
+// check fails: -DFIVE_VOTERS -DREACH_SKIP_BY=2
+// check fails: -DSUSPEND_VOTER -DREACH_SKIP_BY=1
+// check fails: -DSUSPEND_VOTER -DHAS_WITNESS -DREACH_SKIP_BY=1
+// check fails: -DSUSPEND_VOTER -DHAS_WITNESS -DREACH_SKIP_BY=2
 
 // VOTERS is the bit mask of the voters after `change_count` membership entries.
 #if defined(REMOVE_VOTER)
@@ -67,6 +95,31 @@
 #ifndef EMPTIED_ID  // Otherwise the old disk predates the replacement, and names no new member.
 #define POSSIBLE_LEADERS(change_count) 15
 #endif
+#elif defined(FIVE_VOTERS)
+// By symmetry, only nodes 0 and 1 lead. Node 2 restarts with its initial disk.
+#define SKIPS_VOTERS
+#define NODE_COUNT 5
+#define MAX_CHANGES 1
+#define MAX_INDEX 1
+#define VOTERS(change_count) 31
+#define CANDIDATES 3
+#elif defined(SUSPEND_VOTER) || defined(LIFT_SUSPENSION)
+#define SKIPS_VOTERS
+#define NODE_COUNT 3
+#define MAX_CHANGES 1
+#define VOTERS(change_count) 7
+#ifdef SUSPEND_VOTER
+#define IS_SUSPENDED(change_count) ((change_count) == 1)
+#else
+#define IS_SUSPENDED(change_count) ((change_count) == 0)
+#endif
+#endif
+
+#ifndef CANDIDATES
+#define CANDIDATES 31
+#endif
+#ifndef IS_SUSPENDED
+#define IS_SUSPENDED(change_count) false
 #endif
 
 // The voters, and both members of a replacement that is swapping.
@@ -90,9 +143,28 @@
 #define BIT(id) (1 << (id))
 #define HAS(node_mask, id) (((node_mask) >> (id)) & 1)
 #define COUNT(node_mask) \
-  (HAS(node_mask, 0) + HAS(node_mask, 1) + HAS(node_mask, 2) + HAS(node_mask, 3))
+  (HAS(node_mask, 0) + HAS(node_mask, 1) + HAS(node_mask, 2) + HAS(node_mask, 3) + \
+   HAS(node_mask, 4))
 #define MAX(left, right) (((left) > (right) -> (left) : (right)))
 #define IS_MAJORITY(node_mask, voters) (2 * COUNT((node_mask) & (voters)) > COUNT(voters))
+
+// The voters that every quorum includes during a suspension. A leader may use the survivor as soon as
+// the witness has named it. A recovering node must allow for either survivor until then.
+#ifdef BUG_COUNTS_SUSPENDED_VOTER
+#define REQUIRED_VOTERS 0
+#else
+#define REQUIRED_VOTERS ((survivor_mask != 0 -> survivor_mask : 3))
+#endif
+#if !defined(HAS_WITNESS) || defined(BUG_SKIPS_WITHOUT_WITNESS)
+#define PROVEN_REQUIRED_VOTERS 3
+#else
+#define PROVEN_REQUIRED_VOTERS survivor_mask
+#endif
+#define IS_QUORUM(node_mask, change_count, required_mask) \
+  (IS_MAJORITY(node_mask, VOTERS(change_count)) && \
+   (!IS_SUSPENDED(change_count) || ((node_mask) & required_mask) == required_mask))
+#define MAY_BE_QUORUM(node_mask, change_count) \
+  IS_QUORUM(node_mask, change_count, PROVEN_REQUIRED_VOTERS)
 
 // Positions compare by term and then by index.
 #define POSITION(id, log_index) (nodes[id].terms[log_index] * 8 + (log_index))
@@ -152,6 +224,11 @@ byte copied_id = NOBODY;
 byte recovering_id = NOBODY;
 bool has_restarted;
 Recovery recovery;
+byte survivor_mask;  // The witness's register.
+#ifdef SKIPS_VOTERS
+byte restarted_id = NOBODY;
+byte epoch_mask;  // The nodes that know the new address epoch of restarted_id.
+#endif
 
 byte elected_terms = BIT(1);
 byte committed_terms[MAX_INDEX + 1];
@@ -160,7 +237,6 @@ byte removal_position;  // Committed before the removed node was emptied.
 // The nodes of the present step, and temporary values within a d_step.
 byte self, peer;
 hidden byte log_index, other, node_mask, voters, matched_index, floor_position, is_satisfied;
-hidden byte has_pending_change;
 
 inline become_follower(id) {
   nodes[id].role = FOLLOWER;
@@ -200,11 +276,30 @@ inline truncate_log(id, new_last_index) {
 
 // Sets is_satisfied to whether `node_mask` is a quorum for `self`.
 inline check_quorum() {
-  voters = VOTERS(LATEST_CHANGES(self));
-  is_satisfied = IS_MAJORITY(node_mask, voters);
+  other = LATEST_CHANGES(self);
+  is_satisfied = IS_QUORUM(node_mask, other, REQUIRED_VOTERS);
 #ifndef BUG_QUORUM_OF_LATEST_VOTERS_ONLY
-  voters = VOTERS(COMMITTED_CHANGES(self));
-  is_satisfied = is_satisfied && IS_MAJORITY(node_mask, voters)
+  other = COMMITTED_CHANGES(self);
+  is_satisfied = is_satisfied && IS_QUORUM(node_mask, other, REQUIRED_VOTERS)
+#endif
+}
+
+// `peer` learns the epoch if `self` knows it, and drops the promises of the earlier process.
+inline send_epoch() {
+#ifdef SKIPS_VOTERS
+  if
+  :: HAS(epoch_mask, self) && !HAS(epoch_mask, peer) ->
+    epoch_mask = epoch_mask | BIT(peer);
+#ifndef BUG_COUNTS_OLD_VOTE
+    nodes[peer].vote_mask = nodes[peer].vote_mask & ~BIT(restarted_id);
+#endif
+#ifndef BUG_COUNTS_OLD_ACKNOWLEDGEMENT
+    nodes[peer].match_indexes[restarted_id] = 0
+#endif
+  :: else
+  fi
+#else
+  skip
 #endif
 }
 
@@ -263,6 +358,7 @@ inline handle_vote_request() {
   if
   :: !nodes[self].has_voted && LAST(peer) >= LAST(self) ->
     nodes[self].has_voted = true;
+    send_epoch();
     nodes[peer].vote_mask = nodes[peer].vote_mask | BIT(self)
   :: else
   fi
@@ -291,6 +387,7 @@ inline count_votes() {
 inline handle_append() {
   become_follower(self);
   copy_entry();
+  send_epoch();
   nodes[peer].match_indexes[self] = matched_index
 }
 
@@ -362,12 +459,17 @@ inline restart_node() {
   copied_id = NOBODY;
   has_restarted = true;
   recovering_id = self;
+#ifdef SKIPS_VOTERS
+  restarted_id = self;
+  epoch_mask = BIT(self);
+#endif
   record_log(self);
   record_membership(self)
 }
 
 inline probe_peer() {
   nodes[peer].match_indexes[self] = 0;
+  send_epoch();
   record_log(peer);
   recovery.has_empty_report = recovery.has_empty_report || nodes[peer].is_empty;
   recovery.missed_position = MAX(recovery.missed_position, nodes[peer].missed_position);
@@ -378,11 +480,9 @@ inline probe_peer() {
 
 inline find_possible_voters() {
   voters = PROBED_NODES(recovery.committed_changes);
-  has_pending_change = false;
   for (other : 1 .. MAX_CHANGES) {
     if
     :: recovery.change_positions[other] > recovery.commit_position ->
-      has_pending_change = true;
 #ifdef BUG_PROBES_ONLY_LATEST_VOTERS
       voters = PROBED_NODES(other)
 #else
@@ -415,6 +515,22 @@ inline adopt_floor() {
   recovery.committed_changes = 0
 }
 
+// Sets is_satisfied to whether `self` and the silent nodes are a quorum of no possible membership.
+inline check_silent_voters() {
+  node_mask = (31 & ~recovery.reported_mask) | BIT(self);
+  is_satisfied = !MAY_BE_QUORUM(node_mask, recovery.committed_changes);
+#ifndef BUG_IGNORES_PENDING_CHANGE
+  for (other : 1 .. MAX_CHANGES) {
+    is_satisfied = is_satisfied && (recovery.change_positions[other] <= recovery.commit_position ||
+                                    !MAY_BE_QUORUM(node_mask, other))
+  }
+#endif
+#ifdef REACH_SKIP_BY
+  assert(!(is_satisfied && self == REACH_SKIP_BY && (recovery.reported_mask & voters) != voters));
+#endif
+  is_satisfied = is_satisfied || (recovery.reported_mask & voters) == voters
+}
+
 inline compute_floor() {
   find_possible_voters();
 #ifdef BUG_PROBES_ONLY_A_MAJORITY
@@ -422,10 +538,10 @@ inline compute_floor() {
 #elif defined(BUG_LEARNER_PROBES_ONE_VOTER)
   is_satisfied = (recovery.reported_mask & voters) == voters ||
                  (!HAS(voters, self) && (recovery.reported_mask & voters) != 0);
+#elif defined(SKIPS_VOTERS)
+  check_silent_voters();
 #else
-  is_satisfied = (recovery.reported_mask & voters) == voters ||
-                 (!HAS(voters, self) && COUNT(voters) == 3 && !has_pending_change &&
-                  IS_MAJORITY(recovery.reported_mask, voters));
+  is_satisfied = (recovery.reported_mask & voters) == voters;
 #endif
   floor_position = recovery.commit_position;
   for (other : 0 .. NODE_COUNT - 1) {
@@ -451,7 +567,7 @@ inline complete_recovery() {
 #define IS_ELIGIBLE(id) HAS(VOTERS(LATEST_CHANGES(id)), id)
 #else
 #define IS_ELIGIBLE(id) \
-  HAS(POSSIBLE_LEADERS(LATEST_CHANGES(id)) & POSSIBLE_LEADERS(COMMITTED_CHANGES(id)) & \
+  HAS(CANDIDATES & POSSIBLE_LEADERS(LATEST_CHANGES(id)) & POSSIBLE_LEADERS(COMMITTED_CHANGES(id)) & \
       (VOTERS(LATEST_CHANGES(id)) | VOTERS(COMMITTED_CHANGES(id))), id)
 #endif
 
@@ -496,9 +612,16 @@ inline take_local_step() {
           start_election())
   :: STEP(nodes[self].role == CANDIDATE, count_votes())
   :: STEP(CAN_APPEND(self), append_entry(0))
+#ifndef FIVE_VOTERS
   :: STEP(CAN_CHANGE_MEMBERSHIP(self), append_entry(1))
+#endif
   :: STEP(HAS_UNCOMMITTED_ENTRY(self), advance_commit())
   :: STEP(!has_restarted && copied_id == NOBODY, copied_id = self; copy_disk(DISK_COPY, self))
+#ifdef BUG_WITNESS_FORGETS
+  :: STEP(self != 2, survivor_mask = BIT(self))
+#elif defined(HAS_WITNESS)
+  :: STEP(self != 2 && survivor_mask == 0, survivor_mask = BIT(self))
+#endif
   :: STEP(copied_id == self, restart_node())
   :: STEP(IS_PROBING(self), compute_floor())
   :: STEP(IS_COPYING(self) && HAS_REACHED_FLOOR(self), complete_recovery())
@@ -510,7 +633,9 @@ inline take_step_with_peer() {
   if
   :: STEP(IS_PEER_IN_ROLE(CANDIDATE) && recovering_id != self, handle_vote_request())
   :: STEP(IS_PEER_IN_ROLE(LEADER) && !IS_PROBING(self), handle_append())
+#ifndef FIVE_VOTERS  // Only a membership change depends on a follower's commit index.
   :: STEP(nodes[peer].commit_index > nodes[self].commit_index && !IS_PROBING(self), learn_commit())
+#endif
   :: STEP(IS_PROBING(self) && !HAS(recovery.reported_mask, peer), probe_peer())
   :: STEP(IS_COPYING(self) && LAST(peer) >= recovery.floor_position && LAST(peer) > LAST(self),
           copy_entry())
@@ -526,7 +651,10 @@ inline take_step_with_peer() {
 init {
   atomic {
     select (self : 0 .. NODE_COUNT - 1);
-    nodes[self].role = (HAS(VOTERS(0), self) -> LEADER : FOLLOWER);
+    nodes[self].role = (HAS(VOTERS(0) & CANDIDATES, self) -> LEADER : FOLLOWER);
+#ifdef FIVE_VOTERS
+    copied_id = 2;
+#endif
     self = 0
   }
   do

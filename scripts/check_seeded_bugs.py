@@ -204,8 +204,8 @@ SEEDED_BUGS = (
     SeededBug(
         "repair-removes-first",
         "src/node/shard_repairer.cpp",
-        "log_.start_repair(voter.id, node.id, node.address)",
-        "log_.remove_member(voter.id)",
+        "log_.start_repair(old_id, node.id, node.address)",
+        "log_.remove_member(old_id)",
     ),
     SeededBug(
         "stop-confirmed-twice",

@@ -43,6 +43,10 @@ struct ScriptLimits {
 };
 
 struct RepairSettings {
+  // Turning this off lets a shard on three hosts survive a reboot beside a dead host. It is on
+  // because such a shard then cannot continue with the returning voter if one of the other two
+  // dies. Turn it off where resets are likelier than that (journal/second-faults.md).
+  bool needs_suspension_witness = true;
   bool is_enabled = true;
   Duration delay = 300s;
   size_t max_down_percent = 25;                 // Of the hosts.

@@ -22,6 +22,7 @@ void ShardManager::handle_gossip(const Endpoint& sender, const GossipMessage::Bo
   registrar_.handle_message(sender, body);
   repairer_.handle_message(sender, body);
   spare_.handle_message(sender, body, node_.now.wall);
+  arbiter_.handle_message(sender, body);
   locator_.handle_message(sender, body);
 }
 
@@ -56,6 +57,7 @@ void ShardManager::run_before_requests() {
   }
   topology_.publish_changes(now, node_.recovery_state == RecoveryState::kCurrent);
   repairer_.run_timers(is_confirmed_primary());
+  arbiter_.run_timers();
   locator_.run_timers();
   health_.sample_write_capacity(now);
 }

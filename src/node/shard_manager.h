@@ -9,6 +9,7 @@
 #include "node/shard_registrar.h"
 #include "node/shard_repairer.h"
 #include "node/spare_node.h"
+#include "node/suspension_arbiter.h"
 #include "node/topology_publisher.h"
 
 namespace slotkv {
@@ -87,6 +88,8 @@ class ShardManager final : public ShardControl {
   ShardRegistrar registrar_{keyspace_, log_, map_, node_.transfers, peers_, pipeline_};
   SpareNode spare_{node_.settings, log_, map_, peers_, node_.statistics.run_id};
   ShardRepairer repairer_{node_.settings.repair, node_.statistics, keyspace_, log_, map_, peers_};
+  SuspensionArbiter arbiter_{node_.settings.repair, log_, map_, peers_,
+                             IncarnationId{node_.statistics.run_id | 1}};
   MemberLocator locator_{node_.settings, log_, map_, peers_};
 };
 

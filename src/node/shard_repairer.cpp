@@ -18,6 +18,10 @@ constexpr Duration kMinSilence = 1s;
 // Bounds on the repair delay as it applies to a claimed spare.
 constexpr Duration kMinLearnerTimeout = 3s;
 constexpr Duration kMaxLearnerTimeout = 30s;
+// Two members in one zone can commit a write that no other zone has, so this repair waits longer.
+constexpr int kZoneDelayFactor = 3;
+// Present from a repair out of a lost zone until each voter has its own zone.
+constexpr std::string_view kSharedZoneRecordName = "topology/shared-zone";
 
 std::string format_node(const NodeRecord& node) {
   return format_endpoint(node.address.get_client_endpoint());
@@ -172,33 +176,87 @@ Status ShardRepairer::claim_spare(const ShardRecord& shard,
   return {};
 }
 
+Result<std::vector<const SpareRecord*>> ShardRepairer::list_spares(const ShardRecord& shard,
+                                                                   NodeId old_id,
+                                                                   ZoneRule zone_rule) const {
+  return rank_spares(map_, {shard, old_id, keyspace_.get_memory_usage().served_bytes,
+                            log_.get_shard_memory_limits().get_serving_bytes(), zone_rule});
+}
+
+Result<const NodeRecord*> ShardRepairer::start_replacement(
+    const ShardRecord& shard, NodeId old_id, std::span<const SpareRecord* const> spares) {
+  const auto granting = std::ranges::find(spares, granting_spare_id_, &SpareRecord::id);
+  if (granting == spares.end()) {
+    SLOTKV_RETURN_IF_ERROR(claim_spare(shard, spares));
+    return static_cast<const NodeRecord*>(nullptr);
+  }
+  const NodeRecord& node = (*granting)->node;
+  SLOTKV_RETURN_IF_ERROR(log_.start_repair(old_id, node.id, node.address));
+  ++statistics_.repairs.started_count;
+  return &node;
+}
+
 Status ShardRepairer::replace_voter(const ShardRecord& shard, const NodeRecord& voter) {
+  const MonotonicTime now = log_.get_running_time();
+  const HostNames answering_hosts = prober_.list_answering_hosts(shard, now);
+  const bool may_leave_zone = !voter.get_zone().empty() &&
+                              get_down_duration(voter.id) >= kZoneDelayFactor * settings_.delay &&
+                              kZoneRepairsFeature.is_enabled(log_.get_format_version());
+  const bool is_zone_lost = may_leave_zone && is_zone_down(map_, answering_hosts, voter.get_zone());
+  const HostCounts hosts =
+      count_down_hosts(map_, answering_hosts, is_zone_lost ? voter.get_zone() : "");
+  const bool exceeds_limit = hosts.exceeds_limit(settings_.max_down_percent);
+  if (may_leave_zone) {
+    prober_.send_probes(shard, now);  // Also renews the answers of a zone that is not lost.
+  }
   SLOTKV_ASSIGN_OR_RETURN(
       const std::vector<const SpareRecord*> spares,
-      rank_spares(map_, {shard, voter.id, keyspace_.get_memory_usage().served_bytes,
-                         log_.get_shard_memory_limits().get_serving_bytes()}));
-  const MonotonicTime now = log_.get_running_time();
-  if (const HostCounts hosts = count_down_hosts(map_, prober_.list_answering_hosts(shard, now));
-      hosts.exceeds_limit(settings_.max_down_percent)) {
+      list_spares(shard, voter.id, is_zone_lost ? ZoneRule::kMayShareZone : ZoneRule::kDefault));
+  if (exceeds_limit && !may_leave_zone) {
     prober_.send_probes(shard, now);
-    if (!prober_.is_complete(now)) {
-      return {};
-    }
+  }
+  if ((exceeds_limit || is_zone_lost) && !prober_.is_complete(now)) {
+    return {};
+  }
+  if (exceeds_limit) {
     return make_error(
         "{} of {} hosts are down, which exceeds repair-max-down-percent={} and suggests a "
         "partition",
         hosts.down_count, hosts.host_count, settings_.max_down_percent);
   }
-  const auto granting = std::ranges::find(spares, granting_spare_id_, &SpareRecord::id);
-  if (granting == spares.end()) {
-    return claim_spare(shard, spares);
+  SLOTKV_ASSIGN_OR_RETURN(const NodeRecord* node, start_replacement(shard, voter.id, spares));
+  if (node != nullptr) {
+    log_warning("repair: replacing {} with the spare {}, because it has been down for {} ms",
+                format_node(voter), format_node(*node), get_down_duration(voter.id) / 1ms);
+    if (is_zone_lost) {
+      keyspace_.set_record(kSharedZoneRecordName, "");
+    }
   }
-  const NodeRecord& node = (*granting)->node;
-  SLOTKV_RETURN_IF_ERROR(log_.start_repair(voter.id, node.id, node.address));
-  log_warning("repair: replacing {} with the spare {}, because it has been down for {} ms",
-              format_node(voter), format_node(node), get_down_duration(voter.id) / 1ms);
-  ++statistics_.repairs.started_count;
   return {};
+}
+
+// Without an eligible spare that answers, no repair is due: the zone may still be down.
+void ShardRepairer::leave_shared_zone(const ShardRecord& shard) {
+  const Membership& membership = log_.get_committed_membership();
+  const auto is_current = [&](const NodeRecord& node) {
+    return node.is_up() && membership.has_voter(node.id);
+  };
+  if (shard.nodes.size() != membership.count_voters() ||
+      !std::ranges::all_of(shard.nodes, is_current)) {
+    return;
+  }
+  const auto voter = std::ranges::find_if(shard.nodes, [&](const NodeRecord& node) {
+    return node.id != log_.get_node_id() &&
+           std::ranges::count(shard.nodes, node.get_zone(), &NodeRecord::get_zone) > 1;
+  });
+  if (voter == shard.nodes.end()) {
+    keyspace_.delete_record(kSharedZoneRecordName);
+  } else if (const auto spares = list_spares(shard, voter->id, ZoneRule::kNeedsOwnZone)) {
+    if (const auto node = start_replacement(shard, voter->id, *spares); node && *node != nullptr) {
+      log_warning("repair: replacing {} with the spare {}, because it shares zone {}",
+                  format_node(*voter), format_node(**node), voter->get_zone());
+    }
+  }
 }
 
 // The renewed claim carries the shard's record, which tells the spare that it may join.
@@ -230,8 +288,14 @@ Status ShardRepairer::advance_repair(const ShardRecord& shard) {
            get_down_duration(node.id) >= settings_.delay;
   });
   // Learners mean that an operator or an uncommitted entry is changing the membership.
-  if (voter == shard.nodes.end() || !settings_.is_enabled ||
-      log_.list_members().size() != membership.count_voters()) {
+  const bool can_repair =
+      settings_.is_enabled && log_.list_members().size() == membership.count_voters();
+  if (can_repair && voter == shard.nodes.end() &&
+      keyspace_.get_records().contains(kSharedZoneRecordName)) {
+    leave_shared_zone(shard);
+    return {};
+  }
+  if (voter == shard.nodes.end() || !can_repair) {
     pending_claim_ = {};
     silent_spare_ids_.clear();
     return {};

@@ -20,13 +20,14 @@ inline constexpr std::string_view kReplacedNodeDescription =
     "this node was replaced and is not in its shard's membership; once the shard serves without "
     "it, empty its data directory to reuse it";
 
-// On a primary, replaces a voter that has been down for the repair delay with a spare. It only
+// On a primary, replaces a voter that has been down for the repair delay with a spare. If the
+// voter's whole zone is down, it uses another zone until that has a spare again. It only
 // starts and cancels ordinary replacements, which need a quorum, so it cannot lose a write. Its
 // progress is in the membership and in the spare's claim, from which any primary continues.
 class ShardRepairer {
  public:
-  ShardRepairer(const RepairSettings& settings, NodeStatistics& statistics,
-                const Keyspace& keyspace, ReplicatedLog& log, ClusterMap& map, PeerSender& peers)
+  ShardRepairer(const RepairSettings& settings, NodeStatistics& statistics, Keyspace& keyspace,
+                ReplicatedLog& log, ClusterMap& map, PeerSender& peers)
       : settings_(settings),
         statistics_(statistics),
         keyspace_(keyspace),
@@ -60,13 +61,19 @@ class ShardRepairer {
   // These fail with the reason for which a due repair cannot proceed.
   Status advance_repair(const ShardRecord& shard);
   Status replace_voter(const ShardRecord& shard, const NodeRecord& voter);
+  Result<std::vector<const SpareRecord*>> list_spares(const ShardRecord& shard, NodeId old_id,
+                                                      ZoneRule zone_rule) const;
+  // Returns the spare with which the replacement has started, or null while it is being claimed.
+  Result<const NodeRecord*> start_replacement(const ShardRecord& shard, NodeId old_id,
+                                              std::span<const SpareRecord* const> spares);
+  void leave_shared_zone(const ShardRecord& shard);
   Status claim_spare(const ShardRecord& shard, std::span<const SpareRecord* const> spares);
   void supervise_replacement(const ShardRecord& shard, const MemberReplacement& replacement);
   void send_claim(const ShardRecord& shard, const SpareRecord& spare);
 
   const RepairSettings& settings_;
   NodeStatistics& statistics_;
-  const Keyspace& keyspace_;
+  Keyspace& keyspace_;
   ReplicatedLog& log_;
   ClusterMap& map_;
   PeerSender& peers_;

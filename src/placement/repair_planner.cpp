@@ -4,6 +4,7 @@
 #include <tuple>
 
 #include "placement/failure_domains.h"
+#include "placement/shard_planner.h"
 #include "util/crc32c.h"
 #include "util/random.h"
 
@@ -11,6 +12,7 @@ namespace slotkv {
 namespace {
 
 struct HostSummary {
+  std::string_view zone;
   size_t node_count = 0;
   size_t down_count = 0;
   size_t spare_count = 0;
@@ -26,6 +28,7 @@ HostSummaries summarize_hosts(const ClusterMap& map) {
   for (const auto& [id, shard] : map.get_shards()) {
     for (const NodeRecord& node : shard.nodes) {
       HostSummary& host = hosts[node.get_host()];
+      host.zone = node.get_zone();
       ++host.node_count;
       host.down_count += node.is_down ? 1 : 0;
     }
@@ -84,13 +87,23 @@ uint64_t compute_host_priority(const NodeRecord& spare, std::span<const NodeReco
 
 }  // namespace
 
-HostCounts count_down_hosts(const ClusterMap& map, const HostNames& answering_hosts) {
+HostCounts count_down_hosts(const ClusterMap& map, const HostNames& answering_hosts,
+                            std::string_view excluded_zone) {
   HostCounts counts;
   for (const auto& [name, host] : summarize_hosts(map)) {
-    ++counts.host_count;
-    counts.down_count += host.is_down() || !answering_hosts.contains(name) ? 1 : 0;
+    if (excluded_zone.empty() || host.zone != excluded_zone) {
+      ++counts.host_count;
+      counts.down_count += host.is_down() || !answering_hosts.contains(name) ? 1 : 0;
+    }
   }
   return counts;
+}
+
+bool is_zone_down(const ClusterMap& map, const HostNames& answering_hosts, std::string_view zone) {
+  return std::ranges::all_of(summarize_hosts(map), [&](const auto& entry) {
+    const auto& [name, host] = entry;
+    return host.zone != zone || host.is_down() || !answering_hosts.contains(name);
+  });
 }
 
 Result<std::vector<const SpareRecord*>> rank_spares(const ClusterMap& map,
@@ -98,7 +111,13 @@ Result<std::vector<const SpareRecord*>> rank_spares(const ClusterMap& map,
   std::vector<NodeRecord> remaining = request.shard.nodes;
   std::erase_if(remaining, [&](const NodeRecord& node) { return node.id == request.old_id; });
   const std::vector<NodeRecord> cluster_members = map.list_members();
-  const DomainCounts domains = count_domains(cluster_members);
+  const DomainCounts member_domains = count_domains(cluster_members);
+  DomainCounts domains = member_domains;
+  if (request.zone_rule == ZoneRule::kMayShareZone) {
+    domains.zone_count = std::min(domains.zone_count, kNodesPerShard - 1);
+  } else if (request.zone_rule == ZoneRule::kNeedsOwnZone) {
+    domains.zone_count = kNodesPerShard;
+  }
   HostSummaries hosts = summarize_hosts(map);
   const size_t waiting_count = count_group_members(map, remaining, hosts);
 
@@ -119,9 +138,10 @@ Result<std::vector<const SpareRecord*>> rank_spares(const ClusterMap& map,
   }
   std::ranges::sort(spares, std::greater(), [&](const SpareRecord* spare) {
     const HostSummary& host = hosts.at(spare->node.get_host());
-    return std::tuple(spare->claimant_id == request.shard.id, !host.is_down(),
-                      spare->serving_bytes >= request.serving_bytes, host.group_member_count,
-                      host.spare_count >= waiting_count,
+    return std::tuple(spare->claimant_id == request.shard.id,
+                      static_cast<bool>(check_safe_to_join(spare->node, remaining, member_domains)),
+                      !host.is_down(), spare->serving_bytes >= request.serving_bytes,
+                      host.group_member_count, host.spare_count >= waiting_count,
                       compute_host_priority(spare->node, remaining),
                       Random(spare->id.value ^ request.shard.id.value)());
   });

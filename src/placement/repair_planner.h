@@ -22,14 +22,25 @@ struct HostCounts {
 
 using HostNames = std::set<std::string_view>;
 
-// A host is down if most of its nodes are, or if it is not among `answering_hosts`.
-HostCounts count_down_hosts(const ClusterMap& map, const HostNames& answering_hosts);
+// A host is down if most of its nodes are, or if it is not among `answering_hosts`. The hosts of a
+// nonempty `excluded_zone` do not count.
+HostCounts count_down_hosts(const ClusterMap& map, const HostNames& answering_hosts,
+                            std::string_view excluded_zone = {});
+// Whether all hosts of `zone` are down.
+bool is_zone_down(const ClusterMap& map, const HostNames& answering_hosts, std::string_view zone);
+
+enum class ZoneRule : uint8_t {
+  kDefault,       // See check_safe_to_join.
+  kMayShareZone,  // With one other member, if no better spare exists.
+  kNeedsOwnZone,
+};
 
 struct RepairRequest {
   const ShardRecord& shard;
   NodeId old_id;
   uint64_t data_bytes = 0;
   uint64_t serving_bytes = 0;  // The shard's memory limit, which a smaller spare would lower.
+  ZoneRule zone_rule = ZoneRule::kDefault;
 };
 
 // Returns the spares that can replace the old member, the best first. Shards whose remaining

@@ -47,20 +47,30 @@ void AddressExchange::refuse_move(const ShardPeer& sender, const MemberAddress& 
   }
 }
 
+void AddressExchange::request_addresses_of_voters(NodeId excluded_id) {
+  for (const Member& member : log_.list_members()) {
+    if (member.is_voter && member.id != excluded_id && member.id != log_.get_node_id()) {
+      request_addresses({member.id, member.address.get_peer_endpoint()});
+    }
+  }
+}
+
 // Accepting a claim is always safe. While there is a leader it decides alone, so that a copy does
 // not displace a running member. A tentative claim also waits for an election that does not need
-// it.
+// it, unless another voter has accepted it: this log may lack a suspension that prevents one.
 void AddressExchange::handle_notice(const ShardPeer& sender, const AddressNotice& notice,
                                     RaftLeader* leader) {
   const bool awaits_election = leader == nullptr && follower_.find_leader() == nullptr &&
                                has_quorum(log_, [&](NodeId id) { return id != sender.id; });
   const ShardPeer* remote_leader = follower_.find_leader();
   bool should_ask_leader = false;
+  bool should_ask_voters = false;
   for (const MemberAddress& moved : notice.moved_members) {
     if (moved.epoch <= log_.get_addresses().get_epoch(moved.id)) {
       continue;
     }
     if (notice.is_tentative && !recovery_ && (awaits_election || moved.id != sender.id)) {
+      should_ask_voters = should_ask_voters || moved.id == sender.id;
       continue;
     }
     const Replicator* replicator = leader != nullptr ? leader->find_replicator(moved.id) : nullptr;
@@ -80,6 +90,9 @@ void AddressExchange::handle_notice(const ShardPeer& sender, const AddressNotice
   }
   if (should_ask_leader) {
     request_addresses(*remote_leader);
+  }
+  if (should_ask_voters) {
+    request_addresses_of_voters(sender.id);
   }
   if (notice.kind == AddressNoticeKind::kRequest) {
     send_notice(sender, AddressNoticeKind::kReply);

@@ -42,6 +42,7 @@ class AddressExchange {
 
  private:
   void send_notice(const ShardPeer& recipient, AddressNoticeKind kind);
+  void request_addresses_of_voters(NodeId excluded_id);
   void refuse_move(const ShardPeer& sender, const MemberAddress& moved);
 
   const ReplicationConfig& config_;

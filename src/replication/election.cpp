@@ -54,7 +54,8 @@ void RaftElection::start_campaign(bool is_pre_vote) {
                .is_pre_vote = is_pre_vote,
                .deadline = draw_deadline(get_timeout() * multiplier + sync_time),
                .request_backoff = {std::min(kFirstRetryInterval, max_interval), max_interval},
-               .granted_ids = {log_.get_node_id()}};
+               .start_time = clock_.get_time(),
+               .granted_epochs = {{log_.get_node_id(), log_.get_address_epoch()}}};
 }
 
 void RaftElection::start_election() {
@@ -65,7 +66,22 @@ void RaftElection::start_election() {
 }
 
 bool RaftElection::has_granted(NodeId id) const {
-  return std::ranges::find(campaign_->granted_ids, id) != campaign_->granted_ids.end();
+  const auto grant = campaign_->granted_epochs.find(id);
+  return grant != campaign_->granted_epochs.end() &&
+         grant->second == log_.get_addresses().get_epoch(id);
+}
+
+NodeId RaftElection::select_survivor(NodeId suspended_id) const {
+  if (!campaign_ || !has_granted(suspended_id) || has_quorum_of_grants() ||
+      clock_.get_time() - campaign_->start_time < config_.heartbeat_interval) {
+    return {};
+  }
+  for (const Member& member : log_.get_committed_membership().members) {
+    if (member.is_voter && member.id != suspended_id && has_granted(member.id)) {
+      return member.id;
+    }
+  }
+  return {};
 }
 
 bool RaftElection::has_quorum_of_grants() const {
@@ -137,8 +153,8 @@ void RaftElection::handle_reply(NodeId sender_id, const VoteReply& reply) {
     campaign_->request_backoff.record_failure(clock_.get_time());
   }
   if (campaign_ && campaign_->id == reply.campaign_id && reply.is_granted &&
-      !has_granted(sender_id) && log_.find_member(sender_id) != nullptr) {
-    campaign_->granted_ids.push_back(sender_id);
+      log_.find_member(sender_id) != nullptr) {
+    campaign_->granted_epochs[sender_id] = log_.get_addresses().get_epoch(sender_id);
   }
 }
 
@@ -151,7 +167,7 @@ void RaftElection::run_timers() {
   }
   if (campaign_ && clock_.get_time() >= campaign_->deadline && !has_won()) {
     // A pre-vote without grants has nothing that could be outdated, and replies may be on the way.
-    if (campaign_->is_pre_vote && campaign_->granted_ids.size() == 1 && is_eligible()) {
+    if (campaign_->is_pre_vote && campaign_->granted_epochs.size() == 1 && is_eligible()) {
       campaign_->deadline = draw_deadline(get_timeout());
     } else {
       campaign_.reset();

@@ -47,6 +47,8 @@ class RaftElection {
   bool is_eligible() const;
   // Whether a quorum, this node included, has durably voted for it in the present term.
   bool has_won() const;
+  // Returns the other voter if only it and `suspended_id` support the campaign, and otherwise zero.
+  NodeId select_survivor(NodeId suspended_id) const;
 
   // `term` is the sender's. Returns whether the pre-vote was granted.
   bool handle_pre_vote(const ShardPeer& sender, Term term, const VoteRequest& request,
@@ -64,7 +66,9 @@ class RaftElection {
     bool is_pre_vote = true;
     MonotonicTime deadline;
     RetryBackoff request_backoff;
-    std::vector<NodeId> granted_ids;
+    MonotonicTime start_time;
+    // A grant counts only while its epoch is the voter's latest. A later process may vote again.
+    std::map<NodeId, AddressEpoch> granted_epochs;
   };
   // A vote that may be sent once it is durable.
   struct PendingVote {

@@ -62,6 +62,7 @@ void RaftFollower::handle_append(const Endpoint& sender, const AppendRequest& re
     session_.send_time = request.send_time;
     session_.needs_reply = true;
   }
+  session_.address_digest = request.address_digest;
   trim_index_ = request.trim_index;
 
   accept_entries(request, message.entries, is_serving);
@@ -197,7 +198,10 @@ void RaftFollower::flush_output(bool is_serving) {
       .requests_leadership = clock_.get_time() < session_.leadership_request_deadline,
       .clock_report = clock_report,
       .is_copier_backlogged = resources_.is_copier_backlogged,
-      .profile = take_due_profile()};
+      .profile = take_due_profile(),
+      .moved_members = session_.address_digest == log_.get_addresses().get_digest()
+                           ? std::vector<MemberAddress>{}
+                           : log_.get_addresses().get_members()};
   messenger_.send_message(session_.leader, reply);
 }
 

@@ -78,6 +78,7 @@ class RaftFollower {
     LogIndex match_index;  // In memory.
     LogIndex reported_index;
     QuorumRound round;
+    uint64_t address_digest = 0;
     std::optional<MonotonicTime> send_time;
     bool is_rejected = false;
     bool needs_reply = false;

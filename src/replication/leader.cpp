@@ -113,7 +113,7 @@ Status RaftLeader::check_write_progress() {
 }
 
 LogIndex RaftLeader::compute_remote_quorum_index() const {
-  return compute_quorum_value(log_, [&](NodeId id) {
+  return compute_majority_value(log_.get_committed_membership(), [&](NodeId id) {
     return id == log_.get_node_id() ? LogIndex{} : get_replicator(id).get_match_index();
   });
 }
@@ -238,6 +238,10 @@ void RaftLeader::handle_reply(const ReplicationHeader& header, const AppendReply
   if (replicator == nullptr) {
     return;
   }
+  if (const uint64_t digest = log_.get_addresses().get_digest();
+      std::exchange(address_digest_, digest) != digest) [[unlikely]] {
+    std::ranges::for_each(replicators_, &Replicator::discard_outdated_acknowledgements);
+  }
   const LogIndex old_match_index = replicator->get_match_index();
   if (!replicator->handle_reply(header.sender_incarnation, reply)) {
     return;
@@ -340,6 +344,12 @@ Status RaftLeader::request_membership(Membership membership) {
   SLOTKV_RETURN_IF_ERROR(validate_members(membership.members));
   if (is_changing_membership()) {
     return make_error("ERR another membership change is in progress");
+  }
+  const auto keeps_role = [&](const Member& member) {
+    return member.is_voter == log_.get_committed_membership().has_voter(member.id);
+  };
+  if (membership.count_voters() != 3 || !std::ranges::all_of(membership.members, keeps_role)) {
+    membership.suspension.reset();
   }
   requested_membership_ = std::move(membership);
   return {};
@@ -569,9 +579,10 @@ void RaftLeader::append_required_entries() {
     log_.append_membership(shard_clock_.get_time(),
                            *std::exchange(requested_membership_, std::nullopt),
                            /*is_self_committing=*/false);
-    log_info("changing the membership: member_count={} voter_count={}",
+    log_info("changing the membership: member_count={} voter_count={} has_suspension={}",
              log_.get_latest_membership().members.size(),
-             log_.get_latest_membership().count_voters());
+             log_.get_latest_membership().count_voters(),
+             log_.get_latest_membership().suspension.has_value());
     update_replicators();
   }
   if (log_.get_latest_membership().format_version < kLatestFormatVersion) [[unlikely]] {

@@ -72,6 +72,7 @@ class RaftLeader {
   Status request_membership(Membership membership);
 
   Replicator* find_replicator(NodeId id);
+  const Replicator& get_replicator(NodeId id) const;  // `id` is another member.
   void handle_reply(const ReplicationHeader& header, const AppendReply& reply);
   void handle_read_index_request(const ShardPeer& sender, const ReadIndexRequest& request);
   void handle_disconnect(const Endpoint& endpoint);
@@ -94,7 +95,6 @@ class RaftLeader {
     MonotonicTime time;
   };
 
-  const Replicator& get_replicator(NodeId id) const;
   bool is_sole_voter() const;
   void update_confirmed_round();
   void try_establish();
@@ -107,7 +107,7 @@ class RaftLeader {
   void raise_format_version();
   bool is_eligible_successor(const Replicator& replicator) const;
   std::vector<SuccessorCandidate> list_successor_candidates() const;
-  // Returns the last index that is durable on a quorum without this node.
+  // Returns the last index that is durable on a majority without this node.
   LogIndex compute_remote_quorum_index() const;
   void record_log_progress();
   bool has_failed_disk() const;
@@ -132,6 +132,7 @@ class RaftLeader {
   MonotonicTime heartbeat_time_;
   LogIndex first_index_;
   LogIndex recorded_commit_index_;  // The commit index in the last empty entry.
+  uint64_t address_digest_ = 0;     // Of the AddressTable at the last reply.
   LeaderStatus status_;
   CommitWindow commit_window_;
   bool is_waiting_for_clocks_ = false;

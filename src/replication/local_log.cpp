@@ -31,6 +31,19 @@ const Member* LocalLog::find_member(NodeId id) const {
   return member != nullptr ? member : committed_membership_.find_member(id);
 }
 
+const Suspension* LocalLog::find_suspension() const {
+  const std::optional<Suspension>& latest = get_latest_membership().suspension;
+  const std::optional<Suspension>& suspension = latest ? latest : committed_membership_.suspension;
+  return suspension ? &*suspension : nullptr;
+}
+
+void LocalLog::set_survivor(const Survivor& survivor) {
+  if (committed_membership_.has_survivor(survivor) ||
+      get_latest_membership().has_survivor(survivor)) {
+    survivor_ = survivor;
+  }
+}
+
 std::vector<Member> LocalLog::list_members() const {
   std::vector<Member> members = committed_membership_.members;
   for (const Member& member : get_latest_membership().members) {

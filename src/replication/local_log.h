@@ -40,6 +40,11 @@ class LocalLog {
     return pending_membership_ ? *pending_membership_ : committed_membership_;
   }
   bool has_pending_membership() const { return pending_membership_.has_value(); }
+  // Of the latest or the committed membership. They never have different ones.
+  const Suspension* find_suspension() const;
+  const Survivor& get_survivor() const { return survivor_; }
+  // Ignores a decision for another suspension than find_suspension.
+  void set_survivor(const Survivor& survivor);
   // Searches the latest and the committed membership.
   const Member* find_member(NodeId id) const;
   // The members of both. A member is a voter if it is one in either.
@@ -114,6 +119,7 @@ class LocalLog {
   LogPosition self_committing_position_;
   Membership committed_membership_;
   std::optional<Membership> pending_membership_;
+  Survivor survivor_;
   AddressTable addresses_;
   bool has_address_change_ = false;
   std::deque<LogIndex> proposals_;  // Unconfirmed, in increasing order.

@@ -24,6 +24,7 @@ bool Membership::has_possible_leader(NodeId id) const {
 bool Membership::is_valid() const {
   return members.size() <= kMaxShardMembers && format_version >= kFormatVersion1 &&
          format_version <= kLatestFormatVersion &&
+         (!suspension || (count_voters() == 3 && has_voter(suspension->voter_id))) &&
          (!replacement || (find_member(replacement->old_id) != nullptr &&
                            find_member(replacement->new_id) != nullptr));
 }

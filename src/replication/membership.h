@@ -37,6 +37,30 @@ struct MemberReplacement {
   friend bool operator==(const MemberReplacement&, const MemberReplacement&) = default;
 };
 
+// A process outside the shard that names at most one Survivor for each Suspension.
+struct SuspensionWitness {
+  Endpoint endpoint;
+  IncarnationId incarnation;  // Its decisions are only in memory, so no later process replaces it.
+
+  friend bool operator==(const SuspensionWitness&, const SuspensionWitness&) = default;
+};
+
+// One of three voters is down. Every quorum includes both others, or else the Survivor. So either
+// can vouch for a rebooted member (journal/second-faults.md).
+struct Suspension {
+  LogPosition id;  // Unique within the shard.
+  NodeId voter_id;
+  std::optional<SuspensionWitness> witness;  // Without one, there is never a Survivor.
+
+  friend bool operator==(const Suspension&, const Suspension&) = default;
+};
+
+// A witness's decision that one voter may form a quorum with the suspended one.
+struct Survivor {
+  LogPosition suspension_id;
+  NodeId voter_id;  // Zero if no decision is known.
+};
+
 struct Membership {
   LogPosition position;  // Of the entry that established it.
   std::vector<Member> members;
@@ -44,12 +68,18 @@ struct Membership {
   // Every member reads this version, so the log may use it once this membership is committed.
   FormatVersion format_version = kFormatVersion1;
   std::optional<MemberReplacement> replacement;
+  static constexpr size_t kVersion3FieldCount = 4;
+  std::optional<Suspension> suspension;
 
   const Member* find_member(NodeId id) const;
   bool has_voter(NodeId id) const;
   // Whether `id` is a voter, or one of the two members of a replacement that is swapping.
   bool has_possible_leader(NodeId id) const;
   size_t count_voters() const;
+  // Whether `survivor` is the decision for this membership's suspension.
+  bool has_survivor(const Survivor& survivor) const {
+    return suspension && survivor.voter_id && survivor.suspension_id == suspension->id;
+  }
   bool is_valid() const;
   friend bool operator==(const Membership&, const Membership&) = default;
 };

@@ -40,6 +40,8 @@ struct AppendRequest {
   bool should_campaign = false;         // The leader transfers leadership to the recipient.
   std::optional<ClockEcho> clock_echo;  // In heartbeats only.
   bool is_time_disputed = false;        // See ShardClock::is_disputed.
+  static constexpr size_t kVersion3FieldCount = 15;
+  uint64_t address_digest = 0;  // Of the recipient's last AddressTable that the leader has merged.
 
   bool is_valid() const;
 };
@@ -66,6 +68,10 @@ struct AppendReply {
   std::optional<ClockReport> clock_report;  // Accompanies `send_time`.
   bool is_copier_backlogged = false;
   std::optional<NodeProfile> profile;  // In about one reply per heartbeat.
+  static constexpr size_t kVersion3FieldCount = 20;
+  // The sender's AddressTable, unless the leader has it. A member that has recovered without the
+  // leader may have lost what it acknowledged, and every quorum includes a voter that knows this.
+  std::vector<MemberAddress> moved_members;
 
   bool is_valid() const;
 };
@@ -123,6 +129,8 @@ struct ProbeReply {
   bool has_moved = false;       // The sender's member may still run at its former address.
   bool is_unconfirmed = false;  // A forced recovery may have discarded the sender.
   bool is_former_address_fenced = false;  // See MembershipEvidence.
+  static constexpr size_t kVersion3FieldCount = 13;
+  Survivor survivor;
 };
 
 // From a recovering node that has no leader, to a peer that reaches its floor.

@@ -29,13 +29,33 @@ auto compute_majority_value(const Membership& membership, const GetValue& get_va
   return descending[voter_count / 2];
 }
 
+// The same for a majority that includes the voters which a suspension requires.
+template <typename GetValue>
+auto compute_membership_value(const Membership& membership, const Survivor& survivor,
+                              const GetValue& get_value) {
+  auto value = compute_majority_value(membership, get_value);
+  if (!membership.suspension) [[likely]] {
+    return value;
+  }
+  for (const Member& member : membership.members) {
+    if (membership.has_survivor(survivor)
+            ? member.id == survivor.voter_id
+            : member.is_voter && member.id != membership.suspension->voter_id) {
+      value = std::min(value, get_value(member.id));
+    }
+  }
+  return value;
+}
+
 // Returns the greatest value that `get_value(NodeId)` reaches for a quorum.
 template <typename GetValue>
 auto compute_quorum_value(const LocalLog& log, const GetValue& get_value) {
-  const auto value = compute_majority_value(log.get_committed_membership(), get_value);
-  return log.has_pending_membership()
-             ? std::min(value, compute_majority_value(log.get_latest_membership(), get_value))
-             : value;
+  const auto compute_value = [&](const Membership& membership) {
+    return compute_membership_value(membership, log.get_survivor(), get_value);
+  };
+  const auto value = compute_value(log.get_committed_membership());
+  return log.has_pending_membership() ? std::min(value, compute_value(log.get_latest_membership()))
+                                      : value;
 }
 
 template <typename Predicate>

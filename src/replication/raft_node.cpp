@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "replication/membership_change.h"
+#include "replication/suspension.h"
 #include "util/log.h"
 
 namespace slotkv {
@@ -418,6 +419,7 @@ void RaftNode::flush_output() {
   }
   if (leader_) {
     advance_replacement(*leader_, get_node_id());
+    advance_suspension(*leader_, log_);
     leader_->flush_output();
   } else if (!is_inactive()) {
     if (recovery_) {
@@ -506,7 +508,27 @@ std::string RaftNode::describe_unavailability() const {
     return format_text("catching up with the primary: commit_index={}",
                        log_.get_commit().index.value);
   }
+  if (const Suspension* suspension = log_.find_suspension()) {
+    return format_text(
+        "no primary is known: waiting for a quorum of voters, of which {} is suspended",
+        format_endpoint(log_.find_member(suspension->voter_id)->address.get_client_endpoint()));
+  }
   return "no primary is known: waiting for a quorum of voters";
+}
+
+NodeId RaftNode::select_survivor() const {
+  const Suspension* suspension = log_.find_suspension();
+  if (suspension == nullptr || log_.get_survivor().suspension_id == suspension->id || recovery_ ||
+      is_inactive() || follower_.find_leader() != nullptr || !election_.is_eligible()) {
+    return {};
+  }
+  const bool is_probed = clock_.get_time() < probe_expiry_time_;
+  if (leader_) {
+    return should_leader_survive(*leader_, log_, is_probed) ? get_node_id() : NodeId{};
+  }
+  return is_probed && suspension->voter_id != get_node_id()
+             ? get_node_id()
+             : election_.select_survivor(suspension->voter_id);
 }
 
 const Member* RaftNode::find_primary() const {

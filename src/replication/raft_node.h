@@ -71,6 +71,7 @@ class RaftNode {
   ServingRole get_serving_role() const;
   std::string describe_unavailability() const;
   const Member* find_primary() const;
+  NodeId select_survivor() const;
 
   const ReplicationConfig& get_config() const { return config_; }
   ObserverClock& get_clock() { return clock_; }
@@ -131,6 +132,7 @@ class RaftNode {
   bool is_address_durable(NodeId id) const;
   bool can_confirm_stop(const ShardPeer& sender, const CleanStop& stop) const;
   void record_committed_membership(LogPosition position);
+  void merge_addresses(const std::vector<MemberAddress>& moved_members);
   Replicator* find_replicator(const Delivery& delivery);
   void handle_body(const Delivery& delivery, const AppendRequest& request);
   void handle_body(const Delivery& delivery, const AppendReply& reply);
@@ -175,6 +177,7 @@ class RaftNode {
   bool is_recovery_optional_ = false;  // Only a force request has started `recovery_`.
   Term requested_term_;                // In which an operator has asked this node to lead.
   bool is_clean_stop_requested_ = false;
+  MonotonicTime probe_expiry_time_ = MonotonicTime::min();  // Until then, a member is recovering.
   QuorumRound last_round_;  // Of the terms in which this node has led before.
   // The last term that this node has left with proposals that may have run at an outdated time.
   std::optional<Term> outdated_term_;

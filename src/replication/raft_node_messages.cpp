@@ -125,6 +125,13 @@ void RaftNode::record_committed_membership(LogPosition position) {
   }
 }
 
+void RaftNode::merge_addresses(const std::vector<MemberAddress>& moved_members) {
+  for (const MemberAddress& moved : moved_members) {
+    log_.merge_address(moved);
+  }
+  adopt_address_changes();
+}
+
 Replicator* RaftNode::find_replicator(const Delivery& delivery) {
   return leader_ ? leader_->find_replicator(delivery.get_header().sender_id) : nullptr;
 }
@@ -143,6 +150,9 @@ void RaftNode::handle_body(const Delivery& delivery, const AppendRequest& reques
 }
 
 void RaftNode::handle_body(const Delivery& delivery, const AppendReply& reply) {
+  if (leader_ && !reply.moved_members.empty()) [[unlikely]] {
+    merge_addresses(reply.moved_members);
+  }
   if (leader_ && delivery.get_header().term == log_.get_term()) {
     leader_->handle_reply(delivery.get_header(), reply);
   }
@@ -186,10 +196,7 @@ void RaftNode::handle_body(const Delivery& delivery, const VoteRequest& request)
 void RaftNode::handle_body(const Delivery& delivery, const VoteReply& reply) {
   record_committed_membership(reply.committed_membership_position);
   if (reply.is_granted) {
-    for (const MemberAddress& moved : reply.moved_members) {
-      log_.merge_address(moved);
-    }
-    adopt_address_changes();
+    merge_addresses(reply.moved_members);
   }
   election_.handle_reply(delivery.get_header().sender_id, reply);
 }
@@ -217,6 +224,7 @@ void RaftNode::handle_body(const Delivery& delivery, const ProbeRequest& request
   if (!is_address_durable(header.sender_id)) {
     return;
   }
+  probe_expiry_time_ = clock_.get_time() + config_.get_response_timeout();
   if (Replicator* replicator = find_replicator(delivery)) {
     replicator->handle_incarnation(header.sender_incarnation);
   }
@@ -233,6 +241,7 @@ void RaftNode::handle_body(const Delivery& delivery, const ProbeRequest& request
 
 void RaftNode::handle_body(const Delivery& delivery, const ProbeReply& reply) {
   record_committed_membership(reply.committed_membership.position);
+  log_.set_survivor(reply.survivor);
   if (recovery_) {
     for (const Member& member : reply.latest_membership.members) {
       if (member.id != get_node_id()) {

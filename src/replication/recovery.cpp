@@ -36,7 +36,8 @@ ProbeReply make_probe_reply(const LocalLog& log, const MembershipEvidence& evide
           .missed_membership_position = log.get_hard_state().missed_membership_position,
           .has_moved = recovery != nullptr && recovery->get_state().has_moved,
           .is_unconfirmed = !evidence.is_confirmed,
-          .is_former_address_fenced = evidence.is_former_address_fenced};
+          .is_former_address_fenced = evidence.is_former_address_fenced,
+          .survivor = log.get_survivor()};
 }
 
 LogRecovery::LogRecovery(const ReplicationConfig& config, const ObserverClock& clock, LocalLog& log,

@@ -2,7 +2,8 @@
 
 #include <algorithm>
 
-#include "util/address_epoch.h"
+#include "replication/quorum.h"
+#include "util/features.h"
 
 namespace slotkv {
 namespace {
@@ -92,69 +93,73 @@ Status check_membership_current(std::span<const RecoveryReport> reports, const V
   return {};
 }
 
-// If two of three voters know of no later membership, the third can hold only one, uncommitted. It
-// may promote the learner, but every quorum of four includes two of the three. One of the two must
-// lead, so that every later leader gets the learner's epoch with a vote. A learner that has moved
-// needs all voters.
-bool has_learner_quorum(std::span<const RecoveryReport> reports, const Membership& possible,
-                        const VoterSummary& voters) {
-  const NodeId id = reports.front().node_id;
+// The newest committed membership, and every later one that may be or become committed.
+std::vector<const Membership*> list_possible_memberships(std::span<const RecoveryReport> reports) {
   const ProbeReply& newest = find_newest_commit(reports);
-  const Member* member = newest.committed_membership.find_member(id);
-  const bool has_pending_change = std::ranges::any_of(reports, [&](const RecoveryReport& report) {
-    return report.reply.latest_membership.position > newest.commit;
+  std::vector<const Membership*> memberships{&newest.committed_membership};
+  for (const RecoveryReport& report : reports) {
+    if (report.reply.latest_membership.position > newest.commit) {
+      memberships.push_back(&report.reply.latest_membership);
+    }
+  }
+  return memberships;
+}
+
+Survivor find_survivor(std::span<const RecoveryReport> reports, const Membership& membership) {
+  const auto report = std::ranges::find_if(reports, [&](const RecoveryReport& candidate) {
+    return membership.has_survivor(candidate.reply.survivor);
   });
-  const Term term = std::ranges::max_element(reports, {}, &RecoveryReport::term)->term;
-  const bool has_leader = std::ranges::any_of(reports, [&](const RecoveryReport& report) {
-    return report.reply.is_leader && report.term == term;
-  });
-  return member != nullptr && get_move_id(member->address_epoch) == 0 && has_leader &&
-         !possible.has_voter(id) && !has_pending_change && voters.voter_count == 3 &&
-         voters.verified_count >= 2;
+  return report != reports.end() ? report->reply.survivor : Survivor{};
+}
+
+// Whether every quorum includes another voter that has reported. That voter holds what the quorum
+// has committed. It also stores the recovering node's new epoch, and sends it with each later vote
+// and acknowledgement, so that the node's lost promises stop counting.
+bool do_reporters_block_quorums(std::span<const RecoveryReport> reports) {
+  const auto is_silent = [&](NodeId id) {
+    const auto report = std::ranges::find(reports.subspan(1), id, &RecoveryReport::node_id);
+    return report == reports.subspan(1).end() || report->reply.is_damaged ||
+           !kSilentVotersFeature.is_enabled(report->reply.latest_membership.format_version);
+  };
+  const auto may_have_silent_quorum = [&](const Membership* membership) {
+    const Survivor survivor = find_survivor(reports, *membership);
+    const bool is_undecided =
+        membership->suspension && membership->suspension->witness && !survivor.voter_id;
+    return is_undecided ? compute_majority_value(*membership, is_silent)
+                        : compute_membership_value(*membership, survivor, is_silent);
+  };
+  return !reports.front().reply.has_moved &&
+         std::ranges::none_of(list_possible_memberships(reports), may_have_silent_quorum);
 }
 
 // A missing voter may know of a promise that the recovering node has lost, unless it has lost none,
 // or no commit or election can depend on it.
-bool can_ignore_missing_voters(std::span<const RecoveryReport> reports, const Membership& possible,
-                               const VoterSummary& voters) {
+bool can_ignore_missing_voters(std::span<const RecoveryReport> reports) {
   return std::ranges::any_of(reports, &ProbeReply::confirms_stop, &RecoveryReport::reply) ||
-         has_learner_quorum(reports, possible, voters);
+         do_reporters_block_quorums(reports);
 }
 
 }  // namespace
 
 std::vector<Member> list_possible_members(std::span<const RecoveryReport> reports) {
-  const ProbeReply& newest = find_newest_commit(reports);
   std::vector<Member> members;
-  const auto merge_membership = [&](const Membership& membership) {
-    for (const Member& member : membership.members) {
-      merge_member(members, {member.id, member.address, membership.has_possible_leader(member.id)});
-    }
-  };
-  merge_membership(newest.committed_membership);
-  for (const RecoveryReport& report : reports) {
-    if (report.reply.latest_membership.position > newest.commit) {
-      merge_membership(report.reply.latest_membership);
+  for (const Membership* membership : list_possible_memberships(reports)) {
+    for (const Member& member : membership->members) {
+      merge_member(members,
+                   {member.id, member.address, membership->has_possible_leader(member.id)});
     }
   }
   return members;
 }
 
 bool has_quorum_of_logs(std::span<const RecoveryReport> reports) {
-  const auto has_log = [&](const Member& member) {
-    const auto report = std::ranges::find(reports, member.id, &RecoveryReport::node_id);
-    return member.is_voter && report != reports.end() && report->reply.last.index != LogIndex{};
+  const auto has_log = [&](NodeId id) {
+    const auto report = std::ranges::find(reports, id, &RecoveryReport::node_id);
+    return report != reports.end() && report->reply.last.index != LogIndex{};
   };
-  const auto has_majority = [&](const Membership& membership) {
-    return 2 * static_cast<size_t>(std::ranges::count_if(membership.members, has_log)) >
-           membership.count_voters();
-  };
-  const ProbeReply& newest = find_newest_commit(reports);
-  return has_majority(newest.committed_membership) &&
-         std::ranges::all_of(reports, [&](const RecoveryReport& report) {
-           const Membership& latest = report.reply.latest_membership;
-           return latest.position <= newest.commit || has_majority(latest);
-         });
+  return std::ranges::all_of(list_possible_memberships(reports), [&](const Membership* membership) {
+    return compute_membership_value(*membership, find_survivor(reports, *membership), has_log);
+  });
 }
 
 Result<RecoveryFloor> compute_recovery_floor(std::span<const RecoveryReport> reports,
@@ -186,7 +191,7 @@ Result<RecoveryFloor> compute_recovery_floor(std::span<const RecoveryReport> rep
         "set `rejoin-seed` on the moved nodes",
         voters.moved_addresses);
   }
-  if (!voters.missing_addresses.empty() && !can_ignore_missing_voters(reports, possible, voters)) {
+  if (!voters.missing_addresses.empty() && !can_ignore_missing_voters(reports)) {
     return make_error(
         "waiting for an answer from {}; {}if it cannot return, run `slotkv shard recover`",
         voters.missing_addresses,

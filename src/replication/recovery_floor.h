@@ -34,8 +34,8 @@ bool has_quorum_of_logs(std::span<const RecoveryReport> reports);
 // `reports` begins with the recovering node's own. Fails, with what the node is waiting for, unless
 // every possible voter has reported, at most one has lost data, two have a log or one has a
 // verified disk, and no node knows of a membership beyond the floor. `is_forced` waives all four.
-// The first is also waived after a confirmed clean stop, and for a learner that has never moved
-// if two of three voters answer and know of no pending membership.
+// The first is also waived after a confirmed clean stop, and if the node and the silent voters
+// are no quorum.
 Result<RecoveryFloor> compute_recovery_floor(std::span<const RecoveryReport> reports,
                                              bool is_forced);
 

@@ -2,6 +2,7 @@
 
 #include "replication/membership_change.h"
 #include "replication/raft_node.h"
+#include "replication/suspension.h"
 
 namespace slotkv {
 namespace {
@@ -264,6 +265,33 @@ void ReplicatedLog::set_join_restriction(JoinRestriction restriction) {
 
 void ReplicatedLog::set_membership_evidence(MembershipEvidence evidence) {
   node_->set_membership_evidence(evidence);
+}
+
+bool ReplicatedLog::has_suspendable_voter() const {
+  const RaftLeader* leader = node_->find_leader();
+  return leader != nullptr && find_suspendable_voter(*leader, node_->get_log());
+}
+
+void ReplicatedLog::suspend_voter(std::optional<SuspensionWitness> witness) {
+  if (RaftLeader* leader = node_->find_leader()) {
+    request_suspension(*leader, node_->get_log(), std::move(witness));
+  }
+}
+
+void ReplicatedLog::renew_suspension() {
+  if (RaftLeader* leader = node_->find_leader()) {
+    slotkv::renew_suspension(*leader, node_->get_log());
+  }
+}
+
+const Suspension* ReplicatedLog::find_suspension() const {
+  return node_->get_log().find_suspension();
+}
+
+NodeId ReplicatedLog::select_survivor() const { return node_->select_survivor(); }
+
+void ReplicatedLog::set_survivor(const Survivor& survivor) {
+  node_->get_log().set_survivor(survivor);
 }
 
 void ReplicatedLog::request_clean_stop() { node_->request_clean_stop(); }

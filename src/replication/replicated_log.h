@@ -166,6 +166,16 @@ class ReplicatedLog : public StoredStateLoader {
   // See ReplicationConfig::learner_snapshot_bytes_per_second.
   void set_learner_snapshot_rate(uint64_t bytes_per_second);
 
+  // Suspension (membership.h, suspension.h). The two changes do nothing unless this node leads.
+
+  bool has_suspendable_voter() const;
+  void suspend_voter(std::optional<SuspensionWitness> witness);
+  void renew_suspension();
+  const Suspension* find_suspension() const;
+  // The voter that this node needs the witness to name, or zero.
+  NodeId select_survivor() const;
+  void set_survivor(const Survivor& survivor);
+
   // Requests of a kUnconfigured node.
 
   // Stores the opaque `state` until the node joins a shard. Empty if the node is no spare.

@@ -26,7 +26,8 @@ Replicator::Replicator(const ReplicationConfig& config, const ObserverClock& clo
       first_valid_exchange_id_(exchange_id_),
       detector_(clock, config.heartbeat_interval, config.election_timeout),
       progress_(ReplicateState{log.get_last().index, log.get_last().index}),
-      resume_index_(log.get_entries().get_base().index) {}
+      resume_index_(log.get_entries().get_base().index),
+      address_epoch_(log.get_addresses().get_epoch(member.id)) {}
 
 LogIndex Replicator::get_sent_index() const {
   const auto* state = std::get_if<ReplicateState>(&progress_);
@@ -72,6 +73,14 @@ void Replicator::handle_incarnation(IncarnationId incarnation) {
   snapshot_backoff_.clear_failures();
 }
 
+void Replicator::discard_outdated_acknowledgements() {
+  const AddressEpoch epoch = log_.get_addresses().get_epoch(peer_.id);
+  if (std::exchange(address_epoch_, epoch) != epoch) {
+    match_index_ = {};
+    acknowledged_round_ = {};
+  }
+}
+
 void Replicator::handle_disconnect() {
   // One immediate attempt reconnects to a live member. A dead one then gets only heartbeats.
   needs_heartbeat_ = needs_heartbeat_ || !detector_.is_disconnected();
@@ -91,6 +100,9 @@ bool Replicator::handle_reply(IncarnationId incarnation, const AppendReply& repl
   last_reply_ = reply;
   if (reply.profile) [[unlikely]] {
     profile_ = reply.profile;
+  }
+  if (!reply.moved_members.empty()) [[unlikely]] {
+    address_digest_ = compute_address_digest(reply.moved_members);
   }
   detector_.record_message();
   if (reply.send_time) {
@@ -253,7 +265,8 @@ void Replicator::send_request(bool should_campaign) {
       .should_campaign = should_campaign,
       .clock_echo = needs_heartbeat_ ? shard_clock_.make_echo(peer_.id, peer_.incarnation.value)
                                      : std::nullopt,
-      .is_time_disputed = shard_clock_.is_disputed()};
+      .is_time_disputed = shard_clock_.is_disputed(),
+      .address_digest = address_digest_};
   if (has_entries) {
     auto& state = std::get<ReplicateState>(progress_);
     const size_t window_bytes =

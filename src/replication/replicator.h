@@ -61,6 +61,8 @@ class Replicator {
   // Unless `incarnation` is the known one, forgets what the member has acknowledged, and ignores
   // every reply to a message that was sent before this call.
   void handle_incarnation(IncarnationId incarnation);
+  // Forgets what the member has acknowledged under an earlier address epoch than its latest.
+  void discard_outdated_acknowledgements();
   void handle_disconnect();
   void record_activity() { detector_.record_activity(); }
   // Since when the member has owed an acknowledgement without giving one. Absent if it owes none.
@@ -109,6 +111,8 @@ class Replicator {
   FollowerProgress progress_;
   LogIndex match_index_;
   LogIndex resume_index_;
+  AddressEpoch address_epoch_;  // Under which the member has acknowledged.
+  uint64_t address_digest_ = 0;
   LogIndex sent_commit_index_;
   MonotonicTime commit_notification_time_ = MonotonicTime::max();
   QuorumRound sent_round_;

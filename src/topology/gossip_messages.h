@@ -96,10 +96,23 @@ struct GossipMessage {
     SlotSet prepared_slots;  // A lost decision of the recipient can still activate them.
     std::vector<ShardId> discoverable_shard_ids;  // For ShardRegistrar, which also sends the query.
   };
+  // To the witness of a suspension, or to a candidate for that role (node/suspension_arbiter.h).
+  struct SurvivorQuery {
+    ShardId shard_id;
+    uint64_t suspension_term = 0;
+    uint64_t suspension_index = 0;
+    IncarnationId witness_incarnation;  // Any other process decides nothing.
+    NodeId proposed_id;                 // Zero to read the decision.
+  };
+  struct SurvivorReply {
+    SurvivorQuery query;
+    IncarnationId sender_incarnation;
+    NodeId survivor_id;  // Zero while there is no decision.
+  };
   using Body = std::variant<MapDelta, RootDigest, BucketDigests, BucketContents, ClockReport,
                             MembershipQuery, MembershipReply, SpareClaim, SpareReply, LocationQuery,
                             MemberLocation, OwnershipQuery, OwnershipReply, AssignmentQuery,
-                            AssignmentReply>;
+                            AssignmentReply, SurvivorQuery, SurvivorReply>;
 
   ClusterId cluster_id;
   Body body;

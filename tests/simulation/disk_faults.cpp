@@ -1,6 +1,7 @@
 // The disk faults of FaultInjector, and its limit on data loss.
 
 #include "simulation/fault_injector.h"
+#include "util/features.h"
 #include "util/log.h"
 
 namespace slotkv::simulation {
@@ -34,6 +35,42 @@ void FaultInjector::reboot_beside_dead_peer(Machine& machine) {
           [this, &machine, copy = machine.get_disk()] { restore_copy_after_lag(machine, copy); });
     });
   });
+}
+
+void FaultInjector::reset_beside_dead_peer(Machine& machine) {
+  const Machine* primary = Cluster::find_primary(cluster_.get_shard_of(machine));
+  if (primary == nullptr || durability_ != Durability::kFsync) {
+    return;
+  }
+  std::vector<Machine*> peers = cluster_.list_members(*primary);
+  const bool needs_no_operator =
+      machine.get_host().get_machines().size() == 1 && cluster_.get_shards().size() > 1 &&
+      cluster_.is_upgraded() && !has_spares_ && peers.size() == Cluster::kFounderCount &&
+      kSilentVotersFeature.is_enabled(get_membership(*primary).format_version);
+  if (std::erase(peers, &machine) == 0 || peers.empty() ||
+      (is_single_fault_ && !needs_no_operator)) {
+    return;
+  }
+  Machine& peer = *world_.draw_element(peers);
+  const bool is_peer_first = random_.draw_boolean(0.5);
+  Machine& first = is_peer_first ? peer : machine;
+  Machine& last = is_peer_first ? machine : peer;
+  const Duration loss_delay = world_.draw_duration(is_single_fault_ ? 2s : 300ms, 2500ms);
+  const Duration return_delay = loss_delay + world_.draw_duration(1ms, kMaxResetDuration);
+  const Duration end_delay = return_delay + (is_single_fault_ ? 4s : draw_outage());
+  last_end_time_ = std::max(last_end_time_, world_.get_elapsed() + end_delay);
+  schedule_before_end(loss_delay, [&peer] { peer.lose_power(); });
+  schedule_before_end(return_delay, [this, &first, old_disk = first.get_disk()] {
+    if (!first.is_running() && !has_spares_ && random_.draw_boolean(0.5) &&
+        claim_data_loss(first)) {
+      log_info("{} gets an old disk", first.get_name());
+      first.get_disk() = old_disk;
+      first.get_disk().get_faults() = {};
+    }
+    schedule_restart(first, {});
+  });
+  machine.lose_power();
+  schedule_restart(last, end_delay);
 }
 
 void FaultInjector::restore_old_disk(Machine& machine) {

@@ -22,6 +22,8 @@ std::span<const FaultInjector::Fault> FaultInjector::list_faults() {
       {kDegradeNetwork, &FaultInjector::degrade_network},
       {kChangeAddress, &FaultInjector::change_address},
       {kRebootBesideDeadPeer, &FaultInjector::reboot_beside_dead_peer},
+      {kResetBesideDeadPeer, &FaultInjector::reset_beside_dead_peer,
+       kMaxResetDuration + LivenessProbe::kMaxFailoverOutage},
       {kOldDisk, &FaultInjector::restore_old_disk},
       {kRecentCopy, &FaultInjector::restore_recent_copy},
       {kEmptyDisk, &FaultInjector::empty_disk},

@@ -45,6 +45,9 @@ class FaultInjector final : public Actor {
   Status check_forced_recoveries() const;
 
  private:
+  // From the second power loss of reset_beside_dead_peer to the first return.
+  static constexpr Duration kMaxResetDuration = 1s;
+
   void run_step() override {}
   // Returns the duration of a fault that starts now.
   Duration draw_outage();
@@ -74,6 +77,9 @@ class FaultInjector final : public Actor {
   void change_address(Machine& machine);
   // Kills a peer, then stops `machine` in order and cuts its power. Its disk may return later.
   void reboot_beside_dead_peer(Machine& machine);
+  // Cuts the power of `machine`, and then that of a peer. One of the two returns first, possibly
+  // with an old disk, and the shard must then serve.
+  void reset_beside_dead_peer(Machine& machine);
   void restore_old_disk(Machine& machine);
   void restore_recent_copy(Machine& machine);
   void restore_copy_after_lag(Machine& machine, const MemoryFileSystem& copy);

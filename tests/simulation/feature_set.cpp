@@ -75,6 +75,7 @@ constexpr auto kFeatures = std::to_array<FeatureSpec>({
     {kOldCommonLog, "old-common-log"},
     {kEmptyCommonLog, "empty-common-log"},
     {kCorruptCommonLog, "corrupt-common-log"},
+    {kResetBesideDeadPeer, "reset-beside-dead-peer", 0.25},
 });
 static_assert(kFeatures.size() == static_cast<size_t>(kCount));
 

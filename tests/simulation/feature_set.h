@@ -50,6 +50,7 @@ enum class Feature : uint8_t {
   kDegradeNetwork,
   kChangeAddress,
   kRebootBesideDeadPeer,
+  kResetBesideDeadPeer,
   kOldDisk,
   kRecentCopy,
   kEmptyDisk,

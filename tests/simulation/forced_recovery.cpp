@@ -108,6 +108,12 @@ void ForcedRecovery::add_next_node() {
   if (primary == nullptr || !machine.is_running()) {
     return schedule_step(kMaxStepInterval);
   }
+  // The survivor alone can have raised the shard's version, and then no older program can join.
+  if (machine.get_format_version() < get_membership(*primary).format_version) {
+    machine.kill_process();
+    machine.set_format_version(kLatestFormatVersion);
+    machine.start_process();
+  }
   const ReplicatedLog& log = machine.get_services().log;
   const std::optional<MemberProgress> progress = find_progress(*primary, machine);
   if (log.get_shard_id() && (!progress || progress->member.id != log.get_node_id())) {

@@ -80,6 +80,8 @@ ClusterOptions draw_cluster_options(Random& random, const FeatureSet& features) 
                        .max_down_percent = draw_size(25, 2),
                        .host_bytes_per_second = draw_size(256 * kKiB, 6)};
   }
+  settings.repair.needs_suspension_witness =
+      features.contains(Feature::kSingleFault) || !features.contains(Feature::kResetBesideDeadPeer);
   if (features.contains(Feature::kUpgrade)) {
     settings.replication.initial_format_version = kMinPeerFormatVersion;
   }

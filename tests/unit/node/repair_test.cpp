@@ -320,6 +320,66 @@ TEST_F(RepairTest, CountsTheDownHostsOfAShardWithoutAPrimary) {
   EXPECT_TRUE(wait_until_voter(spare, shard));
 }
 
+// Machine i of each shard is in zone i, and both spares are in zone 0.
+class ZoneRepairTest : public RepairTest {
+ protected:
+  ZoneRepairTest() {
+    add_spare(other_spare);
+    for (Machine& machine : cluster.get_machines()) {
+      if (machine.is_running()) {
+        set_zone(machine, machine.get_index() % 4 % 3);
+      }
+    }
+    world.run_for(2s);
+  }
+
+  static void set_zone(Machine& machine, size_t zone_index) {
+    for (NodeSettings* settings : {&machine.get_settings(), &machine.get_services().settings}) {
+      settings->profile.zone = format_text("zone{}", zone_index);
+      settings->repair.max_down_percent = RepairSettings{}.max_down_percent;
+    }
+  }
+  bool wait_until_zones(const Shard& repaired, std::string_view expected, Duration timeout) {
+    const ShardId id = repaired.id;
+    return world.run_until(
+        [&] {
+          std::string zones;
+          for (const NodeRecord& node :
+               shard.machines[1]->get_services().cluster_map.find_shard(id)->nodes) {
+            zones += node.get_zone().back();
+          }
+          std::ranges::sort(zones);
+          return zones == expected;
+        },
+        timeout);
+  }
+};
+
+TEST_F(ZoneRepairTest, ShardsLeaveALostZoneAndReturnToItsSpares) {
+  ASSERT_EQ(client.run_command({"SET", key, "value"}), "OK");
+  const std::array lost_machines{shard.machines[2], foreign_shard.machines[2]};
+  for (Machine* machine : lost_machines) {
+    machine->lose_power();
+  }
+  EXPECT_FALSE(wait_until_zones(shard, "001", 14s));
+  ASSERT_TRUE(wait_until_zones(shard, "001", 6s));
+  ASSERT_TRUE(wait_until_zones(foreign_shard, "001", 3s));
+
+  for (Machine* machine : lost_machines) {
+    machine->get_disk() = MemoryFileSystem(/*random_seed=*/1);
+    add_spare(*machine);
+  }
+  EXPECT_TRUE(wait_until_zones(shard, "012", 5s));
+  EXPECT_TRUE(wait_until_zones(foreign_shard, "012", 5s));
+  EXPECT_EQ(cluster.connect_to(*Cluster::find_primary(shard)).run_command({"GET", key}), "value");
+}
+
+TEST_F(ZoneRepairTest, ShardStaysInAZoneThatHasARunningHost) {
+  shard.machines[2]->lose_power();
+  EXPECT_FALSE(wait_until_zones(shard, "001", 30s));
+  EXPECT_THAT(describe_problems(*Cluster::find_primary(shard)), HasSubstr("shares zone zone0"));
+}
+
 TEST_F(RepairTest, CanBeTurnedOff) {
   ASSERT_EQ(client.run_command({"CONFIG", "SET", "auto-repair", "no"}), "OK");
   replica.lose_power();

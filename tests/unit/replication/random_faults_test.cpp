@@ -7,6 +7,7 @@
 #include <optional>
 
 #include "unit/replication/test_shard.h"
+#include "unit/replication/test_witness.h"
 #include "util/log.h"
 
 namespace slotkv {
@@ -33,7 +34,7 @@ TestShardOptions draw_options(uint64_t seed) {
 class RandomFaultRun {
  public:
   explicit RandomFaultRun(uint64_t seed)
-      : shard_(draw_options(seed)), random_(shard_.get_random()) {
+      : shard_(draw_options(seed)), random_(shard_.get_random()), witness_(seed % 3 != 0) {
     disk_copies_.resize(shard_.get_nodes().size());
     // Each run enables only some kinds of fault, so that rare ones are not drowned out.
     for (const Fault fault : kFaults) {
@@ -53,6 +54,7 @@ class RandomFaultRun {
         damaged_node_ = nullptr;
       }
       send_request(draw_node());
+      witness_.serve_node(shard_.get_node(step % shard_.get_nodes().size()));
       if (!enabled_faults_.empty() && random_.draw_boolean(fault_probability)) {
         const Fault fault = enabled_faults_[random_.draw_below(enabled_faults_.size())];
         (this->*fault)(draw_node());
@@ -320,6 +322,7 @@ class RandomFaultRun {
 
   TestShard shard_;
   Random& random_;
+  TestWitness witness_;
   std::vector<Fault> enabled_faults_;
   std::vector<std::optional<MemoryFileSystem>> disk_copies_;  // By node index.
   const TestNode* damaged_node_ = nullptr;

@@ -1,5 +1,3 @@
-#include <gtest/gtest-spi.h>
-
 #include "unit/replication/shard_fixture.h"
 
 namespace slotkv {
@@ -88,7 +86,6 @@ TEST_F(RecoveryTest, MemberThatCannotCampaignStillAddressesAnEmptyNode) {
   EXPECT_THAT(primary.get_log().describe_unavailability(), HasSubstr("an answer from node:2"));
 }
 
-// Expected to fail: see docs/known-issues.md.
 TEST_F(RecoveryTest, RebootedPrimaryReportsTheLostDiskOfAnotherMember) {
   std::string heartbeat;
   shard.set_message_filter(
@@ -109,7 +106,7 @@ TEST_F(RecoveryTest, RebootedPrimaryReportsTheLostDiskOfAnotherMember) {
   }
   shard.run_for(30s);
   const std::string reason = primary.get_log().describe_unavailability();
-  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(reason, HasSubstr("lost data")), "an answer from node:2");
+  EXPECT_THAT(reason, HasSubstr("lost data"));
 }
 
 // `other_replica` has entries that do not fit on its disk, and is needed for each recovery.

@@ -1,0 +1,83 @@
+# Second faults
+
+## The problem
+
+Stress runs of 0.3.0 found that a shard waits for an operator after common pairs of faults, where Valkey recovers. With one host down and a
+second one reset, it had not recovered after 30 s, although two intact members ran. A rebooted node asked *all* other voters what it might have
+promised, so five voters also stopped with four of them running. Two exceptions had their own arguments: a clean stop, and a learner.
+
+## One rule for skipping a voter
+
+**A rebooted node may skip the silent voters if they and it are no quorum.** Every quorum then includes a voter that has reported.
+
+That alone is wrong, and `models/restart.pml` finds both histories among five voters. The node's earlier process has acknowledged an entry, or
+voted, and only the skipped voter knows. A reporter acknowledges or votes later, and the lost promise completes the quorum.
+
+| Option | Verdict |
+|---|---|
+| Require the leader among the reporters, as the learner rule did | Fails when two of five have rebooted, because there is no leader |
+| Reporters raise their term | Probes disturb elections, and a skipped voter may already lead in the next term |
+| Votes and acknowledgements carry the sender's address epochs, and the recipient drops promises of earlier ones | Chosen |
+
+The reporters already stored the node's new epoch, and votes already carried it. An acknowledgement carries the table only until the leader
+echoes its digest, which costs up to 10 bytes in a request and one in a reply. This rule replaced the learner's, with its four conditions.
+
+## Three voters
+
+Here the node and one silent voter are a quorum, so the quorums have to change: A and B commit that C is *suspended*. Every quorum then includes
+both, and each can vouch for the other. But if A dies and C returns, B and C must be able to continue, as they could before.
+
+**Three hosts cannot have both.** Suppose that B may continue with C while A is silent. Let A be cut off, let B and C commit, let C die, and let B reboot with
+its disk from before. A and B then have the same state as after "C is down, B resets", in which nothing was committed. So a shard that survives a reset of B
+cannot let B and C continue without A, unless a fourth party records that. Clocks do not help, because the first history fits into B's reboot.
+
+| Option | C is down, and A or B resets | C resets, and A or B dies | C is cut off, A or B dies, and C returns |
+|---|---|---|---|
+| No suspension | Neither | Neither | Both |
+| Every quorum includes A and B | Both | Neither | Neither |
+| Every quorum includes the primary | One | One | One |
+| A witness names one survivor (chosen) | Both | Both | Both |
+| Five voters, of which any one is down | Both, at once too | Both | Both |
+
+The primary's row helps no cluster: with many shards, each host has some primaries. The second row is `require-suspension-witness no`. It is off by
+default because it takes away a case that 0.3.0 survives. Five voters need five hosts and five log writes for each entry, and still wait after
+the loss of a zone with two of them and a reset.
+
+The witness is one process with a map in memory, not a shard. It needs no log entry and no recovery of its own, and the primary replaces it when it
+is lost. Safety does not depend on where it runs. The costs are two faults within about a second, which still wait, and a third fault: with the witness
+and A dead, B and C need `cluster recover --fenced`. Without `--fenced`, A could be running and vouch for an old disk afterwards.
+
+The stop witness stays, because three hosts have no suspension by default.
+
+| Model check | States |
+|---|---|
+| Five voters | 0.5 million |
+| Suspending, without a witness | 2.1 million |
+| Lifting, without a witness | 1.7 million |
+| Both with a witness | 6.9 and 6.0 million |
+
+Spin finds a loss or two leaders if the suspended voter counts, if a node skips without the witness, if the witness forgets, if a pending lifting is
+ignored, and if old votes or acknowledgements count. Suspending and lifting in one search, with three entries, did not finish in 2.6 GB.
+
+## Waits that stay
+
+**A zone is down, and both other processes crash.** The two cannot tell this from a history in which `recover --fenced` has discarded them
+([discarded-nodes.md](discarded-nodes.md)). Every way to tell needs more than that flag asserts today:
+
+| Option | What the operator would also have to assert |
+|---|---|
+| Ask the suspension's witness | That the command has reached it, although the survivor does not know of it |
+| Ask other shards, which the slot plan informs | That the nodes stay stopped until the plan commits, because they could resume between the discard and the plan |
+| Fence in other shards first, as `recreate` does | The same, whenever most shards have no primary, which is the usual reason for a recovery. It also fails when all shards of two hosts crash |
+| Inherit the confirmation through the marker, if the process starts within the 900 ms for which a forced recovery waits | That the nodes stay stopped during the command. It would cover supervised restarts, and is the best candidate. It is not built |
+
+One `cluster recover` without `--fenced` ends the wait and loses nothing.
+
+**Everything restarts without a host or zone.** The witnesses are gone, and two unverified disks of three prove nothing. A complete shard also waits if half of
+the other shards do, because two recreated shards could otherwise confirm each other. The same command starts all of them.
+
+## A lost zone
+
+A repair into another zone restores the tolerance of a host's loss. But two members in one zone commit without the third, whereas the two survivors had every write in
+two zones. So it waits for three repair delays and for silence of every host in the zone. A record in the shard marks the placement as temporary. Without it, a spare
+in a third zone would move members that an operator has placed.

@@ -1,0 +1,151 @@
+"""A host or a zone is down, and something else fails. Each node is one host of three zones."""
+
+import time
+from collections.abc import Callable, Iterable
+
+import pytest
+
+from faults.node_faults import wait_for_write
+from harness import Cluster, Node, Shard, run_program, wait_until
+from harness.operations import assert_healthy, get_node_state, get_status, run_operation
+
+ZONES = "abc"
+SUSPENSION_MESSAGE = "has_suspension=true"
+
+
+def start_hosts(cluster: Cluster, zones: str) -> list[Node]:
+    """Starts one server without a shard for each letter of `zones`."""
+    nodes = cluster.start_spare_nodes(len(zones))
+    for node, zone in zip(nodes, zones, strict=True):
+        node.update_config({"availability-zone": zone, "host-id": node.port})
+        node.execute("CONFIG", "SET", "availability-zone", zone, "host-id", node.port)
+    return nodes
+
+
+@pytest.fixture
+def cluster(start_fault_cluster: Callable[..., Cluster]) -> Cluster:
+    """Three shards. Node i of `cluster.nodes` is in zone ZONES[i % 3]."""
+    cluster = start_fault_cluster(shard_count=0)
+    run_program(
+        "slotkv", "cluster", "create", *(n.address for n in start_hosts(cluster, ZONES * 3))
+    )
+    cluster.discover_shards()
+    return cluster
+
+
+def list_zone_nodes(cluster: Cluster, zone: str) -> list[Node]:
+    return cluster.nodes[ZONES.index(zone) : 3 * len(ZONES) : len(ZONES)]
+
+
+def cut_power(nodes: Iterable[Node]) -> None:
+    for node in nodes:
+        node.kill()
+        node.discard_marker()
+
+
+def start_nodes(nodes: Iterable[Node]) -> None:
+    for node in nodes:
+        node.start()
+
+
+def cut_power_until_suspended(shard: Shard, node: Node) -> None:
+    def count_suspensions() -> int:
+        return sum(member.read_log().count(SUSPENSION_MESSAGE) for member in shard.nodes)
+
+    suspension_count = count_suspensions()
+    cut_power([node])
+    wait_until(lambda: count_suspensions() > suspension_count, f"{node} is suspended")
+    wait_for_write(shard)
+    shard.wait_until_readable()
+
+
+@pytest.mark.parametrize("second_role", ["primary", "replica"])
+@pytest.mark.parametrize("returning_host", ["first", "second"])
+def test_shard_resumes_when_one_of_two_lost_hosts_returns_with_an_old_disk(
+    cluster, start_load, returning_host, second_role
+):
+    load = start_load(cluster)
+    shard = cluster.shards[0]
+    for node in shard.nodes:
+        node.pause()
+        node.save_disk()
+        node.resume()
+    first = shard.wait_for_primary()
+    cut_power_until_suspended(shard, first)
+    second = shard.wait_for_primary()
+    if second_role == "replica":
+        [second] = [node for node in shard.get_replicas() if node is not first]
+    cut_power([second])
+    time.sleep(1.5)
+    returning, absent = (first, second) if returning_host == "first" else (second, first)
+
+    returning.restore_disk()
+    returning.discard_marker()
+    returning.start()
+
+    wait_for_write(shard)
+    shard.wait_until_readable()
+    absent.start()
+    load.finish()
+
+
+def test_one_recovery_ends_the_wait_after_two_crashes_beside_a_lost_zone(cluster, start_load):
+    load = start_load(cluster, transfers=False)
+    lost_nodes = list_zone_nodes(cluster, "c")
+    cut_power(lost_nodes)
+    shard = cluster.shards[0]
+    crashed_nodes = [node for node in shard.nodes if node not in lost_nodes]
+    for node in crashed_nodes:
+        node.kill()
+    start_nodes(crashed_nodes)
+    wait_until(
+        lambda: "no repair has discarded" in get_node_state(crashed_nodes[0])["reason"],
+        "the node names the missing confirmation",
+    )
+
+    run_operation(cluster, "recover")
+
+    wait_for_write(shard)
+    start_nodes(lost_nodes)
+    load.finish()
+
+
+@pytest.mark.parametrize("missing", ["host", "zone"])
+def test_one_recovery_completes_a_restart_of_everything(cluster, start_load, missing):
+    load = start_load(cluster, transfers=False)
+    missing_nodes = list_zone_nodes(cluster, "c")[: 1 if missing == "host" else None]
+    cut_power(cluster.nodes)
+    start_nodes(node for node in cluster.nodes if node not in missing_nodes)
+
+    run_operation(cluster, "recover")
+
+    for shard in cluster.shards:
+        wait_for_write(shard)
+    start_nodes(missing_nodes)
+    load.finish()
+
+
+def test_shards_leave_a_lost_zone_and_return_to_it(cluster, start_load):
+    def has_zones(predicate: Callable[[str], bool]) -> bool:
+        shards = get_status(cluster)["shards"]
+        return all(predicate("".join(sorted(n["zone"] for n in row["nodes"]))) for row in shards)
+
+    lost_nodes = list_zone_nodes(cluster, "c")
+    run_operation(cluster, "add-spare", *(node.address for node in start_hosts(cluster, "aab")))
+    for node in cluster.nodes:
+        node.execute("CONFIG", "SET", "repair-delay-ms", 1000)
+    load = start_load(cluster)
+
+    cut_power(lost_nodes)
+    wait_until(lambda: has_zones(lambda zones: zones in ("aab", "abb")), "no shard uses zone c", 60)
+    for node in lost_nodes:
+        node.wipe_disk()
+        node.start()
+    run_operation(cluster, "add-spare", *(node.address for node in lost_nodes))
+    wait_until(lambda: has_zones(lambda zones: zones == ZONES), "each shard uses every zone", 60)
+
+    assert_healthy(cluster)
+    cluster.discover_shards()
+    for node in set(cluster.nodes).difference(*(shard.nodes for shard in cluster.shards)):
+        node.kill()  # A replaced node keeps the gauges of its last state.
+    load.finish()
