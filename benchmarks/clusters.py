@@ -17,6 +17,7 @@ HOST = "127.0.0.1"
 NODES_PER_SHARD = 3
 PEER_PORT_OFFSET = 10000
 SLOT_COUNT = 16384
+DEDICATED_SERVER_COUNT = 4096  # Gives each node a process, which a benchmark can kill alone.
 INFO_LOG_MARKER = " info: "
 BUILD_DIRECTORY = Path(__file__).resolve().parents[1] / "build"
 SLOTKV_PROGRAM_DIRECTORY = BUILD_DIRECTORY / "release" / "bin"
@@ -139,7 +140,7 @@ def find_free_ports(first_port: int, shard_count: int) -> range:
 
 def _print_log_problems(directory: Path, max_line_count: int = 10) -> None:
     """Prints the last lines of each node's log that are not informational."""
-    for path in sorted(directory.glob("*/slotkv.log")):
+    for path in sorted([*directory.glob("*/slotkv.log"), *directory.glob("*/*/server.log")]):
         lines = path.read_text(errors="replace").splitlines()
         for line in [line for line in lines if INFO_LOG_MARKER not in line][-max_line_count:]:
             print(f"node {path.parent.name}: {line}", file=sys.stderr)

@@ -37,8 +37,8 @@ def run_in_background(*arguments: object) -> Iterator[subprocess.Popen[bytes]]:
 
 def signal_processes(directory: Path, signal_number: signal.Signals, name: str = "*") -> None:
     """Signals the agent in `directory` and its nodes, or those with the PID file `name`."""
-    for path in directory.glob(f"*/{name}.pid"):
-        os.kill(int(path.read_text()), signal_number)
+    for process_id in {int(path.read_text()) for path in directory.glob(f"*/{name}.pid")}:
+        os.kill(process_id, signal_number)
 
 
 def pause_host(directory: Path, seconds: float) -> None:

@@ -20,6 +20,7 @@ from pathlib import Path
 
 from benchmarks import stalls
 from benchmarks.clusters import (
+    DEDICATED_SERVER_COUNT,
     HOST,
     SLOTKV_PROGRAM_DIRECTORY,
     BenchmarkError,
@@ -156,7 +157,11 @@ def main() -> None:
     with ExitStack() as resources:
         directory = Path(resources.enter_context(tempfile.TemporaryDirectory()))
         ports = find_free_ports(options.base_port, shard_count=2)
-        cluster = resources.enter_context(run_slotkv_cluster(options.programs, directory, ports))
+        cluster = resources.enter_context(
+            run_slotkv_cluster(
+                options.programs, directory, ports, server_count=DEDICATED_SERVER_COUNT
+            )
+        )
         ranges = sorted(resources.enter_context(Client(cluster.seed)).execute("CLUSTER", "SLOTS"))
         source, target = (Client("{}:{}".format(*row[2]), timeout=120) for row in ranges)
         source_ports = [node[1] for node in ranges[0][2:]]

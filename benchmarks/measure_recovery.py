@@ -15,6 +15,7 @@ from contextlib import ExitStack
 from pathlib import Path
 
 from benchmarks.clusters import (
+    DEDICATED_SERVER_COUNT,
     HOST,
     NODES_PER_SHARD,
     SLOTKV_PROGRAM_DIRECTORY,
@@ -71,7 +72,11 @@ def run_measurement(options: argparse.Namespace) -> None:
     ports = find_free_ports(options.base_port, options.shards)
     with ExitStack() as cleanup:
         directory = Path(cleanup.enter_context(tempfile.TemporaryDirectory(prefix="slotkv-")))
-        cluster = cleanup.enter_context(run_slotkv_cluster(options.programs, directory, ports))
+        cluster = cleanup.enter_context(
+            run_slotkv_cluster(
+                options.programs, directory, ports, server_count=DEDICATED_SERVER_COUNT
+            )
+        )
         flags = ["--seed", cluster.seed, "--keys", options.keys, "--warmup=0", "--duration=0"]
         run_program(options.programs / "slotkv-bench", "onsale", *flags)
         survivors = cluster.wait_for_primaries()

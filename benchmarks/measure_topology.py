@@ -79,13 +79,13 @@ def measure_cpu_percentages(process_ids: Sequence[int]) -> list[float]:
 
 def measure_idle_cost(cluster: LocalCluster, directory: Path) -> None:
     time.sleep(IDLE_SECONDS)
-    percentages = measure_cpu_percentages(cluster.process_ids)
+    percentages = measure_cpu_percentages(cluster.list_server_process_ids())
     shard_count = len(cluster.ports) // NODES_PER_SHARD
     print_summary("Idle CPU of a primary (% of a core)", percentages[:shard_count])
     print_summary("Idle CPU of a replica (% of a core)", percentages[shard_count:])
     if agent_ids := cluster.read_agent_process_ids():
         print_summary("Idle CPU of an agent (% of a core)", measure_cpu_percentages(agent_ids))
-    print_summary("RSS (MB)", list(map(read_resident_megabytes, cluster.process_ids)))
+    print_summary("RSS (MB)", list(map(read_resident_megabytes, cluster.list_server_process_ids())))
     print_summary(
         "Disk (MB)", [read_disk_megabytes(directory / str(port)) for port in cluster.ports]
     )

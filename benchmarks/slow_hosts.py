@@ -43,7 +43,7 @@ def serve_host(options: argparse.Namespace) -> None:
     command = [
         *(options.programs / "slotkv-agent", "--dir", options.directory, "--bind", "0.0.0.0"),
         *("--nodes", options.nodes_per_host, "--base-port", options.base_port),
-        *("--announce-host", options.hosts[options.index], "--agent-port", options.base_port - 1),
+        *("--announce-host", options.hosts[options.index]),
         *("--password-file", options.password_file, "--cluster-secret-file", options.secret_file),
     ]
     os.execve(command[0], list(map(str, command)), os.environ | environment)

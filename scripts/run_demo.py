@@ -41,24 +41,23 @@ def print_step(text: str) -> None:
     print(f"==> {text}", flush=True)
 
 
-def kill_primary(cluster: LocalCluster) -> int:
-    """Returns the port of the killed node."""
+def kill_server(cluster: LocalCluster) -> None:
     port = cluster.wait_for_primaries()[0]
     os.kill(cluster.get_process_id(port), signal.SIGKILL)
-    print_step(f"Killed the primary on port {port} with SIGKILL")
-    return port
+    print_step(
+        f"Killed the server of the primary on port {port}, and its other nodes, with SIGKILL"
+    )
 
 
-def restart_node(programs: Path, node_directory: Path) -> subprocess.Popen[bytes]:
-    print_step(f"Restarting the node on port {node_directory.name}")
-    command = [programs / "slotkv-server", f"--config={node_directory / 'slotkv.conf'}"]
-    with (node_directory / "slotkv.log").open("ab") as log:
-        return subprocess.Popen(list(map(str, command)), stdout=log, stderr=log)
+def restart_server(programs: Path, directory: Path) -> subprocess.Popen[bytes]:
+    print_step("Restarting that server")
+    command = [str(programs / "slotkv"), "local", "start", "--dir", str(directory)]
+    return subprocess.Popen(command, stdout=subprocess.DEVNULL)
 
 
 def check_cluster(programs: Path, cluster: LocalCluster) -> None:
     run_program(programs / "slotkv", "cluster", "check", "--seed", cluster.seed, "--timeout", 60)
-    print_step("The restarted node has rejoined, and 'slotkv cluster check' passes")
+    print_step("The restarted nodes have rejoined, and 'slotkv cluster check' passes")
 
 
 def run_onsale(programs: Path, directory: Path, cluster: LocalCluster, flags: list[str]) -> None:
@@ -69,14 +68,12 @@ def run_onsale(programs: Path, directory: Path, cluster: LocalCluster, flags: li
         )
         processes.callback(processes.enter_context(generator).kill)
         assert generator.stdout
-        killed_port = None
         for line in generator.stdout:
             print(line, end="", flush=True)
             if line.lstrip().startswith(f"{KILL_SECOND}.0 s"):
-                killed_port = kill_primary(cluster)
+                kill_server(cluster)
             elif line.lstrip().startswith(f"{RESTART_SECOND}.0 s"):
-                server = restart_node(programs, directory / str(killed_port))
-                processes.callback(processes.enter_context(server).terminate)
+                processes.enter_context(restart_server(programs, directory))
         if generator.wait() != 0:
             raise BenchmarkError(f"slotkv-bench exited with {generator.returncode}")
         check_cluster(programs, cluster)

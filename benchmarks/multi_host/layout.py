@@ -54,10 +54,6 @@ class Layout:
         return range(self.base_port, self.base_port + self.nodes_per_host)
 
     @property
-    def agent_port(self) -> int:
-        return self.base_port - 1
-
-    @property
     def proxy_port(self) -> int:
         return self.base_port - 2
 

@@ -29,8 +29,6 @@ NODE_COUNTERS = (
     "total_commits",
     "total_commit_usec",
     "eventloop_cycles",
-    "agent_shared_writes",
-    "agent_shared_messages",
 )
 
 

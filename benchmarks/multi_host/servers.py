@@ -54,7 +54,6 @@ def start_agent(layout: Layout, options: argparse.Namespace) -> None:
         "dir": get_node_root(layout),
         "nodes": layout.nodes_per_host + options.spare_nodes,
         "base-port": layout.base_port,
-        "agent-port": layout.agent_port,
         "availability-zone": layout.zone,
     }
     flags = format_flags(settings) + list_slotkv_flags(layout, options)

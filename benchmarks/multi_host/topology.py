@@ -55,6 +55,7 @@ def measure_idle_cost(layout: Layout, _options: argparse.Namespace) -> None:
         int((get_node_root(layout) / f"{port}/slotkv.pid").read_text())
         for port in layout.node_ports
     ]
+    process_ids = sorted(set(process_ids))
     print_summary("CPU (% of a core)", measure_cpu_percentages(process_ids))
     print_summary("RSS (MB)", list(map(read_resident_megabytes, process_ids)))
 

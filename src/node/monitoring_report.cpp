@@ -19,6 +19,10 @@ void add_process_metrics(const NodeServices& node, PrometheusText& text) {
       1);
   text.add_gauge("server_process_id", "The process ID of the node's server.", usage.process_id);
   text.add_gauge("server_nodes", "Nodes in the node's server.", usage.node_count);
+  if (node.process != nullptr && !node.settings.agent_directory.empty()) {
+    text.add_gauge("agent_attached", "Whether an agent runs in the node's agent-dir.",
+                   node.process->read_agent_run_id().empty() ? 0 : 1);
+  }
   text.begin_gauge("uptime_seconds", "Time since the node started.");
   text.add_sample("", node.now.monotonic - node.statistics.start_time);
   text.begin_counter("cpu_seconds_total", "The node's equal share of its server's CPU time.");

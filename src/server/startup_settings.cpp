@@ -1,8 +1,10 @@
 #include "server/startup_settings.h"
 
 #include "config/settings_table.h"
+#include "launch/local_node.h"
 #include "runtime/socket/tcp_socket.h"
 #include "server/credential_files.h"
+#include "server/memory_defaults.h"
 #include "util/config_file.h"
 
 namespace slotkv {
@@ -34,6 +36,25 @@ Status resolve_bind_host(NodeSettings& settings) {
   return {};
 }
 
+Result<NodeSettings> apply_arguments(const ServerArguments& arguments, NodeSettings settings) {
+  if (!arguments.config_file.empty()) {
+    SLOTKV_RETURN_IF_ERROR(apply_config_file(arguments.config_file, settings));
+  }
+  for (const auto& [name, text] : arguments.flags) {
+    if (const Status status = assign_setting(name, text, settings); !status) {
+      return make_error("--{}", status.get_error().message);
+    }
+  }
+  return settings;
+}
+
+// All nodes under an agent's --dir are in its cgroup.
+size_t count_cgroup_nodes(const NodeSettings& settings) {
+  const Result<std::vector<LocalNode>> nodes =
+      list_local_nodes(std::filesystem::path(settings.pid_file).parent_path().parent_path());
+  return settings.agent_directory.empty() || !nodes ? 1 : std::max<size_t>(nodes->size(), 1);
+}
+
 }  // namespace
 
 Status apply_config_file(const std::string& path, NodeSettings& settings) {
@@ -47,14 +68,16 @@ Status apply_config_file(const std::string& path, NodeSettings& settings) {
 }
 
 Result<NodeSettings> load_settings(const ServerArguments& arguments) {
-  NodeSettings settings;
-  if (!arguments.config_file.empty()) {
-    SLOTKV_RETURN_IF_ERROR(apply_config_file(arguments.config_file, settings));
-  }
-  for (const auto& [name, text] : arguments.flags) {
-    if (const Status status = assign_setting(name, text, settings); !status) {
-      return make_error("--{}", status.get_error().message);
+  SLOTKV_ASSIGN_OR_RETURN(NodeSettings settings, apply_arguments(arguments, {}));
+  if (const std::optional<uint64_t> limit = read_cgroup_memory_limit()) {
+    NodeSettings defaults = fit_defaults_to_memory(*limit / count_cgroup_nodes(settings));
+    // An explicit import-budget must not become invalid by a lower default of maxmemory.
+    if (settings.has_explicit_import_budget) {
+      defaults.memory.max_memory_bytes =
+          std::clamp(2 * settings.memory.import_budget_bytes, defaults.memory.max_memory_bytes,
+                     MemoryLimits().max_memory_bytes);
     }
+    SLOTKV_ASSIGN_OR_RETURN(settings, apply_arguments(arguments, std::move(defaults)));
   }
   if (settings.address.client_port == 0) {
     return make_error("--port is required; see --help");

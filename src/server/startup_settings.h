@@ -14,8 +14,9 @@ struct ServerArguments {
 
 Status apply_config_file(const std::string& path, NodeSettings& settings);
 
-// Applies the configuration file and then the flags to the default settings, validates the result
-// and reads the secrets. Refuses to bind beyond loopback without a password and a cluster secret.
+// Applies the configuration file and then the flags to the default settings, whose memory limits
+// fit the cgroup. Validates the result and reads the secrets. Refuses to bind beyond loopback
+// without a password and a cluster secret.
 Result<NodeSettings> load_settings(const ServerArguments& arguments);
 
 }  // namespace slotkv

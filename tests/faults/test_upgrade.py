@@ -104,6 +104,8 @@ def test_cluster_restart_upgrades_agents_and_nodes_behind_proxies(
         wait_for_latest_version(shard)
     proxies[0].terminate()
     proxies[0].start()
+    for agent in cluster.agents:
+        assert len({node.get_info("server")["process_id"] for node in agent.nodes}) == 1
     for proxy in proxies:
         with proxy.connect() as client:
             assert client.execute("SET", f"seat:{proxy.port}", "sold") == "OK"

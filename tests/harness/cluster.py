@@ -18,6 +18,7 @@ from harness.node import Node
 from harness.ports import reserve_fixed_ports, reserve_port_range
 from harness.process import ServerProcess
 from harness.programs import BUILD_DIRECTORY, run_program
+from harness.shared_server import SharedServer
 from harness.waiting import wait_until
 
 NODES_PER_SHARD = 3
@@ -108,6 +109,7 @@ class Cluster:
         self.nodes: list[Node] = []
         self.shards: list[Shard] = []  # Ordered by first slot at creation.
         self.agents: list[Agent] = []
+        self.servers: list[SharedServer] = []
         self.password = password
         self._host_flags = [] if host_count is None else ["--hosts", host_count]
         # Release 0.3.0 has only dedicated servers.
@@ -119,6 +121,7 @@ class Cluster:
         self.directory = self._root_directory / "cluster"
         self.marker_directory = self._create_temporary_directory("/dev/shm")
         self._resources.callback(_kill_processes, self.agents)
+        self._resources.callback(_kill_processes, self.servers)
         self.password_path = self._root_directory / "password"
         timeouts = {} if default_timeouts else EXTENDED_TIMEOUTS
         self._settings = {"marker-dir": self.marker_directory, **timeouts, **(settings or {})}
@@ -160,6 +163,8 @@ class Cluster:
         """Takes control of the nodes and agents that `slotkv local start` has started."""
         if not self.agents:
             self._discover_agents()
+        if not self.servers:
+            self._discover_servers()
         for process in self._list_processes():
             process.attach_process()
 
@@ -220,7 +225,7 @@ class Cluster:
             shard.wait_until_replicated()
 
     def format_logs(self) -> str:
-        """Returns the end of each node's and agent's log."""
+        """Returns the end of each process's log."""
         return "\n".join(
             line
             for node in self._list_processes()
@@ -230,13 +235,14 @@ class Cluster:
     def close(self) -> None:
         """Stops the processes and deletes their files. Fails if one crashed or ignores SIGTERM."""
         with self._resources:
-            failures = _terminate_processes(self.nodes) + _terminate_processes(self.agents)
+            failures = _terminate_processes(self.servers)
+            failures += _terminate_processes(self.nodes) + _terminate_processes(self.agents)
             failures += filter(None, (process.find_failure() for process in self._list_processes()))
             if failures:
                 raise AssertionError("\n".join([*failures, self.format_logs()]))
 
     def _list_processes(self) -> list[ServerProcess]:
-        return [*self.nodes, *self.agents]
+        return [*self.nodes, *self.servers, *self.agents]
 
     def _discover_agents(self) -> None:
         nodes_by_directory: dict[str, list[Node]] = {}
@@ -248,6 +254,15 @@ class Cluster:
             self.agents.append(Agent(Path(directory), nodes))
             for node in nodes:
                 node.agent = self.agents[-1]
+
+    def _discover_servers(self) -> None:
+        for agent in self.agents:
+            assignment = agent.read_assignment()
+            for index in sorted(set(assignment.values()) - {0}):
+                nodes = [node for node in agent.nodes if assignment[node.port] == index]
+                self.servers.append(SharedServer(agent.directory / f"server-{index}", nodes))
+                for node in nodes:
+                    node.server = self.servers[-1]
 
     def _create_temporary_directory(self, parent: str | None) -> Path:
         directory = tempfile.mkdtemp(prefix="slotkv-test-", dir=parent)

@@ -1,26 +1,24 @@
 // An LD_PRELOAD library that injects faults into an unmodified `slotkv-server --config D/PORT/...`.
-// Any other process, such as an agent, is affected only as the first item says.
 //
-// - An agent cannot connect to other agents, because that would bypass the proxies.
 // - Outgoing connections go to the proxies of network.py, at 127.1.(PORT / 256).(PORT % 256).
 // - While D/PORT/disk_full exists, writes to files under D/PORT/data fail with ENOSPC.
 // - While D/PORT/disk_stalled exists, those writes and all syncs block.
 // - While D/PORT/disk_slow exists, each of those writes takes 400 ms.
 // - While D/PORT/sync_stalled exists, only syncs block.
 // - While D/PORT/stderr_stalled exists, a thread that logs a message blocks.
+//
+// In a shared server, these files are in its --server-dir and apply to its write-ahead log, and
+// connections are direct. Other processes are not affected.
 
 #include <dlfcn.h>
 #include <fcntl.h>
 #include <netinet/in.h>
-#include <sys/prctl.h>
-#include <sys/syscall.h>
 #include <sys/uio.h>
 #include <unistd.h>
 
 #include <array>
 #include <cerrno>
 #include <climits>
-#include <cstdarg>
 #include <cstdint>
 #include <cstdio>
 #include <cstdlib>
@@ -37,7 +35,6 @@ constexpr useconds_t kSlowWriteMicroseconds = 400'000;
 std::array<char, size_t{2} * PATH_MAX> command_line;
 std::string_view node_directory;  // Points into command_line. Empty if the process is not a server.
 uint16_t node_port = 0;
-bool is_agent = false;
 
 __attribute__((constructor)) void parse_command_line() {
   const int descriptor = open("/proc/self/cmdline", O_RDONLY | O_CLOEXEC);
@@ -47,8 +44,11 @@ __attribute__((constructor)) void parse_command_line() {
   close(descriptor);
   const std::string_view program = command_line.data();
   const std::string_view flag = program.end() + 1;
-  is_agent = program.ends_with("slotkv-agent");
-  if (is_agent || flag != "--config") {
+  if (flag == "--nodes-dir") {
+    const std::string_view server_flag = std::string_view(flag.end() + 1).end() + 1;
+    node_directory = server_flag.end() + 1;
+  }
+  if (program.ends_with("slotkv-agent") || flag != "--config") {
     return;
   }
   const std::string_view config_path = flag.end() + 1;
@@ -73,8 +73,8 @@ bool is_data_file(int descriptor) {
   std::snprintf(link_path.data(), link_path.size(), "/proc/self/fd/%d", descriptor);
   PathBuffer file_path;
   const ssize_t size = readlink(link_path.data(), file_path.data(), file_path.size());
-  return size > 0 &&
-         std::string_view(file_path.data(), size).starts_with(make_node_path("data").data());
+  return size > 0 && std::string_view(file_path.data(), size)
+                         .starts_with(make_node_path(node_port != 0 ? "data" : "wal").data());
 }
 
 void wait_until_cleared(const char* fault_name,
@@ -119,26 +119,7 @@ auto find_original(const char* name) {
 // NOLINTBEGIN(readability-inconsistent-declaration-parameter-name)
 extern "C" {
 
-// A node that an agent has forked sets its command line and then its name.
-int prctl(int option, ...) noexcept {
-  std::array<unsigned long, 4> values{};
-  va_list arguments;
-  va_start(arguments, option);
-  for (unsigned long& value : values) {
-    value = va_arg(arguments, unsigned long);
-  }
-  va_end(arguments);
-  if (option == PR_SET_NAME && is_agent) {
-    parse_command_line();
-  }
-  return static_cast<int>(syscall(SYS_prctl, option, values[0], values[1], values[2], values[3]));
-}
-
 int connect(int descriptor, const sockaddr* address, socklen_t size) {
-  if (is_agent && address->sa_family == AF_INET) {
-    errno = ENETUNREACH;
-    return -1;
-  }
   sockaddr_in proxy_address{};
   if (node_port != 0 && address->sa_family == AF_INET) {
     proxy_address = *reinterpret_cast<const sockaddr_in*>(address);

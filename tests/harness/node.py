@@ -1,4 +1,4 @@
-"""Controls one slotkv-server process and its files."""
+"""Controls one node, its files and its dedicated server."""
 
 import shutil
 import ssl
@@ -14,6 +14,7 @@ from harness.waiting import wait_until
 
 if TYPE_CHECKING:
     from harness.agent import Agent
+    from harness.shared_server import SharedServer
 
 # The names of the control files that fault_injection.cpp looks for.
 DiskFault = Literal["disk_full", "disk_slow", "disk_stalled", "sync_stalled", "stderr_stalled"]
@@ -39,6 +40,7 @@ class Node(ServerProcess):
         self.password = password
         self.tls_context: ssl.SSLContext | None = None
         self.agent: Agent | None = None
+        self.server: SharedServer | None = None  # None in a dedicated server.
         self._marker_directory = marker_directory
 
     def __repr__(self) -> str:
@@ -76,13 +78,6 @@ class Node(ServerProcess):
         self.kill()
         self.start()
 
-    def wait_until_attached(self, attachment_count: int = 1) -> None:
-        """Waits until the log shows `attachment_count` attachments to an agent."""
-        wait_until(
-            lambda: self.read_log().count("attached to the agent") >= attachment_count,
-            f"{self} has attached to its agent",
-        )
-
     def update_config(self, settings: Mapping[str, object]) -> None:
         """Sets flags, named without dashes in front, for the next start."""
         lines = self.config_path.read_text().splitlines() if self.config_path.exists() else []
@@ -104,7 +99,7 @@ class Node(ServerProcess):
         (self.directory / "saved_data").rename(self.data_directory)
 
     def wait_until_stored(self, pattern: bytes) -> None:
-        """Waits until a data file has `pattern`, which may first be only in the shared log."""
+        """Waits until a data file has `pattern`."""
         wait_until(
             lambda: any(pattern in path.read_bytes() for path in self._list_data_files()),
             f"a file of {self} contains {pattern!r}",

@@ -25,6 +25,7 @@ def run_restart(cluster: Cluster, *arguments: object) -> subprocess.CompletedPro
     finally:
         for node in cluster.nodes:
             node.attach_successor()
+        cluster.attach_processes()
 
 
 @contextmanager

@@ -1,4 +1,4 @@
-"""Controls the process of a node or an agent."""
+"""Controls the process of a node, a shared server or an agent."""
 
 import contextlib
 import os
@@ -57,9 +57,15 @@ class ServerProcess:
     def attach_successor(self) -> None:
         """Takes control of the process with which an agent has replaced this one, if it has."""
         if self._pidfd is not None and not self.is_running():
-            os.close(self._pidfd)
-            self._pidfd = None
+            self.detach_process()
             self.attach_process()
+
+    def detach_process(self) -> None:
+        """Gives up control of a process that this object has not spawned."""
+        if self._pidfd is not None:
+            os.close(self._pidfd)
+        self._pidfd = None
+        self.is_paused = False
 
     def spawn_process(self, command: Sequence[object]) -> None:
         assert self._pidfd is None, f"{self} is already started"

@@ -1,7 +1,7 @@
 """`slotkv-agent` as the command that starts, restarts and stops the nodes of a machine."""
 
+import mmap
 import os
-import resource
 import shutil
 import signal
 import socket
@@ -13,14 +13,15 @@ from pathlib import Path
 
 import pytest
 
-from harness import Node, get_program, run_program, wait_until
+from harness import Node, ReplyError, get_program, run_program, wait_until
 from harness.certificates import create_certificate
+from harness.operations import get_node_state
 from harness.process import find_process_ids
 from harness.upgrades import find_previous_release
 
 
 class Host:
-    """The directory and ports of one agent with three nodes."""
+    """The directory and ports of one agent."""
 
     def __init__(self, root, ports, cleanup):
         self.directory = root / "host directory"
@@ -66,6 +67,13 @@ class Host:
     def wait_for_log(self, text, count=1):
         wait_until(lambda: self.log_path.read_text().count(text) >= count, f"the log has '{text}'")
 
+    def create_cluster(self):
+        run_program("slotkv", "cluster", "create", *(node.address for node in self.nodes))
+
+    def restart_cluster(self):
+        seed = self.nodes[0].address
+        run_program("slotkv", "cluster", "restart", "--seed", seed, "--client-timeout", 0)
+
     def list_process_ids(self):
         return [wait_for_process_id(node) for node in self.nodes]
 
@@ -102,16 +110,14 @@ def stop_agent(agent):
     assert agent.wait(timeout=60) == 0
 
 
-def read_process_file(process_id, name):
-    return Path(f"/proc/{process_id}/{name}").read_text()
+def get_run_id(node):
+    return wait_until(lambda: node.get_info("server")["run_id"], f"{node} answers")
 
 
-def read_load_address(process_id):
-    return read_process_file(process_id, "maps").partition("-")[0]
-
-
-def list_thread_names(process_id):
-    return {path.read_text() for path in Path(f"/proc/{process_id}").glob("task/*/comm")}
+def restart_node(node, *options):
+    run_id = node.execute("CLUSTER", "PROCESSSTATE")[1]
+    node.execute("CLUSTER", "RESTART", run_id, *options)
+    wait_until(lambda: node.execute("CLUSTER", "PROCESSSTATE")[1] != run_id, f"{node} restarts")
 
 
 def get_setting(node, name):
@@ -119,22 +125,164 @@ def get_setting(node, name):
     return node.execute("CONFIG", "GET", name)[1]
 
 
-def test_forked_nodes_share_an_address_layout_and_look_like_servers(host):
+@pytest.mark.parametrize(
+    ("flags", "expected_counts"),
+    [([], [3, 3, 3]), (["--servers", 2], [2, 2, 1]), (["--servers", 9], [1, 1, 1])],
+)
+def test_nodes_share_servers_and_keep_their_own_files(host, flags, expected_counts):
+    host.start_agent(*flags)
+    process_ids = host.list_process_ids()
+    assert list(map(process_ids.count, process_ids)) == expected_counts
+    assert len({node.get_id() for node in host.nodes}) == 3
+    for node, process_id, count in zip(host.nodes, process_ids, expected_counts, strict=True):
+        assert int(node.pid_path.read_text()) == os.getsid(process_id) == process_id
+        assert node.get_info("server")["server_node_count"] == count
+        assert node.read_log().count("listening on") == 1
+        assert f"port={node.port} " in node.read_log()
+        assert os.sched_getaffinity(process_id) == os.sched_getaffinity(0)
+
+
+def test_sum_over_nodes_counts_the_usage_of_their_server_once(host):
+    host.start_agent()
+    process_id = host.list_process_ids()[0]
+    infos = [node.get_info() for node in host.nodes]
+    resident_bytes = int(Path(f"/proc/{process_id}/statm").read_text().split()[1]) * mmap.PAGESIZE
+    assert sum(info["used_memory_rss"] for info in infos) == pytest.approx(resident_bytes, rel=0.3)
+
+
+def test_members_of_a_shard_move_apart_and_stay_apart(tmp_path, reserve_ports, cleanup):
+    host = Host(tmp_path, reserve_ports(9), cleanup)
+    cleanup.callback(host.kill_processes)
+    agent = host.start_agent()
+    assert len(set(host.list_process_ids())) == 1
+
+    host.create_cluster()
+
+    def list_placements():
+        shard_ids = [get_node_state(node)["shard_id"] for node in host.nodes]
+        return set(zip(shard_ids, host.list_process_ids(), strict=True))
+
+    assert len(list_placements()) == 9
+    assert len(set(host.list_process_ids())) == 3
+    move_count = host.log_path.read_text().count("moving the node")
+    stop_agent(agent)
+    host.start_agent()
+    run_program("slotkv", "cluster", "check", "--seed", host.nodes[0].address, "--timeout", 60)
+    assert len(list_placements()) == 9
+    assert host.log_path.read_text().count("moving the node") == move_count == 6
+
+
+def test_replacement_leaves_the_server_of_another_member(tmp_path, reserve_ports, cleanup):
+    host = Host(tmp_path, reserve_ports(4), cleanup)
+    cleanup.callback(host.kill_processes)
+    host.start_agent("--servers", 3)
+    new_node, member, old_node, _ = host.nodes
+    run_program("slotkv", "cluster", "create", *(node.address for node in host.nodes[1:]))
+    assert wait_for_process_id(new_node) == wait_for_process_id(member)
+    flags = ["--seed", member.address, "--old", old_node.address, "--new", new_node.address]
+
+    run_program("slotkv", "cluster", "replace-node", *flags)
+
+    run_program("slotkv", "cluster", "check", "--seed", member.address, "--timeout", 60)
+    assert wait_for_process_id(new_node) != wait_for_process_id(member)
+
+
+def test_check_reports_members_in_one_server_while_the_agent_is_down(host):
+    agent = host.start_agent()
+    host.list_process_ids()
+    agent.kill()
+    addresses = [node.address for node in host.nodes]
+
+    result = run_program("slotkv", "cluster", "create", "--timeout", 3, *addresses, check=False)
+
+    assert "shares its server with another member" in result.stderr
+    host.start_agent()
+    run_program("slotkv", "cluster", "check", "--seed", addresses[0], "--timeout", 60)
+    assert len(set(host.list_process_ids())) == 3
+
+
+def test_node_with_other_process_wide_settings_gets_a_dedicated_server(host):
+    write_node_config(host.nodes[0], "durability = replicated\n")
+    host.start_agent()
+    first_id, second_id, third_id = host.list_process_ids()
+    assert first_id != second_id == third_id
+    durabilities = [get_setting(node, "durability") for node in host.nodes]
+    assert durabilities == ["replicated", "fsync", "fsync"]
+
+
+@pytest.mark.parametrize("server_count", [1, 3])
+def test_disabled_node_stays_down_until_it_is_enabled(host, server_count):
+    host.start_agent("--servers", server_count)
+    node, *others = host.nodes
+    run_ids = list(map(get_run_id, host.nodes))
+
+    (node.directory / "disabled").touch()
+    wait_until(lambda: not node.pid_path.exists(), f"{node} has stopped")
+    time.sleep(0.5)
+    assert node.read_log().endswith("stopped\n")
+    (node.directory / "disabled").unlink()
+
+    assert get_run_id(node) != run_ids[0]
+    assert list(map(get_run_id, others)) == run_ids[1:]
+
+
+@pytest.mark.sanitize
+def test_node_restarts_within_its_server(host):
+    host.start_agent()
+    node, *others = host.nodes
+    process_ids = host.list_process_ids()
+    run_ids = list(map(get_run_id, others))
+    node.update_config({"maxclients": "many"})
+    with pytest.raises(ReplyError, match="maxclients"):
+        restart_node(node)
+    node.update_config({"maxclients": 77})
+
+    restart_node(node)
+
+    assert get_setting(node, "maxclients") == "77"
+    assert host.list_process_ids() == process_ids
+    assert list(map(get_run_id, others)) == run_ids
+
+
+def test_server_restarts_only_if_all_its_nodes_may(start_cluster):
+    cluster = start_cluster(2, server_count=1)
+    node, neighbor = cluster.servers[0].nodes
+    node.execute("CLUSTER", "DRAIN")
+    wait_until(lambda: restart_node(node) is None, f"{node} is drained")
+    cluster.shards[0].wait_until_readable()
+
+    def read_refusal():
+        with pytest.raises(ReplyError) as refusal:
+            restart_node(node, "SERVER")
+        return f"port {neighbor.port}: this node is not a drained replica" in str(refusal.value)
+
+    wait_until(read_refusal, "only the neighbor prevents the restart")
+
+
+def test_new_server_count_applies_once_all_nodes_are_stopped(host):
     agent = host.start_agent()
     process_ids = host.list_process_ids()
-    assert len({node.get_id() for node in host.nodes}) == 3
-    for node, process_id in zip(host.nodes, process_ids, strict=True):
-        expected_command = f"{get_program('slotkv-server')}\0--config\0{node.config_path}\0"
-        assert read_process_file(process_id, "cmdline") == expected_command
-        assert read_process_file(process_id, "comm") == "slotkv-server\n"
-        assert int(node.pid_path.read_text()) == os.getsid(process_id) == process_id
-        assert read_load_address(process_id) == read_load_address(agent.pid)
-        node.wait_until_attached()
+    agent.kill()
+    agent.wait()
+    agent = host.start_agent("--servers", 3)
+    assert host.list_process_ids() == process_ids
+    stop_agent(agent)
 
-    restarted_id = kill_and_wait_for_restart(host.nodes[0])
-    assert list_thread_names(restarted_id) == list_thread_names(process_ids[1])
-    assert os.sched_getaffinity(restarted_id) == os.sched_getaffinity(0)
-    host.nodes[0].wait_until_attached(2)
+    host.start_agent("--servers", 3)
+
+    assert len(set(host.list_process_ids())) == 3
+
+
+def test_new_agent_adds_nodes_to_a_running_server(host):
+    agent = host.start_agent("--nodes", 2, "--agent-port", 1, "--agent-proxy-port", 1)
+    run_id = get_run_id(host.nodes[0])
+    agent.kill()
+    agent.wait()
+
+    host.start_agent()
+
+    assert len(set(host.list_process_ids())) == 1
+    assert get_run_id(host.nodes[0]) == run_id
 
 
 @pytest.mark.sanitize
@@ -155,8 +303,8 @@ def test_local_stop_stops_the_agent(host):
     assert find_process_ids(host.directory) == []
 
 
-def test_failing_node_restarts_with_backoff_and_spares_its_neighbors(host):
-    agent = host.start_agent()
+def test_failing_server_restarts_with_backoff_and_spares_its_neighbors(host):
+    agent = host.start_agent("--servers", 3)
     process_ids = host.list_process_ids()
     node = host.nodes[0]
     node.attach_process()
@@ -170,18 +318,31 @@ def test_failing_node_restarts_with_backoff_and_spares_its_neighbors(host):
     assert host.list_process_ids()[1:] == process_ids[1:]
 
 
+def test_failing_node_restarts_with_backoff_while_its_server_serves(host):
+    host.start_agent()
+    node, *others = host.nodes
+    run_ids = list(map(get_run_id, host.nodes))
+    (node.directory / "disabled").touch()
+    with wait_until(lambda: socket.create_server(("127.0.0.1", node.port)), "the port is free"):
+        start_time = time.monotonic()
+        (node.directory / "disabled").unlink()
+        wait_until(lambda: node.read_log().count("Address already in use") >= 4, "the node retries")
+        assert time.monotonic() - start_time >= 0.1 + 0.2 + 0.4
+    assert get_run_id(node) != run_ids[0]
+    assert list(map(get_run_id, others)) == run_ids[1:]
+
+
 @pytest.mark.sanitize
 @pytest.mark.parametrize("signal_number", [signal.SIGKILL, signal.SIGUSR2])
 def test_new_agent_adopts_and_supervises_the_running_nodes(host, signal_number):
     agent = host.start_agent()
     process_ids = host.list_process_ids()
-    host.nodes[0].wait_until_attached()
     agent.send_signal(signal_number)
     if signal_number == signal.SIGKILL:
         agent.wait()
         assert host.list_process_ids() == process_ids
         agent = host.start_agent()
-    host.nodes[0].wait_until_attached(2)
+    host.wait_for_log("adopted server 1")
     assert host.list_process_ids() == process_ids
 
     kill_and_wait_for_restart(host.nodes[1])
@@ -229,16 +390,15 @@ def test_bad_setting_of_one_node_is_named_with_its_file_and_line(host):
     assert f"{host.nodes[1].config_path}:2: maxmemory: 'large'" in result.stderr
 
 
-def test_sighup_reloads_the_certificates_of_the_agent_and_its_nodes(host, tmp_path):
+def test_sighup_reloads_the_certificates_of_all_nodes(host, tmp_path):
     settings = create_certificate(tmp_path, "old")
     agent = host.start_agent(*(f"--{name}={path}" for name, path in settings.items()))
     for node in host.nodes:
-        node.wait_until_attached()
+        wait_until(lambda node=node: "listening on" in node.read_log(), f"{node} serves")
     for name, path in create_certificate(tmp_path, "new").items():
         shutil.copy(path, settings[name])
 
     agent.send_signal(signal.SIGHUP)
-    host.wait_for_log("reloaded the TLS certificates")
     for node in host.nodes:
         node.tls_context = ssl.create_default_context(cafile=settings["tls-ca-cert-file"])
         wait_for_process_id(node)
@@ -267,7 +427,7 @@ def test_bad_flag_is_named_and_leaves_no_process(host, flags, expected_text):
     assert not host.nodes[0].directory.exists()
 
 
-@pytest.mark.parametrize("name", ["port", "peer-port", "metrics-port", "agent-port"])
+@pytest.mark.parametrize("name", ["port", "peer-port", "metrics-port"])
 def test_busy_port_is_named_and_leaves_no_process(host, reserve_ports, name):
     node_port = {"port": host.nodes[2].port, "peer-port": host.nodes[1].peer_port}.get(name)
     port = node_port or reserve_ports(3)[0]
@@ -311,36 +471,33 @@ def test_agent_takes_over_the_nodes_of_single_node_units_one_by_one(host, tmp_pa
     run_program(old_program, "cluster", "create", *(node.address for node in host.nodes))
     host.nodes[0].execute("SET", "seat", "sold")
 
-    host.start_agent()
+    host.start_agent("--servers", 3)
     assert host.list_process_ids() == [server.pid for server in servers]
     for node, server in zip(host.nodes, servers, strict=True):
         server.terminate()
-        node.wait_until_attached()
+        wait_for_process_id(node, server.pid)
         run_program("slotkv", "cluster", "check", "--seed", node.address, "--timeout", 60)
         assert node.execute("GET", "seat") == "sold"
         assert not node.data_directory.exists()
 
 
-def test_cluster_restart_applies_the_configuration_and_forks_the_nodes_again(host, tmp_path):
+def test_cluster_restart_applies_the_configuration(host, tmp_path):
     config_path = tmp_path / "shared.conf"
     config_path.write_text("maxclients = 100\n")
     agent = host.start_agent("--config", config_path)
-    run_program("slotkv", "cluster", "create", *(node.address for node in host.nodes))
+    host.create_cluster()
     config_path.write_text("maxclients = many\n")
     agent.send_signal(signal.SIGUSR2)
     host.wait_for_log("not restarting")
     config_path.write_text("maxclients = 200\n")
-    seed = host.nodes[0].address
-    run_program("slotkv", "cluster", "restart", "--seed", seed, "--client-timeout", 0)
+    host.restart_cluster()
     assert [get_setting(node, "maxclients") for node in host.nodes] == ["200"] * 3
-    for process_id in host.list_process_ids():
-        assert Path(f"/proc/{process_id}/exe").resolve().name == "slotkv-agent"
     stop_agent(agent)
 
 
 @pytest.mark.parametrize("signal_number", [signal.SIGKILL, signal.SIGUSR2])
 def test_new_agent_keeps_running_beside_a_busy_port(host, signal_number):
-    agent = host.start_agent()
+    agent = host.start_agent("--servers", 2)
     process_id = host.list_process_ids()[0]
     agent.send_signal(signal.SIGSTOP)
     os.waitpid(agent.pid, os.WUNTRACED)
@@ -352,39 +509,39 @@ def test_new_agent_keeps_running_beside_a_busy_port(host, signal_number):
         agent.send_signal(signal_number)
         if signal_number == signal.SIGKILL:
             agent.wait()
-            host.start_agent()
+            host.start_agent("--servers", 2)
         host.wait_for_log("is running: pid=", 2)
-        kill_and_wait_for_restart(host.nodes[1])
+        kill_and_wait_for_restart(host.nodes[2])
 
     wait_for_process_id(host.nodes[0])
 
 
 def test_agent_restarts_without_writing_its_files(host):
     agent = host.start_agent()
-    host.nodes[0].wait_until_attached()
-    for name in ("agent.pid.tmp", "started-nodes.tmp"):
+    for name in ("agent.pid.tmp", "assignment.tmp"):
         (host.directory / "agent" / name).mkdir()  # Fails the write, as a full disk does.
 
     agent.send_signal(signal.SIGUSR2)
 
-    host.nodes[0].wait_until_attached(2)
+    host.wait_for_log("is running: pid=", 2)
 
 
-def test_agent_supervises_and_retries_after_a_failed_restart(host, tmp_path, reserve_ports):
-    [port] = reserve_ports(1)
+def test_agent_supervises_and_retries_after_a_failed_restart(host, tmp_path):
     config_path = tmp_path / "shared.conf"
     config_path.touch()
     agent = host.start_agent("--config", config_path)
-    host.nodes[0].wait_until_attached()
-    config_path.write_text(f"agent-port = {port}\n")
+    host.list_process_ids()
+    config_path.write_text("maxclients = 77\n")
+    blocked_path = host.nodes[0].directory / "slotkv.conf.tmp"
+    blocked_path.mkdir()
 
-    with socket.create_server(("127.0.0.1", port)):
-        agent.send_signal(signal.SIGUSR2)
-        host.wait_for_log("only supervises")
-        agent.send_signal(signal.SIGHUP)
-        kill_and_wait_for_restart(host.nodes[1])
+    agent.send_signal(signal.SIGUSR2)
+    host.wait_for_log("only supervises")
+    agent.send_signal(signal.SIGHUP)
+    kill_and_wait_for_restart(host.nodes[1])
+    blocked_path.rmdir()
 
-    host.nodes[0].wait_until_attached(2)
+    host.wait_for_log("is running: pid=", 2)
     stop_agent(agent)
 
 
@@ -403,21 +560,7 @@ def test_local_stop_stops_an_agent_whose_restart_has_failed(host):
     assert find_process_ids(host.directory) == []
 
 
-def test_node_restart_keeps_an_agent_with_an_invalid_configuration(host, tmp_path):
-    config_path = tmp_path / "shared.conf"
-    config_path.touch()
-    agent = host.start_agent("--config", config_path)
-    process_id = host.list_process_ids()[0]
-    config_path.write_text("maxclients = many\n")
-
-    host.nodes[0].execute("CLUSTER", "RESTART", host.nodes[0].execute("CLUSTER", "PROCESSSTATE")[1])
-
-    wait_for_process_id(host.nodes[0], process_id)
-    host.wait_for_log("not restarting")
-    stop_agent(agent)
-
-
-def test_new_agent_with_the_former_process_id_lists_its_nodes(host):
+def test_new_agent_with_the_former_process_id_starts_its_nodes(host):
     directory = host.directory / "agent"
     directory.mkdir(parents=True)
     script = 'echo $$ > "$0" && exec "$@"'
@@ -426,48 +569,21 @@ def test_new_agent_with_the_former_process_id_lists_its_nodes(host):
         "sh", "-c", script, directory / "agent.pid", get_program("slotkv-agent"), *host.flags
     )
 
-    expected_ids = list(map(str, host.list_process_ids()))
-    assert (directory / "started-nodes").read_text().split()[1::2] == expected_ids
+    assert len(set(host.list_process_ids())) == 1
 
 
 def test_local_start_awaits_an_agent_with_the_former_process_id(host, tmp_path):
-    directory = host.directory / "agent-0"
-    directory.mkdir(parents=True)
-    unused_id = 1 << 30
-    (directory / "started-nodes").write_text(f"{host.nodes[0].port} {unused_id}\n")
     wrapper = tmp_path / "slotkv-agent"
     wrapper.write_text(  # $5 is the value of --agent-dir.
         '#!/bin/sh\nexec 9< "$5"\necho $$ > "$5/agent.pid"\nsleep 1\n'
         f'exec "{get_program("slotkv-agent")}" "$@"\n'
     )
     wrapper.chmod(0o755)
+    (tmp_path / "slotkv-server").symlink_to(get_program("slotkv-server"))
 
     host.start_local_cluster(Path(shutil.copy(get_program("slotkv"), tmp_path)))
 
-    assert (
-        str(wait_for_process_id(host.nodes[0])) in (directory / "started-nodes").read_text().split()
-    )
-
-
-@pytest.mark.parametrize("is_invalid", [True, False])
-def test_local_node_restarts_although_its_agent_cannot(
-    tmp_path, reserve_ports, cleanup, is_invalid
-):
-    host = Host(tmp_path, reserve_ports(6), cleanup)
-    cleanup.callback(host.kill_processes)
-    host.start_local_cluster("slotkv")
-    sibling, node = host.nodes[:2]  # The agent uses the settings of its first node.
-    [port] = reserve_ports(1)
-    process_id = wait_for_process_id(node)
-    with sibling.config_path.open("a") as config:
-        config.write(f"agent-port = {'invalid' if is_invalid else port}\n")
-    node.execute("CLUSTER", "DRAIN")
-    run_id = node.execute("CLUSTER", "PROCESSSTATE")[1]
-
-    with socket.create_server(("127.0.0.1", port)):
-        wait_until(lambda: node.execute("CLUSTER", "RESTART", run_id), "the node is drained")
-
-        wait_for_process_id(node, process_id)
+    assert len(set(host.list_process_ids())) == 3
 
 
 def test_agent_does_not_restart_with_an_invalid_certificate(host, tmp_path):
@@ -487,14 +603,13 @@ def test_cluster_restart_follows_the_link_of_the_installation(host, tmp_path):
         shutil.copy(get_program(name), old_directory)
     link.symlink_to(old_directory)
     agent = host.spawn(link / "slotkv-agent", *host.flags)
-    run_program("slotkv", "cluster", "create", *(node.address for node in host.nodes))
+    host.create_cluster()
     agent.send_signal(signal.SIGUSR2)
     host.wait_for_log("is running: pid=", 2)
     link.unlink()
     link.symlink_to(get_program("slotkv-agent").parent)
 
-    seed = host.nodes[0].address
-    run_program("slotkv", "cluster", "restart", "--seed", seed, "--client-timeout", 0)
+    host.restart_cluster()
     kill_and_wait_for_restart(host.nodes[0])
 
     for process_id in [agent.pid, *host.list_process_ids()]:
@@ -511,31 +626,12 @@ def test_link_to_only_the_agent_finds_the_server(host, tmp_path):
     assert Path(f"/proc/{process_id}/exe").samefile(get_program("slotkv-server"))
 
 
-def test_agent_accepts_a_waiting_connection_once_it_has_descriptors_again(host):
-    agent = host.start_agent()
-    for node in host.nodes:
-        node.wait_until_attached()
-    limits = resource.prlimit(agent.pid, resource.RLIMIT_NOFILE)
-    resource.prlimit(agent.pid, resource.RLIMIT_NOFILE, (4, limits[1]))
-    directory = os.open(host.directory / "agent", os.O_PATH)
-
-    with socket.socket(socket.AF_UNIX, socket.SOCK_SEQPACKET) as connection:
-        connection.connect(f"/proc/self/fd/{directory}/agent.sock")
-        os.close(directory)
-        connection.send(b"invalid")
-        host.wait_for_log("cannot accept connections")
-        resource.prlimit(agent.pid, resource.RLIMIT_NOFILE, limits)
-
-        connection.settimeout(30)
-        assert connection.recv(1) == b""
-
-
 @pytest.mark.parametrize("signal_number", [signal.SIGKILL, signal.SIGTERM])
 def test_restart_reuses_the_blocks_of_its_process_files(host, signal_number):
     """A full disk has no block for a new file."""
     agent = host.start_agent()
-    process_ids = [agent.pid, *host.list_process_ids()]
-    paths = [*host.directory.rglob("*.pid"), host.directory / "agent/started-nodes"]
+    process_ids = {agent.pid, *host.list_process_ids()}
+    paths = list(host.directory.rglob("*.pid"))
     with ExitStack() as stack:
         # An open file's inode number cannot be reused.
         files = [stack.enter_context(path.open()) for path in paths]

@@ -44,7 +44,7 @@ def test_reload_changes_users_and_closes_the_connections_of_revoked_ones(
     assert authenticate(node, "first") == "OK"
 
     users_path.write_text("kept = application d\ndemoted = read-only c\nadded = monitor e\n")
-    reload_credentials([node.agent])
+    node.agent.send_signal(signal.SIGHUP)
     wait_until(lambda: authenticate(node, "second") == "OK", "the new password is accepted")
     assert authenticate(node, "added", "e") == "OK"
     for arguments in (["first"], ["kept", "a"], ["removed", "b"]):

@@ -83,10 +83,11 @@ def test_stop_ignores_a_recycled_process_id(start_cluster):
     assert unrelated_process.returncode == 0
 
 
-def test_busy_port_is_named_and_nothing_stays_running(reserve_ports, tmp_path):
-    ports = reserve_ports(3)
+@pytest.mark.parametrize("shard_count", [1, 2], ids=["dedicated", "shared"])
+def test_busy_port_is_named_and_nothing_stays_running(reserve_ports, tmp_path, shard_count):
+    ports = reserve_ports(3 * shard_count)
     with socket.create_server(("127.0.0.1", ports[1])):
-        result = run_local("start", tmp_path, "--shards", 1, "--base-port", ports[0])
+        result = run_local("start", tmp_path, "--shards", shard_count, "--base-port", ports[0])
     assert result.returncode == 1
     assert f"port {ports[1]} exited" in result.stderr
     assert "in use" in result.stderr
@@ -132,11 +133,27 @@ def test_hosts_separate_the_members_and_share_the_primaries(
     primaries = [shard.wait_for_primary() for shard in cluster.shards]
     assert primaries == cluster.nodes[:expected_count]
     assert {node.agent for node in primaries} == set(cluster.agents)
-    for node in cluster.nodes:
-        node.wait_until_attached()
     cluster.agents[0].pause()
     stop_cluster(cluster)
     assert find_process_ids(cluster.directory) == []
+
+
+def test_servers_of_all_hosts_hold_the_same_shards_and_reopen(start_cluster):
+    cluster = start_cluster(6, server_count=2)
+    shard_indexes = {node: i for i, shard in enumerate(cluster.shards) for node in shard.nodes}
+    primaries = {shard.wait_for_primary() for shard in cluster.shards}
+    for index, server in enumerate(cluster.servers):
+        first_index = index % 2 * 3
+        assert sorted(map(shard_indexes.get, server.nodes)) == [first_index + i for i in range(3)]
+        assert len(primaries.intersection(server.nodes)) == 1
+    cluster.execute("SET", "seat", "sold")
+    cluster.servers[0].kill()
+    cluster.agents[1].terminate()
+
+    cluster.run_local_start()
+
+    assert len(find_process_ids(cluster.directory)) == 6 + 3
+    assert cluster.execute("GET", "seat") == "sold"
 
 
 @pytest.mark.parametrize("host_count", [1, 2, 4])
@@ -161,23 +178,21 @@ def test_killed_nodes_and_agents_stay_down_until_started(start_cluster):
     cluster = start_cluster(2)
     agent = cluster.agents[0]
     killed_node, surviving_node = agent.nodes
-    for node in agent.nodes:
-        node.wait_until_attached()
+    wait_until(lambda: agent.read_log().count("adopted") == 2, "the agent has adopted its nodes")
     killed_node.kill()
-    wait_until(lambda: "killed by signal 9" in agent.read_log(), "the agent logs the exit")
+    wait_until(lambda: f"port {killed_node.port} exited" in agent.read_log(), "the exit is logged")
     agent.send_signal(signal.SIGUSR2)
-    surviving_node.wait_until_attached(2)
+    wait_until(lambda: agent.read_log().count("adopted") == 3, "the agent has restarted")
     agent.restart()
-    surviving_node.wait_until_attached(3)
+    wait_until(lambda: agent.read_log().count("adopted") == 4, "the new agent has started")
     assert not is_listening(killed_node.port)
     killed_node.start()
-    killed_node.wait_until_attached(2)
+    wait_until(lambda: agent.read_log().count("adopted") == 5, "the agent has adopted the node")
 
     agent.kill()
     killed_node.kill()
     cluster.run_local_start()
-    killed_node.wait_until_attached(3)
-    surviving_node.wait_until_attached(4)
+    assert killed_node.is_running()
     assert agent.is_running()
     assert surviving_node.is_running()
 

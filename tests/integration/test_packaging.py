@@ -52,10 +52,9 @@ def test_packaged_unit_command_serves_with_packaged_config(
     root = tmp_path / "root"
     run_program(DPKG_DEB, "--extract", package, root)
 
-    port, *_, agent_port, relay_port = reserve_ports(5)
+    port, *_ = reserve_ports(3)
     agent_flags = (root / "etc/slotkv/agent.env").read_text().split('"')[1]
-    agent_flags = agent_flags.replace("7000", str(port)).replace("16999", str(agent_port))
-    agent_flags = agent_flags.replace("proxy-port 16998", f"proxy-port {relay_port}")
+    agent_flags = agent_flags.replace("7000", str(port))
     unit = (root / "lib/systemd/system" / unit_name).read_text()
     unit = unit.replace("$SLOTKV_AGENT_FLAGS", agent_flags)
     unit = unit.replace("\\\n", "").replace("%i", str(port)).replace("$SLOTKV_FLAGS", "")

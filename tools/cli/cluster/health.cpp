@@ -231,6 +231,10 @@ std::vector<std::string> find_warnings(const ClusterSnapshot& snapshot) {
     check_memory_limits(snapshot, shard, problems, warnings);
   }
   for (const auto& [id, state] : snapshot.states) {
+    if (state && state->is_agent_missing) {
+      warnings.push_back(format_text("{} is not attached to the agent of its agent-dir",
+                                     format_address(state->address)));
+    }
     if (state && state->is_retiring && state->role == NodeRole::kPrimary) {
       warnings.push_back(format_text(
           "shard {} is being removed; if `remove-shard` has ended, repeat it or add --cancel",

@@ -31,7 +31,7 @@ std::vector<NodeRecord> fetch_running_spares(ClusterClient& cluster);
 std::vector<std::string> find_problems(const ClusterSnapshot& snapshot,
                                        const ClusterSnapshot* earlier = nullptr);
 
-// What needs no action yet: missing spares, and unequal memory limits within a shard.
+// What needs no action yet: missing agents and spares, and unequal memory limits within a shard.
 std::vector<std::string> find_warnings(const ClusterSnapshot& snapshot);
 
 // Refreshes the map, and fails with the first problem. These three ignore the problems that nodes

@@ -54,7 +54,8 @@ struct NodeState {
   uint64_t memory_bytes = 0;
   uint64_t import_budget_bytes = 0;
   std::string secret_checksum;  // Empty unless an admin asks.
-  std::string server_id;        // Equal for the nodes of one process. Empty in release 0.3.0.
+  bool is_agent_missing = false;
+  std::string server_id;  // Equal for the nodes of one process. Empty in release 0.3.0.
   uint64_t max_memory_bytes = 0;
   uint64_t max_served_bytes = 0;  // The limit of served_bytes.
   uint64_t served_bytes = 0;
