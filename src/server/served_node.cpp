@@ -2,8 +2,8 @@
 
 #include "launch/agent_socket.h"
 #include "launch/own_command.h"
-#include "runtime/agent/partition_recovery.h"
 #include "runtime/process.h"
+#include "runtime/shared_log_recovery.h"
 #include "server/credential_files.h"
 #include "server/loading_responder.h"
 #include "util/log.h"

@@ -47,6 +47,8 @@ class ServedNode final : private ProcessMonitor, private ProcessControl {
   // The constructor, the destructor and these two functions belong to the node's own thread.
   ServedNode(NodeSettings settings, NodeResources resources, const ServerIo& io);
   Status load_data();
+  // Instead of start_serving: makes the data directory complete by itself.
+  Status leave_log() { return directory_.leave_log(); }
   // Returns once the node has left the event loop, and its data directory is complete.
   Status wait_until_stopped() { return stop_result_.get_future().get(); }
 

@@ -115,7 +115,7 @@ Status Server::serve_node(ServedNode& node, const std::stop_token& stop_token) {
     }
   });
   if (!is_serving) {
-    return {};
+    return node.leave_log();
   }
   const std::stop_callback stop_callback(
       stop_token, [&] { stop_node_later(node.get_initial_settings().address.client_port); });

@@ -15,7 +15,7 @@ struct LogOptions {
   uint64_t min_segment_bytes = 256 * kKiB;
   uint64_t max_segment_bytes = 32 * kMiB;
   // Superseded segments of more than half the maximum size that are kept for reuse, besides as many
-  // as the last checkpoint has released.
+  // as the log is shorter than at its recent peak.
   size_t max_recycled_segment_count = 16;
   // From this mean size of batches on, a new segment is not prewritten: the zeros would cost more
   // than the metadata commits that they save (journal/large-values.md).

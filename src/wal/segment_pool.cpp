@@ -55,6 +55,10 @@ Result<OpenSegment> SegmentPool::reopen_last_segment(uint64_t number, uint64_t s
   segment.salt = salt;
   segment.capacity_bytes = last_capacity_bytes_ =
       std::max(segment.capacity_bytes, options_.min_segment_bytes);
+  // Removing the segments of the previous run would stall the first commits.
+  const std::scoped_lock lock(mutex_);
+  peak_segment_count_ = numbers.size();
+  peak_last_number_ = number + numbers.size();
   return segment;
 }
 
@@ -65,8 +69,13 @@ std::optional<OpenSegment> SegmentPool::take_spare_segment() {
 
 void SegmentPool::release_segments_before(uint64_t number) {
   const std::scoped_lock lock(mutex_);
-  if (first_used_number_ != 0 && number > first_used_number_) {
-    last_released_count_ = number - first_used_number_;
+  // Each node's checkpoint can release a few segments or most of them, so a peak counts until all
+  // its segments and their successor have been released.
+  if (const uint64_t used_count = last_number_ + 1 - first_used_number_;
+      first_used_number_ != 0 && number > first_used_number_ &&
+      (used_count >= peak_segment_count_ || number > peak_last_number_ + 1)) {
+    peak_segment_count_ = used_count;
+    peak_last_number_ = last_number_;
   }
   first_used_number_ = number;
 }
@@ -79,7 +88,7 @@ uint64_t SegmentPool::get_first_used_number() {
 void SegmentPool::keep_fewer_segments() {
   {
     const std::scoped_lock lock(mutex_);
-    last_released_count_ = 0;
+    peak_segment_count_ = 0;
   }
   // The next maintenance repeats a failed removal.
   std::ignore = remove_released_segments(/*should_recycle=*/true);
@@ -112,7 +121,8 @@ Result<std::optional<std::string>> SegmentPool::remove_released_segments(bool sh
   size_t max_kept_count = options_.max_recycled_segment_count;
   {
     const std::scoped_lock lock(mutex_);
-    max_kept_count += last_released_count_;
+    max_kept_count +=
+        subtract_saturating(peak_segment_count_, last_number_ + 1 - first_used_number_);
     std::erase_if(numbers, [&](uint64_t number) { return number >= first_used_number_; });
   }
   std::optional<std::string> recycled_name;

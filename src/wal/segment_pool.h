@@ -63,14 +63,16 @@ class SegmentPool {
   FileSystem& file_system_;
   LogOptions options_;
   Random random_;
-  uint64_t last_number_ = 0;  // Of the newest segment, the spare one included.
+  std::atomic<uint64_t> last_number_ = 0;  // Of the newest segment, the spare one included.
   uint64_t last_capacity_bytes_ = 0;
   std::atomic<uint64_t> mean_batch_bytes_ = 0;
 
   std::mutex mutex_;  // Guards the members below. Never held during I/O.
   std::optional<OpenSegment> spare_;
   uint64_t first_used_number_ = 0;
-  uint64_t last_released_count_ = 0;
+  // The greatest recent length of the log in segments, and its last segment at that time.
+  uint64_t peak_segment_count_ = 0;
+  uint64_t peak_last_number_ = 0;
 };
 
 }  // namespace slotkv

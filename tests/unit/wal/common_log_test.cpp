@@ -178,6 +178,19 @@ TEST_F(CommonLogTest, EquallyBusyNodesExportNothing) {
   EXPECT_EQ(server_->count_started_tasks(DiskTaskKind::kExport), 0);
 }
 
+TEST_F(CommonLogTest, SmallTruncationAfterALargeOneRemovesNoSegment) {
+  for (uint64_t index = 3; index <= 200; ++index) {
+    write_entries(kFirst, index, index);
+    write_entries(kSecond, index, index);
+  }
+  activate_checkpoint(kFirst, 160);
+  activate_checkpoint(kSecond, 200);
+  const size_t file_count = get_directory(kLogPath).list_paths().size();
+  ASSERT_GT(file_count, 30);
+  activate_checkpoint(kFirst, 180);
+  EXPECT_EQ(get_directory(kLogPath).list_paths().size(), file_count);
+}
+
 TEST_F(CommonLogTest, AbsentNodeDoesNotPinTheLogAndLosesNothing) {
   restart_server();
   load_node(kFirst);

@@ -1,4 +1,4 @@
-#include "runtime/agent/partition_recovery.h"
+#include "runtime/shared_log_recovery.h"
 
 #include <thread>
 
