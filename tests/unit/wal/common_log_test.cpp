@@ -166,6 +166,17 @@ TEST_F(CommonLogTest, SlowNodeDoesNotPinTheLogAndMergesItsEntryFiles) {
   EXPECT_THAT(get_directory(kSecond).list_paths(), Not(Contains(StartsWith("entries"))));
 }
 
+TEST_F(CommonLogTest, SnapshotCancelsAnExportInProgress) {
+  DataDirectory& directory = server_->find_node(kSecond)->directory;
+  LogExport log_export = directory.plan_export();
+  ASSERT_TRUE(directory.copy_entries(log_export));
+  activate_checkpoint(kSecond, 1, /*discards_log=*/true);
+  ASSERT_TRUE(directory.activate_export(log_export) && directory.remove_unused_entry_files());
+  EXPECT_THAT(get_directory(kSecond).list_paths(), Not(Contains(StartsWith("entries"))));
+  restart_server();
+  EXPECT_EQ(load_node(kSecond).contents, (LogContents{.checkpoint_index = 1}));
+}
+
 TEST_F(CommonLogTest, EquallyBusyNodesExportNothing) {
   for (uint64_t index = 3; index <= 1000; ++index) {
     for (const char* path : {kFirst, kSecond}) {
