@@ -5,6 +5,10 @@
 namespace slotkv {
 namespace {
 
+// With padding, a record that grows by a few bytes rarely changes the size of its file. That needs
+// neither free space nor a write of the inode.
+constexpr size_t kSectorBytes = 512;
+
 // The fields of an encoded DirectoryState that precede HardState::lifecycle.
 struct LeadingStateFields {
   uint64_t generation = 0;
@@ -96,7 +100,8 @@ Status StateStore<State>::rewrite_state(State state) {
   state.generation = last_generation_;
   ByteBuffer record;
   append_versioned_value(record, state, kLatestFormatVersion);
-  const ByteBuffer contents = encode_leading_record(State::kFileKind, record.get_view());
+  ByteBuffer contents = encode_leading_record(State::kFileKind, record.get_view());
+  contents.append(std::string(kSectorBytes - contents.size() % kSectorBytes, '\0'));
   for (size_t step = 0; step < kCopyCount; ++step) {
     const size_t copy_index = 1 - intact_copy_index_;
     SLOTKV_RETURN_IF_ERROR(write_copy(copy_index, contents.get_view()));
