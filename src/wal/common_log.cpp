@@ -329,7 +329,7 @@ std::vector<PartitionOwnerPath> CommonLog::list_pinning_owners() {
   for (const auto& [tag, partition] : partitions_) {
     needed_bytes += std::max(partition.byte_count, partition.byte_count_at_release);
   }
-  if (log_bytes <= 2 * needed_bytes) {
+  if (100 * log_bytes <= options_.max_log_percent * needed_bytes) {
     return {};
   }
   std::set<PartitionOwnerPath> owners;

@@ -20,6 +20,8 @@ struct LogOptions {
   // From this mean size of batches on, a new segment is not prewritten: the zeros would cost more
   // than the metadata commits that they save (journal/large-values.md).
   uint64_t min_large_batch_bytes = 512 * kKiB;
+  // Nodes export their entries once the log exceeds this share of what their partitions need.
+  uint64_t max_log_percent = 200;
   // Whether other threads read the files while their contents are loaded, which gains a third of
   // the time (journal/restart-time.md). Off by default, because a simulated disk is not
   // thread-safe.

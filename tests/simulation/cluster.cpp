@@ -19,6 +19,9 @@ Cluster::Cluster(const ClusterOptions& options)
   while (options.shares_hosts &&
          hosts_.size() < kFounderCount + (options.shares_last_host ? 1 : 0)) {
     hosts_.emplace_back(world_, format_text("host{}", hosts_.size()), kSharedServersPerHost);
+    for (Server& server : hosts_.back().get_shared_servers()) {
+      server.set_max_log_percent(options.max_log_percent);
+    }
   }
   for (size_t shard_index = 0; shard_index < options.shard_count; ++shard_index) {
     Shard& shard = shards_[shard_index];
@@ -29,6 +32,9 @@ Cluster::Cluster(const ClusterOptions& options)
       Host* host = host_index < hosts_.size() ? &hosts_[host_index] : nullptr;
       Machine& machine =
           machines_.emplace_back(world_, network_, machines_.size(), options.settings, host);
+      if (host != nullptr) {
+        machine.get_startup_settings().profile.host_id = std::to_string(host_index);
+      }
       if (host != nullptr && machine.get_format_version() == kLatestFormatVersion) {
         machine.select_server(&host->get_shared_servers().front());
       }

@@ -18,6 +18,7 @@ struct ClusterOptions {
   bool shares_hosts = false;
   // The same for the empty machines, which share a fourth host.
   bool shares_last_host = false;
+  uint64_t max_log_percent = LogOptions().max_log_percent;  // Of the shared servers.
 };
 
 struct Shard {

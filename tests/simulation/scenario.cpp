@@ -90,6 +90,8 @@ ClusterOptions draw_cluster_options(Random& random, const FeatureSet& features) 
     options.shares_hosts = true;
     // Two spares of one host could join the same shard.
     options.shares_last_host = !features.contains(Feature::kRepair);
+    // A run writes too little for an idle node to reach the default limit.
+    options.max_log_percent = random.draw_boolean(0.7) ? draw_size(5, 3) : options.max_log_percent;
     settings.health.balance_delay = 300ms;
   }
   return options;
@@ -242,6 +244,9 @@ class Scenario {
   void prepare_cluster() {
     for (Machine& machine : cluster_.get_machines()) {
       machine.set_wall_clock_error(world_.draw_duration(-kMaxClockSkew, kMaxClockSkew));
+    }
+    for (Host& host : cluster_.get_hosts()) {  // More nodes share each commit of a slower disk.
+      host.set_extra_disk_latency(random_.draw_boolean(0.5) ? world_.draw_duration({}, 4ms) : 0ms);
     }
     observe_cluster(cluster_, history_);
     if (features_.contains(Feature::kRepair)) {

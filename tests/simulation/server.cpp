@@ -15,12 +15,7 @@ constexpr size_t kMaxIdleIterations = 2000;
 Server::Process::Process(Server& server, const NodeSettings& settings)
     : log(server.log_directory_, server.get_log_path(),
           std::bind_front(&Host::open_directory, &server.host_),
-          {.durability = settings.durability,
-           .min_segment_bytes = kKiB,
-           .max_segment_bytes = 8 * kKiB,
-           .max_recycled_segment_count = 2,
-           .min_large_batch_bytes = 400},
-          server.world_.get_random()()),
+          server.make_log_options(settings.durability), server.world_.get_random()()),
       disk_scheduler(log, server),
       multiplexer(
           server,
@@ -29,6 +24,15 @@ Server::Process::Process(Server& server, const NodeSettings& settings)
           },
           server.world_.get_random()()),
       loop(server, settings) {}
+
+LogOptions Server::make_log_options(Durability durability) const {
+  return {.durability = durability,
+          .min_segment_bytes = kKiB,
+          .max_segment_bytes = 8 * kKiB,
+          .max_recycled_segment_count = 2,
+          .min_large_batch_bytes = 400,
+          .max_log_percent = max_log_percent_};
+}
 
 void Server::add_machine(Machine& machine) {
   if (!is_running()) {

@@ -39,6 +39,8 @@ class Server final : public ClientIo, LoopHost, DiskExecutor {
   }
   size_t count_machines() const { return is_running() ? process_->machines.size() : 0; }
   ServerCoverage& get_coverage() { return coverage_; }
+  // See LogOptions. It applies to the next process.
+  void set_max_log_percent(uint64_t percent) { max_log_percent_ = percent; }
 
   // Ends the process at once. Its disk tasks stop after a random number of system calls.
   void end_process(bool resets_links);
@@ -118,6 +120,7 @@ class Server final : public ClientIo, LoopHost, DiskExecutor {
   void start_log_write() override { process_->disk_scheduler.start_log_write(); }
   void start_task(DiskTask task) override;
 
+  LogOptions make_log_options(Durability durability) const;
   // The event is dropped if the process has ended by then.
   void schedule_process_event(Duration delay, std::function<void()> event);
   void schedule_iteration(Duration delay);
@@ -130,6 +133,7 @@ class Server final : public ClientIo, LoopHost, DiskExecutor {
   std::string name_;
   MemoryFileSystem& log_directory_;
   ServerCoverage coverage_;
+  uint64_t max_log_percent_ = LogOptions().max_log_percent;
 
   Duration resume_time_{};
   Duration loop_resume_time_{};

@@ -42,6 +42,28 @@ TEST(ScenarioTest, SelectedFeaturesTakeEffect) {
   EXPECT_GT(measure_coverage({kForcedRecovery}).forced_recovery_count, 0);
 }
 
+TEST(ScenarioTest, SharedServerSeedsReplayExactlyAndShareTheirWork) {
+  const auto measure_coverage = [](Feature feature) {
+    const FeatureSelection selection{.required = {feature}, .draws_others = false};
+    ServerCoverage total;
+    for (uint64_t seed = 1; seed <= 5; ++seed) {
+      const ScenarioResult result = run_scenario(seed, selection);
+      EXPECT_EQ(result.violations, std::vector<std::string>()) << "seed=" << seed;
+      if (seed <= 2) {
+        EXPECT_EQ(run_scenario(seed, selection).trace_digest, result.trace_digest)
+            << "seed=" << seed;
+      }
+      total += result.coverage.servers;
+    }
+    return total;
+  };
+  const ServerCoverage without_faults = measure_coverage(Feature::kSharedServers);
+  EXPECT_GT(without_faults.shared_commit_count, 100);
+  EXPECT_GT(without_faults.tick_wait_count, 0);
+  EXPECT_GT(measure_coverage(Feature::kMoveNode).export_task_count, 0);
+  EXPECT_GT(measure_coverage(Feature::kMoveCrashedNodes).foreign_read_count, 0);
+}
+
 TEST(ScenarioTest, OperatorsRaceWithAutomaticRepairs) {
   for (const Feature feature : {Feature::kReplaceNode, Feature::kForcedRecovery}) {
     Coverage total;
