@@ -81,3 +81,15 @@ the other shards do, because two recreated shards could otherwise confirm each o
 A repair into another zone restores the tolerance of a host's loss. But two members in one zone commit without the third, whereas the two survivors had every write in
 two zones. So it waits for three repair delays and for silence of every host in the zone. A record in the shard marks the placement as temporary. Without it, a spare
 in a third zone would move members that an operator has placed.
+
+## Full disks
+
+With all three disks full, 0.3.0 filled its allocated log segments with ordinary writes in 12 to 20 s. No member could then commit or campaign, so reads stopped too.
+Serving reads without a log would need a primary that has rolled back and keeps its term, and deletions would still fail. So the shard keeps the last space instead: it
+refuses growth once no quorum has 64 MiB free. A ballast file would also cover a disk that another program fills to the last byte, but every node would hold one.
+On a tmpfs that `dd` had filled completely, three nodes served reads and 2,400 deletions from their allocated segments for the 12 s of the run.
+
+## A silent primary in 200 ms
+
+Not attempted. It needs an election timeout of about 160 ms, and [false-elections.md](false-elections.md) measured silences of 226 and 235 ms from live primaries under
+overload. TCP's least retransmission timeout is 200 ms too. A second path for heartbeats, such as datagrams from the watchdog thread, would have to come first.

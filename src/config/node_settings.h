@@ -76,6 +76,7 @@ struct NodeSettings {
   // on where a cryptographic policy prescribes the groups (journal/tls-handshake.md).
   bool uses_system_tls_groups = false;
   Durability durability = Durability::kFsync;
+  uint64_t min_free_disk_bytes = 64 * kMiB;
   Duration batch_interval = 1ms;  // See BatchPacer.
 
   uint16_t metrics_port = 0;  // Zero disables the HTTP endpoint.

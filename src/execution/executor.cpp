@@ -141,6 +141,7 @@ void Executor::begin_batch() {
     admission_state_.has_proposal_capacity = max_batch_effect_bytes_ > 0;
     admission_state_.has_waiter_capacity = max_waiter_effect_bytes_ > 0;
     admission_state_.has_single_voter = log.has_single_voter();
+    admission_state_.needs_low_disk = log.needs_low_disk();
     admission_state_.memory = {keyspace_, log.get_shard_memory_limits(),
                                node_.transfers.get_reserved_serving_bytes()};
   }

@@ -17,6 +17,10 @@ inline Admission admit_write_memory(const AdmissionState& state,
   if (requirements.grows_memory && state.memory.is_data_full()) [[unlikely]] {
     return refuse_for_memory();
   }
+  if (requirements.grows_memory && state.needs_low_disk) [[unlikely]] {
+    return {.refusal =
+                Error{"OOM command not allowed when free disk space < 'min-free-disk-space'."}};
+  }
   const bool must_wait =
       state.keyspace.get_undo_bytes() >= state.settings.replication.max_uncommitted_bytes ||
       (requirements.grows_memory && state.memory.must_delay_growth());

@@ -8,6 +8,7 @@
 namespace slotkv {
 namespace {
 
+constexpr Duration kDiskSampleInterval = 200ms;
 constexpr std::string_view kDeletedDirectoryProblem =
     "the data directory has been deleted; restart the node, which then copies its shard's data";
 
@@ -60,6 +61,15 @@ void ShardManager::run_before_requests() {
   arbiter_.run_timers();
   locator_.run_timers();
   health_.sample_write_capacity(now);
+  sample_disk_space(now);
+}
+
+void ShardManager::sample_disk_space(MonotonicTime now) {
+  if (now >= next_disk_sample_time_ && node_.process != nullptr) [[unlikely]] {
+    next_disk_sample_time_ = now + kDiskSampleInterval;
+    is_disk_space_low_ = node_.process->read_free_disk_bytes() < node_.settings.min_free_disk_bytes;
+    log_.set_disk_space_low(is_disk_space_low_);
+  }
 }
 
 void ShardManager::run_after_requests(bool can_propose) {
@@ -94,6 +104,11 @@ std::vector<HealthProblem> ShardManager::list_health_problems() const {
     problems.emplace_back(HealthProblemKind::kRepair,
                           "a recovery has skipped shards, so no slot can migrate; run `slotkv "
                           "cluster recover` once every shard has a primary");
+  }
+  if (is_disk_space_low_) {
+    problems.emplace_back(HealthProblemKind::kCheckpoints,
+                          format_text("the disk has less free space than min-free-disk-space={}",
+                                      node_.settings.min_free_disk_bytes));
   }
   if (node_.process != nullptr && node_.process->is_data_directory_deleted()) {
     problems.emplace_back(HealthProblemKind::kLogWrites, std::string(kDeletedDirectoryProblem));

@@ -201,7 +201,8 @@ void RaftFollower::flush_output(bool is_serving) {
       .profile = take_due_profile(),
       .moved_members = session_.address_digest == log_.get_addresses().get_digest()
                            ? std::vector<MemberAddress>{}
-                           : log_.get_addresses().get_members()};
+                           : log_.get_addresses().get_members(),
+      .is_disk_space_low = resources_.is_disk_space_low};
   messenger_.send_message(session_.leader, reply);
 }
 

@@ -17,6 +17,7 @@ namespace slotkv {
 struct MemberResources {
   MemoryLimits memory_limits;
   bool is_copier_backlogged = false;
+  bool is_disk_space_low = false;
   NodeProfile profile;
 };
 

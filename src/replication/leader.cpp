@@ -146,6 +146,22 @@ bool RaftLeader::has_backlogged_member() const {
   });
 }
 
+bool RaftLeader::needs_low_disk(bool is_own_disk_low) const {
+  const auto is_low = [](const Replicator& replicator) {
+    return replicator.get_last_reply() && replicator.get_last_reply()->is_disk_space_low;
+  };
+  if (!is_own_disk_low && std::ranges::none_of(replicators_, is_low)) [[likely]] {
+    return false;
+  }
+  return !has_quorum(log_, [&](NodeId id) {
+    if (id == log_.get_node_id()) {
+      return !is_own_disk_low;
+    }
+    const Replicator& replicator = get_replicator(id);
+    return replicator.is_responsive() && !is_low(replicator);
+  });
+}
+
 bool RaftLeader::is_waiting_for_snapshot() const {
   return !is_established() && std::ranges::any_of(replicators_, &Replicator::is_sending_snapshot);
 }

@@ -41,6 +41,8 @@ class RaftLeader {
   Status check_write_progress();
   // Whether a quorum of other members has written entries that this node has not.
   bool is_behind_quorum() const;
+  // Whether the voters that answer are no quorum without one whose disk space is low.
+  bool needs_low_disk(bool is_own_disk_low) const;
   bool has_lagging_member() const;
   bool has_backlogged_member() const;
   uint64_t count_uncommitted_bytes() const;

@@ -72,6 +72,7 @@ struct AppendReply {
   // The sender's AddressTable, unless the leader has it. A member that has recovered without the
   // leader may have lost what it acknowledged, and every quorum includes a voter that knows this.
   std::vector<MemberAddress> moved_members;
+  bool is_disk_space_low = false;
 
   bool is_valid() const;
 };

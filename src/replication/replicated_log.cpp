@@ -154,6 +154,15 @@ bool ReplicatedLog::has_backlogged_member() const {
   return leader != nullptr && leader->has_backlogged_member();
 }
 
+void ReplicatedLog::set_disk_space_low(bool is_low) {
+  node_->get_resources().is_disk_space_low = is_low;
+}
+
+bool ReplicatedLog::needs_low_disk() const {
+  const RaftLeader* leader = node_->find_leader();
+  return leader != nullptr && leader->needs_low_disk(node_->get_resources().is_disk_space_low);
+}
+
 void ReplicatedLog::set_copier_backlogged(bool is_backlogged) {
   node_->get_resources().is_copier_backlogged = is_backlogged;
 }

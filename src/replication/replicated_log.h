@@ -95,6 +95,8 @@ class ReplicatedLog : public StoredStateLoader {
   bool has_lagging_member() const;
   // Whether a working member reports set_copier_backlogged.
   bool has_backlogged_member() const;
+  // Whether commits depend on a member that reports set_disk_space_low.
+  bool needs_low_disk() const;
   // Whether a forced recovery has left one voter, so that an entry commits with only one copy.
   bool has_single_voter() const { return get_committed_membership().count_voters() == 1; }
   // Appends effects that the state already includes, with the time get_shard_time.
@@ -160,6 +162,8 @@ class ReplicatedLog : public StoredStateLoader {
   void set_memory_limits(const MemoryLimits& limits);
   // Sets whether this node reports that its checkpoint has fallen behind the writes.
   void set_copier_backlogged(bool is_backlogged);
+  // Sets whether this node reports that its disk is almost full.
+  void set_disk_space_low(bool is_low);
   // Sets the profile that this node reports to its primary.
   void set_profile(const NodeProfile& profile);
 

@@ -6,7 +6,7 @@ from collections.abc import Callable, Iterable
 import pytest
 
 from faults.node_faults import wait_for_write
-from harness import Cluster, Node, Shard, run_program, wait_until
+from harness import Cluster, Node, Shard, make_key, run_program, wait_until
 from harness.operations import assert_healthy, get_node_state, get_status, run_operation
 
 ZONES = "abc"
@@ -149,3 +149,35 @@ def test_shards_leave_a_lost_zone_and_return_to_it(cluster, start_load):
     for node in set(cluster.nodes).difference(*(shard.nodes for shard in cluster.shards)):
         node.kill()  # A replaced node keeps the gauges of its last state.
     load.finish()
+
+
+def test_reads_and_deletions_continue_while_all_disks_of_a_shard_are_low(cluster, start_load):
+    def set_low(node: Node, is_low: bool) -> None:
+        node.execute("CONFIG", "SET", "min-free-disk-space", "1000000gb" if is_low else "64mb")
+        wait_until(
+            lambda: ("less free space" in str(get_node_state(node))) == is_low,
+            f"{node} reports {is_low=}",
+        )
+
+    load = start_load(cluster, transfers=False)
+    shard = cluster.shards[0]
+    key = make_key(shard.get_slots()[0], "seat")
+    first, *others = shard.nodes
+    set_low(first, True)
+    time.sleep(0.3)
+    assert cluster.execute("SET", key, "held") == "OK"
+
+    for node in others:
+        set_low(node, True)
+    with shard.wait_for_primary().connect() as client:
+        wait_until(
+            lambda: "min-free-disk-space" in str(client.try_execute("SET", key, "held")),
+            "a write that adds data is refused",
+        )
+    assert cluster.execute("GET", key) == "held"
+    assert cluster.execute("DEL", key) == 1
+
+    for node in shard.nodes:
+        set_low(node, False)
+    wait_for_write(shard)
+    load.finish(additional_errors=frozenset({"OOM"}))

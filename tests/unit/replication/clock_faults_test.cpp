@@ -395,6 +395,9 @@ TEST_F(MissedPauseTest, ReadIndexOfAPausedReplicaDoesNotReturnTheTimeOfThePause)
     });
   };
   ASSERT_TRUE(complete_barrier());
+  shard.set_message_filter([&](const auto& sender, const auto&, const auto& message, auto) {
+    return &sender != &replica || !has_message_body<VoteRequest>(message);  // It stays a replica.
+  });
   pause_all_members();
   const UnixTime request_time = shard.get_wall_time();
   ASSERT_TRUE(complete_barrier());

@@ -119,6 +119,23 @@ TEST_F(CommitTest, QuorumRoundNeedsAReplyToALaterMessage) {
   EXPECT_EQ(primary.get_log().get_confirmed_round(), second_round);
 }
 
+TEST_F(CommitTest, LowDiskSpaceMattersOnlyIfEveryQuorumHasIt) {
+  const auto set_low = [&](TestNode& node) {
+    node.run_iteration([](ReplicatedLog& log) { log.set_disk_space_low(true); });
+    shard.run_for(100ms);
+  };
+  set_low(replica);
+  EXPECT_FALSE(primary.get_log().needs_low_disk());
+  other_replica.kill_process();
+  shard.run_for(100ms);
+  EXPECT_TRUE(primary.get_log().needs_low_disk());
+  other_replica.start_process();
+  shard.run_for(200ms);
+  EXPECT_FALSE(primary.get_log().needs_low_disk());
+  set_low(primary);
+  EXPECT_TRUE(primary.get_log().needs_low_disk());
+}
+
 TEST_F(CommitTest, BarrierAppendsOneEntryAndSurvivesLossAndFailover) {
   const LogIndex index = primary.get_log().get_commit_index();
   const BarrierId first_barrier = replica.request_barrier(BarrierKind::kLogEntry);
@@ -126,10 +143,13 @@ TEST_F(CommitTest, BarrierAppendsOneEntryAndSurvivesLossAndFailover) {
   EXPECT_EQ(replica.get_log().get_completed_barrier(BarrierKind::kLogEntry), first_barrier);
   EXPECT_EQ(replica.get_log().get_commit_index(), index + 1);
 
+  shard.run_for(10ms);  // The other replica gets the entry, so that it can be elected.
   shard.isolate_node(primary);
   const BarrierId barrier = replica.request_barrier(BarrierKind::kLogEntry);
   replica.stall_disk(1500ms);
-  replica.pause_process(700ms);  // So the other replica is elected.
+  shard.set_message_filter([&](const auto& sender, const auto&, const auto& message, auto) {
+    return &sender != &replica || !has_message_body<VoteRequest>(message);  // It stays a replica.
+  });
   shard.run_for(1s);
   EXPECT_EQ(replica.get_log().get_completed_barrier(BarrierKind::kLogEntry), first_barrier);
   EXPECT_TRUE(shard.run_until(
