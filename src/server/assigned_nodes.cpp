@@ -161,6 +161,7 @@ Status AssignedNodes::start_node(uint16_t port, NodeEntry& entry,
   }
   if (is_data_directory_locked(settings->data_directory)) {
     entry.locked_directory = settings->data_directory;
+    entry.phase = NodePhase::kStopped;
     return {};
   }
   Result<NodeResources> resources = acquire_node_resources(*settings);

@@ -24,7 +24,9 @@ NodeReport describe_node(const ServedNode& node) {
     const NodeId id = services->log.get_node_id();
     if (const ShardRecord* shard = services->cluster_map.find_shard_of_node(id)) {
       report.shard_id = shard->id;
-      report.can_stop = !shard->find_node(id)->is_voter || check_safe_to_stop(*shard, id);
+      // The tool that has drained a node expects it to stay reachable.
+      report.can_stop = !services->settings.profile.is_draining &&
+                        (!shard->find_node(id)->is_voter || check_safe_to_stop(*shard, id));
     }
   }
   return report;
@@ -62,7 +64,7 @@ Status Server::initialize_loop() {
 
 void Server::run_until_stopped() {
   request_time_slice(kEventLoopTimeSlice);
-  while (!is_finished()) {
+  while (!check_finished()) {
     loop_.run_iteration(wait_for_events());
     tasks_.run_posted_tasks();
     for (const auto& [port, node] : nodes_) {
@@ -77,10 +79,23 @@ void Server::run_until_stopped() {
   tasks_.close_queue();
 }
 
-bool Server::is_finished() const {
-  return is_stopping_ && std::ranges::all_of(nodes_, [](const auto& entry) {
-           return entry.second->get_phase() == NodePhase::kLoading;
-         });
+// A stalled disk must not prevent the exit. The writes that it has not exported stay in the log.
+bool Server::check_finished() {
+  constexpr Duration kExportTimeout = 10s;
+  if (!is_stopping_ || std::ranges::any_of(nodes_, [](const auto& entry) {
+        return entry.second->find_services() != nullptr;
+      })) {
+    return false;
+  }
+  const MonotonicTime now = read_monotonic_clock();
+  exit_deadline_ = std::min(exit_deadline_, now + kExportTimeout);
+  if (now >= exit_deadline_) {
+    log_warning("the disk has not finished after {} s, so the latest writes remain in {}",
+                kExportTimeout / 1s, options_.log_path);
+    return true;
+  }
+  return std::ranges::all_of(
+      nodes_, [](const auto& entry) { return entry.second->get_phase() == NodePhase::kLoading; });
 }
 
 Status Server::run_node(NodeSettings settings, NodeResources resources,
@@ -205,8 +220,8 @@ Status Server::restart_server(const NodeCheck& check_node) {
 }
 
 bool Server::wait_for_events() {
-  const PollPlan plan =
-      loop_.plan_poll(std::min(peers_.get_next_wakeup(), clients_.get_next_wakeup()));
+  const PollPlan plan = loop_.plan_poll(
+      std::min({peers_.get_next_wakeup(), clients_.get_next_wakeup(), exit_deadline_}));
   if (plan.client_time > plan.now) {
     const Duration timeout = prepare_poll(plan.now, std::min(plan.deadline, plan.client_time));
     events_ = poller_.wait_for_events(timeout, PollScope::kUrgent);

@@ -50,7 +50,7 @@ class Server final : private LoopHost, private NodeHost {
   Status serve_node(ServedNode& node, const std::stop_token& stop_token);
   void stop_node_later(uint16_t port);
   void stop_nodes(std::string_view cause);
-  bool is_finished() const;
+  bool check_finished();
 
   // Returns whether the poll has covered the clients.
   bool wait_for_events();
@@ -94,6 +94,7 @@ class Server final : private LoopHost, private NodeHost {
   std::map<uint16_t, ServedNode*> nodes_;  // By client port. Their threads own them.
   std::atomic<bool> is_stopping_ = false;
   bool is_restart_requested_ = false;
+  MonotonicTime exit_deadline_ = MonotonicTime::max();
   std::span<const PollEvent> events_;  // Of the last poll.
   std::jthread watchdog_;
 };

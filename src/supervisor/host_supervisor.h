@@ -38,6 +38,7 @@ class HostSupervisor {
   std::map<uint16_t, std::string> data_directories_;
   MonotonicTime start_deadline_;  // Until then, each server that is down is started.
   std::map<ServerKey, ServerEntry> servers_;
+  MonotonicTime move_time_ = MonotonicTime::max();  // When the planned moves may start.
   IdleCoreMeter idle_cores_;
   WarningThrottle warnings_;
 };

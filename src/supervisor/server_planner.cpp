@@ -12,13 +12,13 @@ class MovePlanner {
       : servers_by_port_(assignment.servers_by_port) {
     for (const auto& [port, index] : servers_by_port_) {
       last_index_ = std::max(last_index_, index);
-      if (index == kDedicatedServer) {
+      const auto report = reports.find(index);
+      if (report == reports.end()) {
         continue;
       }
-      const auto report = reports.find(index);
-      const bool is_reported = report != reports.end() && report->second.contains(port);
       const NodeReport& node = servers_[index][port] =
-          is_reported ? report->second.at(port) : NodeReport{.phase = NodePhase::kLoading};
+          report->second.contains(port) ? report->second.at(port)
+                                        : NodeReport{.phase = NodePhase::kLoading};
       // Until a node has loaded, its shard is unknown.
       is_settled_ &= node.phase != NodePhase::kLoading && node.phase != NodePhase::kStopping;
     }
@@ -106,7 +106,7 @@ class MovePlanner {
   }
 
   std::map<uint16_t, ServerIndex>& servers_by_port_;
-  std::map<ServerIndex, ServerReport> servers_;  // The shared ones, after `moves_`.
+  std::map<ServerIndex, ServerReport> servers_;  // The running shared ones, after `moves_`.
   ServerIndex last_index_ = kDedicatedServer;
   bool is_settled_ = true;  // No node of this agent is starting, stopping or moving.
   std::set<ShardId> moving_shards_;

@@ -171,6 +171,19 @@ def test_shards_serve_while_one_log_cannot_be_written(cluster, load, fault):
     load.finish()
 
 
+def test_server_with_a_stalled_disk_stops_and_loses_no_write(cluster, load):
+    server = find_primary_server(cluster)
+    server.set_disk_fault("disk_stalled")
+
+    server.terminate()
+
+    assert "the latest writes remain in" in server.read_log()
+    server.clear_disk_fault("disk_stalled")
+    server.start()
+    load.finish()
+    assert_no_recovery(server.nodes)
+
+
 def test_shards_recover_after_no_log_could_be_written(cluster, load):
     # Like a full copy-on-write file system, the limit also refuses to overwrite.
     limits = resource.getrlimit(resource.RLIMIT_FSIZE)

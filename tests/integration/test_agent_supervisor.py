@@ -456,6 +456,26 @@ def test_second_agent_in_a_directory_changes_nothing(host, reserve_ports, tmp_pa
     assert host.nodes[0].config_path.read_text() == config_text
 
 
+def test_cluster_restart_moves_the_nodes_of_the_previous_agent_into_shared_servers(
+    tmp_path, reserve_ports, cleanup
+):
+    host = Host(tmp_path, reserve_ports(6), cleanup)
+    cleanup.callback(host.kill_processes)
+    link = tmp_path / "current"
+    link.symlink_to(find_previous_release())
+    host.spawn(link / "slotkv-agent", *host.flags, "--agent-port", reserve_ports(1)[0])
+    run_program(link / "slotkv", "cluster", "create", *(node.address for node in host.nodes))
+    host.nodes[0].execute("SET", "{b}seat", "sold")
+    link.unlink()
+    link.symlink_to(get_program("slotkv-agent").parent)
+
+    host.restart_cluster()
+
+    run_program("slotkv", "cluster", "check", "--seed", host.nodes[0].address, "--timeout", 60)
+    assert len(set(host.list_process_ids())) == 3
+    assert host.nodes[0].execute("GET", "{b}seat") == "sold"
+
+
 def test_agent_takes_over_the_nodes_of_single_node_units_one_by_one(host, tmp_path):
     command = [
         find_previous_release() / "slotkv-server",
@@ -471,7 +491,7 @@ def test_agent_takes_over_the_nodes_of_single_node_units_one_by_one(host, tmp_pa
     run_program(old_program, "cluster", "create", *(node.address for node in host.nodes))
     host.nodes[0].execute("SET", "seat", "sold")
 
-    host.start_agent("--servers", 3)
+    host.start_agent()
     assert host.list_process_ids() == [server.pid for server in servers]
     for node, server in zip(host.nodes, servers, strict=True):
         server.terminate()

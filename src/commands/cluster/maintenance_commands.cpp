@@ -171,7 +171,7 @@ constexpr auto kCommands = std::to_array<CommandSpec>({
     {"cluster|processstate", 2, execute_processstate, {}, kAdminQuery,
      "Returns this process's part in a drain or a rolling restart."},
     {"cluster|restart", -3, execute_process_operation<restart_node>, {}, kAdminAction,
-     "Restarts this node, if its shard does not need it. Arguments: run-id [ERASE|SERVER]."},
+     "Restarts this node, if its shard does not need it. Arguments: run-id [ERASE or SERVER]."},
     {"cluster|restartagent", 2, execute_process_operation<restart_host_agent>, {}, kAdminAction,
      "Restarts the agent of this node's host, but none of its nodes."},
     {"cluster|undrain", -2, execute_process_operation<end_drain>, {}, kAdminAction,
