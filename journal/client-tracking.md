@@ -36,3 +36,16 @@ These alternatives were reasoned about, not built. While no client tracks, a req
 |---|---|---|
 | Node | 58 of 59 | One needs eviction |
 | Proxy | 54 of 59 | The same. Two need `CONFIG SET`, and two need `tracking_total_keys` and `tracking_total_items` in the proxy's `INFO` |
+
+## Indications
+
+One run with one Python client on a loaded, shared machine. The time is from the writer's reply to the invalidation, so it is a lower bound of that from the commit.
+
+| Reader | p99 in ms |
+|---|---|
+| On the primary, default and `BCAST` | 0.11 and 0.09 |
+| Through a proxy | 2.2 and 0.15 |
+| On a replica | 5.0, with a median of 2.2 |
+
+A replica misses the target of 2 ms. It probably waits for the primary's next message to learn of the commit, which was not investigated. The cost of
+the unused feature was not measured. 600 simulated seeds from 934000000 pass, and both seeded bugs fail within 7 seeds.
