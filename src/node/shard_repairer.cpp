@@ -261,14 +261,15 @@ void ShardRepairer::leave_shared_zone(const ShardRecord& shard) {
 
 // The renewed claim carries the shard's record, which tells the spare that it may join.
 void ShardRepairer::supervise_replacement(const ShardRecord& shard,
-                                          const MemberReplacement& replacement) {
+                                          const MemberReplacement& replacement, bool may_cancel) {
   const NodeRecord* learner = shard.find_node(replacement.new_id);
   if (!replacement.is_automatic || replacement.is_swapping || learner == nullptr) {
     return;
   }
   const Duration down_duration = get_down_duration(learner->id);
   const SpareRecord* spare = map_.find_spare_at(learner->address);
-  if (down_duration >= std::clamp(settings_.delay, kMinLearnerTimeout, kMaxLearnerTimeout) &&
+  if (may_cancel &&
+      down_duration >= std::clamp(settings_.delay, kMinLearnerTimeout, kMaxLearnerTimeout) &&
       log_.remove_member(learner->id)) {
     log_warning("repair: canceled, because the spare {} has been down for {} ms",
                 format_node(*learner), down_duration / 1ms);
@@ -280,7 +281,7 @@ void ShardRepairer::supervise_replacement(const ShardRecord& shard,
 Status ShardRepairer::advance_repair(const ShardRecord& shard) {
   const Membership& membership = log_.get_committed_membership();
   if (membership.replacement) {
-    supervise_replacement(shard, *membership.replacement);
+    supervise_replacement(shard, *membership.replacement, /*may_cancel=*/true);
     return {};
   }
   const auto voter = std::ranges::find_if(shard.nodes, [&](const NodeRecord& node) {
@@ -325,6 +326,9 @@ void ShardRepairer::run_timers(bool is_confirmed_primary) {
     pace_copy(*shard);
     remove_used_spares(*shard);
     status = advance_repair(*shard);
+  } else if (observed_repair_ && log_.get_serving_role() == ServingRole::kPrimary) {
+    // The confirmation can need the spare's answer as a member, and it joins only under a claim.
+    supervise_replacement(*shard, *observed_repair_, /*may_cancel=*/false);
   }
   granting_spare_id_ = {};
   if (status) {

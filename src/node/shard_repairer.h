@@ -68,7 +68,8 @@ class ShardRepairer {
                                               std::span<const SpareRecord* const> spares);
   void leave_shared_zone(const ShardRecord& shard);
   Status claim_spare(const ShardRecord& shard, std::span<const SpareRecord* const> spares);
-  void supervise_replacement(const ShardRecord& shard, const MemberReplacement& replacement);
+  void supervise_replacement(const ShardRecord& shard, const MemberReplacement& replacement,
+                             bool may_cancel);
   void send_claim(const ShardRecord& shard, const SpareRecord& spare);
 
   const RepairSettings& settings_;

@@ -292,6 +292,26 @@ TEST_F(RepairTest, SpareThatRebootsDuringTheCopyContinues) {
   EXPECT_TRUE(wait_until_voter(spare, shard));
 }
 
+TEST_F(RepairTest, ShardThatRebootsBeforeItsSpareHasJoinedClaimsItAgain) {
+  replica.lose_power();
+  ASSERT_TRUE(
+      world.run_until([&] { return primary.get_services().log.list_members().size() == 4; }, 10s));
+  network.isolate_machine(spare);
+  world.run_for(300ms);
+  ASSERT_TRUE(get_membership(primary).replacement && spare.has_role(ServingRole::kUnconfigured));
+  primary.lose_power();
+  other_replica.lose_power();
+  world.run_for(kSpareClaimTimeout + 1s);
+  network.restore_all_links();
+  for (Machine* machine : {&primary, &replica, &other_replica}) {
+    machine->start_process();
+  }
+
+  EXPECT_TRUE(world.run_until(
+      [&] { return primary.is_serving() && !primary.get_services().is_membership_check_pending; },
+      5s));
+}
+
 TEST_F(RepairTest, PausesWhileManyHostsAreDown) {
   for (Machine* machine : {&primary, &foreign_primary}) {
     machine->get_services().settings.repair.max_down_percent = RepairSettings{}.max_down_percent;
