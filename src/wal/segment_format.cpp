@@ -1,6 +1,5 @@
 #include "wal/segment_format.h"
 
-#define XXH_STATIC_LINKING_ONLY  // Defines XXH3_state_t.
 #include <xxhash.h>
 
 #include "util/crc32c.h"
