@@ -149,7 +149,8 @@ Result<StoredLog> DataDirectory::load_entries(StoredStateLoader& loader,
   if (is_foreign) {
     SLOTKV_ASSIGN_OR_RETURN(source, open_foreign_log());
   }
-  const bool should_export = is_legacy || is_foreign;
+  is_log_missing_ = !state.partitions.empty() && source.partitions.empty();
+  const bool should_export = is_legacy || (is_foreign && !is_log_missing_);
   EntryFileWriter writer(file_system_, choose_entry_file_number(state),
                          static_cast<uint32_t>(random_()));
   EntrySequencer sequencer(state, [&](LogEntry entry) -> Status {
@@ -202,13 +203,13 @@ Status DataDirectory::begin_run(StoredLog stored, DiskTrust trust,
                                 const std::optional<Marker>& marker) {
   write_count_ = stored.write_count;
   spans_ = std::move(stored.spans);
-  DirectoryState& state = stored.state;
+  DirectoryState state = is_log_missing_ ? get_state() : stored.state;
   state.run_id = random_() | 1;
   state.verified_run_id = trust == DiskTrust::kVerified ? marker->run_id : 0;
   state.is_damaged = trust == DiskTrust::kDamaged;
-  state.log_path = make_relative_path(path_, log_.get_path());
-  state.partitions.push_back({PartitionId{state.run_id}});
-  SLOTKV_ASSIGN_OR_RETURN(partition_tag_, log_.open_partition(PartitionId{state.run_id}, path_));
+  if (!is_log_missing_) {
+    SLOTKV_RETURN_IF_ERROR(add_partition(state));
+  }
   if (trust == DiskTrust::kEmpty || trust == DiskTrust::kUnverified) {
     // A leftover marker would contradict the new run ID.
     SLOTKV_RETURN_IF_ERROR(marker_store_.remove_marker());
@@ -223,6 +224,29 @@ Status DataDirectory::begin_run(StoredLog stored, DiskTrust trust,
   SLOTKV_RETURN_IF_ERROR(update_marker());
   other_appended_bytes_ = log_.get_appended_bytes();
   return remove_leftover_files();
+}
+
+Status DataDirectory::add_partition(DirectoryState& state) {
+  const PartitionId id{random_() | 1};
+  SLOTKV_ASSIGN_OR_RETURN(partition_tag_, log_.open_partition(id, path_));
+  state.log_path = make_relative_path(path_, log_.get_path());
+  state.partitions.push_back({id});
+  return {};
+}
+
+Status DataDirectory::abandon_missing_log() {
+  if (!is_log_missing_) {
+    return {};
+  }
+  DirectoryState state = get_state();
+  state.partitions.clear();
+  if (write_count_ < state.checkpoint_write_count) {  // See EntrySequencer::finish_log.
+    replace_log(state, std::nullopt, write_count_);
+  }
+  SLOTKV_RETURN_IF_ERROR(add_partition(state));
+  SLOTKV_RETURN_IF_ERROR(write_state(state));
+  is_log_missing_ = false;
+  return {};
 }
 
 Status DataDirectory::remove_leftover_files() {
@@ -244,7 +268,6 @@ Status DataDirectory::quarantine_directory(const Error& corruption) {
 }
 
 DiskCompletion DataDirectory::execute_request(const DiskRequest& request) {
-  SLOTKV_CHECK(partition_tag_ != 0);
   return std::visit(
       [&]<typename Request>(const Request& body) {
         DiskCompletion completion{.lane = get_lane(request)};
@@ -264,7 +287,8 @@ DiskCompletion DataDirectory::execute_request(const DiskRequest& request) {
 }
 
 bool DataDirectory::needs_state_write(const WriteLog& request) const {
-  return request.hard_state || unwritten_hard_state_ || state_store_.is_indeterminate();
+  return request.hard_state || unwritten_hard_state_ || state_store_.is_indeterminate() ||
+         is_log_missing_;
 }
 
 DiskCompletion DataDirectory::prepare_write(const WriteLog& request) {
@@ -279,7 +303,13 @@ DiskCompletion DataDirectory::prepare_write(const WriteLog& request) {
     if (request.hard_state) {
       unwritten_hard_state_ = request.hard_state;
     }
-    completion.status = flush_state();
+    if (request.needs_group_commit() ||
+        (unwritten_hard_state_ && unwritten_hard_state_->is_active())) {
+      completion.status = abandon_missing_log();
+    }
+    if (completion.status) {
+      completion.status = flush_state();
+    }
     if (completion.status) {
       // Without the marker, a copy from before this state could pass for the current directory.
       completion.status = update_marker();
@@ -365,6 +395,9 @@ Status DataDirectory::leave_log() {
   if (has_log_in_directory()) {
     return {};
   }
+  if (is_log_missing_) {
+    return log_.seal_partitions(path_);
+  }
   const auto export_entries = [this]() -> Status {
     LogExport log_export = plan_export();
     SLOTKV_RETURN_IF_ERROR(copy_entries(log_export));
@@ -389,6 +422,7 @@ Status DataDirectory::run_request(const ActivateCheckpoint& request) {
         "cannot activate the checkpoint at index {}: the written log ends at index {}",
         checkpoint_index.value, last_index_.value);
   }
+  SLOTKV_RETURN_IF_ERROR(abandon_missing_log());
   ++activation_count_;
   // A failed write may be intact in the common log, and must not join the new log.
   const uint64_t write_count = write_count_ + (request.discards_log ? 1 : 0);

@@ -78,8 +78,11 @@ class DataDirectory {
                                  const SharedPartitionReader& read_partition,
                                  std::optional<SharedPartition>& legacy_partition);
   Result<PartitionSource> open_foreign_log();
-  // Records a new run ID and a new partition.
+  // Records a new run ID and, unless the log is missing, a new partition.
   Status begin_run(StoredLog stored, DiskTrust trust, const std::optional<Marker>& marker);
+  Status add_partition(DirectoryState& state);
+  // Ends `is_log_missing_`, with a state write.
+  Status abandon_missing_log();
   Status remove_leftover_files();
   Status quarantine_directory(const Error& corruption);
 
@@ -113,6 +116,9 @@ class DataDirectory {
 
   // Log lane.
   StateStore<DirectoryState> state_store_;
+  // The log that the state names has none of its partitions, perhaps only because its disk is not
+  // mounted. The state keeps naming them until the node changes its log or becomes active.
+  bool is_log_missing_ = false;
   uint64_t partition_tag_ = 0;
   uint64_t write_count_ = 0;
   LogIndex last_index_;  // At least the checkpoint's index.

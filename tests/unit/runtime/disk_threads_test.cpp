@@ -88,8 +88,7 @@ class PosixServer {
     SLOTKV_CHECK(threads_.attach_poller(poller_));
     std::vector<std::future<Result<LoadOutcome>>> loads;
     for (size_t index = 0; index < kNodeCount; ++index) {
-      PosixNode& node = nodes_.emplace_back(format_text("{}/{}", path, index), log_,
-                                            ++random_seed);
+      PosixNode& node = nodes_.emplace_back(format_text("{}/{}", path, index), log_, ++random_seed);
       loads.push_back(std::async(std::launch::async,
                                  [&node] { return node.directory.load_contents(node.loaded); }));
     }

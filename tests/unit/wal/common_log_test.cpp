@@ -276,6 +276,27 @@ TEST_F(CommonLogTest, MissingLogDamagesEveryNodeEvenAfterAReboot) {
   EXPECT_EQ(load_node(kSecond).trust, DiskTrust::kDamaged);
 }
 
+TEST_F(CommonLogTest, LogThatWasOnlyUnmountedHasTheEntriesOfNodesThatHaveNotWrittenSince) {
+  const MemoryFileSystem complete_log = get_directory(kLogPath);
+  restore_directory(kLogPath, MemoryFileSystem(1));
+  const HardState recovering = make_hard_state(1, RecoveringMember{.is_damaged = true});
+  for (const char* path : {kFirst, kSecond}) {
+    EXPECT_EQ(load_node(path).trust, DiskTrust::kDamaged);
+    ASSERT_TRUE(server_->run_request(path, WriteLog{recovering}));
+  }
+  ASSERT_TRUE(server_->run_request(kSecond, make_write(1, {"new"})));
+  server_->remove_node(kFirst);
+  server_->run_until_idle();
+  restart_server();
+  EXPECT_THAT(load_node(kSecond).contents.payloads, ElementsAre("new"));
+
+  restore_directory(kLogPath, complete_log);
+  const RecordingLoader& loaded = load_node(kFirst);
+  EXPECT_THAT(loaded.contents.payloads, ElementsAre("1", "2"));
+  EXPECT_EQ(loaded.hard_state, recovering);
+  EXPECT_THAT(load_node(kSecond).contents.payloads, IsEmpty());
+}
+
 TEST_F(CommonLogTest, CorruptLogIsQuarantinedAndItsNodesKeepTheirVotesAndCheckpoints) {
   activate_checkpoint(kFirst, 1);
   server_.reset();
