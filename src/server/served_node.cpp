@@ -7,6 +7,7 @@
 #include "server/credential_files.h"
 #include "server/loading_responder.h"
 #include "util/log.h"
+#include "util/text_file.h"
 
 namespace slotkv {
 
@@ -36,6 +37,7 @@ Status ServedNode::load_data() {
   // The data directory is locked by now, so this cannot replace the file of a running node.
   if (!settings_.pid_file.empty()) {
     SLOTKV_RETURN_IF_ERROR(write_pid_file(settings_.pid_file));
+    has_pid_file_ = true;
   }
   const size_t max_client_count = io_.clients.get_max_connection_count();
   log_info("slotkv-server {} is starting: pid={} data-dir={}; descriptors allow {} clients",
@@ -51,6 +53,12 @@ Status ServedNode::load_data() {
       LoadingResponder::start_thread(resources_.client_socket, io_.client_tls,
                                      max_client_count / read_process_usage().node_count));
   return load_node();
+}
+
+void ServedNode::retire_pid_file() {
+  if (has_pid_file_.exchange(false)) {
+    retire_process_file(settings_.pid_file);
+  }
 }
 
 Status ServedNode::load_node() {

@@ -51,6 +51,8 @@ class ServedNode final : private ProcessMonitor, private ProcessControl {
   Status leave_log() { return directory_.leave_log(); }
   // Returns once the node has left the event loop, and its data directory is complete.
   Status wait_until_stopped() { return stop_result_.get_future().get(); }
+  // Any thread may call it.
+  void retire_pid_file();
 
   // The rest belongs to the event loop.
 
@@ -109,6 +111,7 @@ class ServedNode final : private ProcessMonitor, private ProcessControl {
   std::optional<Node> node_;
   HostedNode* hosted_node_ = nullptr;
   NodePhase phase_ = NodePhase::kLoading;
+  std::atomic<bool> has_pid_file_ = false;
   bool is_reload_requested_ = false;
   Status start_status_;
   std::promise<Status> stop_result_;

@@ -12,7 +12,6 @@
 #include "server/loop_watchdog.h"
 #include "topology/cluster_map.h"
 #include "util/log.h"
-#include "util/text_file.h"
 #include "wal/posix_file_system.h"
 
 namespace slotkv {
@@ -30,12 +29,6 @@ NodeReport describe_node(const ServedNode& node) {
     }
   }
   return report;
-}
-
-void retire_pid_file(const ServedNode& node) {
-  if (const std::string& path = node.get_initial_settings().pid_file; !path.empty()) {
-    retire_process_file(path);
-  }
 }
 
 }  // namespace
@@ -74,7 +67,7 @@ void Server::run_until_stopped() {
     }
   }
   for (const auto& [port, node] : nodes_) {
-    retire_pid_file(*node);
+    node->retire_pid_file();
   }
   tasks_.close_queue();
 }
@@ -111,7 +104,7 @@ Status Server::run_node(NodeSettings settings, NodeResources resources,
     nodes_[port] = node.get();
   });
   Status status = serve_node(*node, stop_token);
-  retire_pid_file(*node);
+  node->retire_pid_file();
   status ? log_info("stopped") : log_error("{}", status.get_error().message);
   tasks_.run_task([&] {
     node->detach_transports();
