@@ -15,6 +15,11 @@ uint32_t compute_owner_hash(const HardState& state) {
   return static_cast<uint32_t>(state.node_id.value) ^ get_move_id(state.get_address_epoch());
 }
 
+bool records_damage(const HardState& state) {
+  const auto* recovering = std::get_if<RecoveringMember>(&state.lifecycle);
+  return recovering != nullptr && recovering->is_damaged;
+}
+
 DiskTrust assess_trust(const DirectoryState& state, uint64_t batch_count,
                        const std::optional<Marker>& marker) {
   if (state.is_damaged) {
@@ -108,7 +113,9 @@ Status DataDirectory::load_files(StoredStateLoader& loader,
         "data directory is an old copy or has lost writes: the log in {} does not continue it "
         "after write_count={}",
         resolve_relative_path(path_, get_state().log_path), stored.write_count);
-    trust = DiskTrust::kDamaged;
+    if (!records_damage(get_state().hard_state)) {
+      trust = DiskTrust::kDamaged;
+    }
   }
   SLOTKV_RETURN_IF_ERROR(begin_run(std::move(stored), trust, marker));
   loader.finish_loading(get_state().hard_state, trust);
@@ -304,7 +311,7 @@ DiskCompletion DataDirectory::prepare_write(const WriteLog& request) {
       unwritten_hard_state_ = request.hard_state;
     }
     if (request.needs_group_commit() ||
-        (unwritten_hard_state_ && unwritten_hard_state_->is_active())) {
+        (unwritten_hard_state_ && !records_damage(*unwritten_hard_state_))) {
       completion.status = abandon_missing_log();
     }
     if (completion.status) {

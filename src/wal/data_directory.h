@@ -117,7 +117,7 @@ class DataDirectory {
   // Log lane.
   StateStore<DirectoryState> state_store_;
   // The log that the state names has none of its partitions, perhaps only because its disk is not
-  // mounted. The state keeps naming them until the node changes its log or becomes active.
+  // mounted. The state keeps naming them until the node changes its log or has recovered.
   bool is_log_missing_ = false;
   uint64_t partition_tag_ = 0;
   uint64_t write_count_ = 0;
