@@ -52,8 +52,8 @@ SEEDED_BUGS = (
     SeededBug(
         "read-without-quorum-round",
         "src/node/commit_pipeline.cpp",
-        "*batch.round > log.get_confirmed_round()",
-        "false",
+        "*batch.round <= log.get_confirmed_round()",
+        "true",
     ),
     SeededBug(
         "redirect-unknown-write",
@@ -287,9 +287,9 @@ SEEDED_BUGS = (
     SeededBug(
         "evict-without-export",
         "src/wal/stored_log.cpp",
-        "if (!refers_to_partition(state, id)) {",
-        "if (true) {",
-        "kill-process,fail-host-disk,move-crashed-nodes",
+        "status = export_absent_node(log, **file_system, state_store);",
+        "return {};",
+        "shared-servers,kill-process",
     ),
     SeededBug(
         "export-drops-later-writes",
