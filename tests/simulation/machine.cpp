@@ -108,6 +108,7 @@ void Machine::join_server() {
 
 void Machine::leave_server() {
   run_->client_io.reset();
+  server_->wake_event_loop();  // It sends the closures of the node's links to the proxies.
   server_->close_sockets(*run_->hosted_node);
   server_->get_loop().remove_node(*std::exchange(run_->hosted_node, nullptr));
   network_.reset_links(*this);

@@ -96,7 +96,7 @@ ScanClient::Iteration ScanClient::draw_iteration() {
     for (Machine* machine : shard.machines) {
       // A spare may join another shard during the iteration.
       if (!has_spares_ || iteration.machines.size() < Cluster::kFounderCount ||
-          (machine->is_running() && !machine->has_role(ServingRole::kUnconfigured))) {
+          (machine->is_listening() && !machine->has_role(ServingRole::kUnconfigured))) {
         iteration.machines.push_back(machine);
       }
     }
