@@ -82,6 +82,9 @@ void FaultInjector::change_clock_rates(Machine& machine, ClockRates rates) {
 
 bool FaultInjector::claim_wrong_clocks(const Machine& machine) {
   const std::vector<Machine*>& machines = machine.get_host().get_machines();
+  if (cluster_.has_two_of_one_shard(machines)) {
+    return false;
+  }
   for (const Machine* other : machines) {
     const auto faulty = faulty_clocks_.find(cluster_.get_shard_of(*other).id);
     if (faulty != faulty_clocks_.end() && faulty->second != other) {

@@ -16,8 +16,7 @@ constexpr size_t kSharedServersPerHost = 2;
 
 Cluster::Cluster(const ClusterOptions& options)
     : world_(options.random_seed), shards_(options.shard_count) {
-  while (options.shares_hosts &&
-         hosts_.size() < kFounderCount + (options.shares_last_host ? 1 : 0)) {
+  while (hosts_.size() < options.shared_host_count + (options.shares_last_host ? 1 : 0)) {
     hosts_.emplace_back(world_, format_text("host{}", hosts_.size()), kSharedServersPerHost);
     for (Server& server : hosts_.back().get_shared_servers()) {
       server.set_max_log_percent(options.max_log_percent);
@@ -27,8 +26,9 @@ Cluster::Cluster(const ClusterOptions& options)
     Shard& shard = shards_[shard_index];
     shard = {ShardId{shard_index + 1}, get_initial_slots(shard_index).last};
     for (size_t count = 0; count < kMachinesPerShard; ++count) {
-      const size_t host_index =
-          count < kFounderCount ? (shard_index + count) % kFounderCount : count;
+      const size_t host_index = count < kFounderCount && options.shared_host_count > 0
+                                    ? (shard_index + count) % options.shared_host_count
+                                    : options.shared_host_count;
       Host* host = host_index < hosts_.size() ? &hosts_[host_index] : nullptr;
       Machine& machine =
           machines_.emplace_back(world_, network_, machines_.size(), options.settings, host);
@@ -56,6 +56,13 @@ Cluster::Cluster(const ClusterOptions& options)
 const Shard& Cluster::get_shard_of(const Machine& machine) const {
   return *std::ranges::find_if(shards_, [&](const Shard& shard) {
     return std::ranges::count(shard.machines, &machine) > 0;
+  });
+}
+
+bool Cluster::has_two_of_one_shard(const std::vector<Machine*>& machines) const {
+  std::set<ShardId> shard_ids;
+  return !std::ranges::all_of(machines, [&](const Machine* machine) {
+    return shard_ids.insert(get_shard_of(*machine).id).second;
   });
 }
 

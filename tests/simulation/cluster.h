@@ -13,10 +13,11 @@ struct ClusterOptions {
   size_t shard_count = 1;
   uint64_t random_seed = 1;
   NodeSettings settings;
-  // Whether each host has one founder of every shard, all in the first of its two shared servers.
-  // An outdated program runs in a server of its own.
-  bool shares_hosts = false;
-  // The same for the empty machines, which share a fourth host.
+  // The number of hosts that the founders share. With three, each has one founder of every shard.
+  // All start in the first of its two shared servers, but an outdated program in a server of its
+  // own.
+  size_t shared_host_count = 0;
+  // Whether the empty machines share one more host.
   bool shares_last_host = false;
   uint64_t max_log_percent = LogOptions().max_log_percent;  // Of the shared servers.
 };
@@ -61,6 +62,8 @@ class Cluster {
   std::vector<Machine*> list_members(const Machine& primary);
   // Returns the other machines of the shard of `machine` on which a process runs.
   std::vector<Machine*> list_running_peers(const Machine& machine) const;
+
+  bool has_two_of_one_shard(const std::vector<Machine*>& machines) const;
 
   // Starts the empty `machine`, and makes it a spare with the map of `seed`.
   static void add_spare(Machine& machine, const Machine& seed);

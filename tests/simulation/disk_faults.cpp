@@ -170,6 +170,9 @@ Status FaultInjector::check_forced_recoveries() const {
 }
 
 bool FaultInjector::claim_data_losses(const std::vector<Machine*>& machines) {
+  if (cluster_.has_two_of_one_shard(machines)) {
+    return false;
+  }
   for (const Machine* machine : machines) {
     const ShardId shard_id = cluster_.get_shard_of(*machine).id;
     const Machine* last_loser = last_data_losses_[shard_id];

@@ -87,7 +87,11 @@ ClusterOptions draw_cluster_options(Random& random, const FeatureSet& features) 
   }
   if (features.contains(Feature::kSharedServers)) {
     options.shard_count = std::max<size_t>(options.shard_count, 2);
-    options.shares_hosts = true;
+    // The loss of a host with two members of a shard is not a single fault.
+    const bool separates_members =
+        features.contains(Feature::kSingleFault) || random.draw_boolean(0.85);
+    options.shared_host_count =
+        separates_members ? Cluster::kFounderCount : 1 + random.draw_below(2);
     // Two spares of one host could join the same shard.
     options.shares_last_host = !features.contains(Feature::kRepair);
     // A run writes too little for an idle node to reach the default limit.

@@ -93,7 +93,7 @@ class SharedServerTest : public testing::TestWithParam<uint64_t> {
   Cluster cluster{{.shard_count = kShardCount,
                    .random_seed = GetParam(),
                    .settings = make_settings(),
-                   .shares_hosts = true}};
+                   .shared_host_count = 3}};
   World& world = cluster.get_world();
   Host& host = cluster.get_hosts().front();
   Server& server = host.get_shared_servers().front();
@@ -213,7 +213,7 @@ TEST_P(SharedServerTest, CrashedNodeMovesWhileItsFormerServerRunsAgain) {
 }
 
 TEST(DurabilityCheckerTest, ReportsALogThatHasLostWrites) {
-  Cluster cluster{{.shares_hosts = true}};
+  Cluster cluster{{.shared_host_count = 3}};
   Machine& primary = cluster.get_machines().front();
   primary.enable_durability_checks();
   const MemoryFileSystem old_log = primary.get_server().get_log_directory();

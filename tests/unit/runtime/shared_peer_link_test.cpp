@@ -2,8 +2,10 @@
 #include <gtest/gtest.h>
 
 #include <list>
+#include <ranges>
 
 #include "unit/runtime/peer_test_node.h"
+#include "util/random.h"
 
 namespace slotkv {
 namespace {
@@ -250,6 +252,66 @@ TEST_F(SharedPeerLinkTest, APeerOfFormat3GetsOneLinkForEachPair) {
   left.remove_node(left_a);
   ASSERT_TRUE(run_until([&] { return !old_node.disconnects.empty(); }));
   EXPECT_THAT(old_node.disconnects, ElementsAre(endpoint));
+}
+
+TEST_F(SharedPeerLinkTest, EveryPairCommunicatesAfterRandomMovesRestartsAndAliases) {
+  add_server().add_node();
+  add_server(kFormatVersion3).add_node();
+  Random random(1);
+  const auto draw_element = [&](auto& list) -> auto& {
+    return *std::next(list.begin(), static_cast<int>(random.draw_below(list.size())));
+  };
+  const std::string payload(3 * kMiB, 'x');
+  for (int step = 0; step < 4000; ++step) {
+    TestServer& server = draw_element(servers);
+    TestServer& other_server = draw_element(servers);
+    RecordingPeer& node = draw_element(server.nodes);
+    const Endpoint peer = draw_element(other_server.nodes).endpoint;
+    const uint64_t action = random.draw_below(100);
+    if (action < 50) {
+      node.messages.clear();
+      node.port.send_message({action < 3 ? "127.1" : peer.host, peer.port},
+                             static_cast<PeerChannel>(random.draw_below(2)),
+                             std::string_view(payload).substr(0, action % 25 == 0 ? SIZE_MAX : 9));
+    } else if (action < 54 && server.nodes.size() > 1) {
+      const uint16_t port = node.endpoint.port;
+      server.remove_node(node);
+      other_server.add_node(port);
+    } else if (action == 54 && &server != &servers.back()) {
+      std::vector<uint16_t> ports;
+      for (const RecordingPeer& lost_node : server.nodes) {
+        ports.push_back(lost_node.endpoint.port);
+      }
+      servers.remove_if([&](const TestServer& other) { return &other == &server; });
+      TestServer& restarted =
+          servers.emplace_front(PeerTransportOptions{.credentials = {"secret"}});
+      std::ranges::for_each(ports, [&](uint16_t port) { restarted.add_node(port); });
+    } else {
+      now += Milliseconds(random.draw_below(action < 57 ? 3000 : 20));
+      server.run_iteration(now);
+      server.transport.send_busy_signals();
+    }
+  }
+  const auto list_nodes = [&] {
+    return servers | std::views::transform(&TestServer::nodes) | std::views::join;
+  };
+  for (RecordingPeer& sender : list_nodes()) {
+    for (RecordingPeer& recipient : list_nodes()) {
+      // Only a loss that a disconnect has reported is repeated.
+      const std::string message = std::to_string(++message_count);
+      sender.disconnects.assign(1, recipient.endpoint);
+      ASSERT_TRUE(run_until([&] {
+        now += 1ms;
+        if (std::erase(sender.disconnects, recipient.endpoint) > 0) {
+          sender.send_to(recipient, message);
+        }
+        return std::ranges::count(recipient.messages, message) > 0;
+      }));
+      EXPECT_TRUE(std::ranges::all_of(recipient.messages, [&](const std::string& received) {
+        return received.size() <= 9 || received == payload;
+      }));
+    }
+  }
 }
 
 }  // namespace
