@@ -59,8 +59,9 @@ enum class NodePhase : uint8_t {
 
 struct NodeReport {
   NodePhase phase = NodePhase::kStopped;
-  ShardId shard_id;         // Zero unless the cluster map lists the node as a member.
-  bool can_stop = false;    // Its shard stays available without it.
+  ShardId shard_id;       // Zero unless the cluster map lists the node as a member.
+  bool can_stop = false;  // Its shard stays available without it.
+  bool is_primary = false;
   size_t load_percent = 0;  // Its share of the server's requests, if that is saturated.
 
   friend bool operator==(const NodeReport&, const NodeReport&) = default;

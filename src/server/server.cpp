@@ -23,6 +23,7 @@ NodeReport describe_node(const ServedNode& node) {
     const NodeId id = services->log.get_node_id();
     if (const ShardRecord* shard = services->cluster_map.find_shard_of_node(id)) {
       report.shard_id = shard->id;
+      report.is_primary = services->log.get_serving_role() == ServingRole::kPrimary;
       // The tool that has drained a node expects it to stay reachable.
       report.can_stop = !services->settings.profile.is_draining &&
                         (!shard->find_node(id)->is_voter || check_safe_to_stop(*shard, id));

@@ -83,16 +83,16 @@ void HostSupervisor::move_nodes() {
       plan_moves(assignment, reports, may_split ? idle_cores_.count_idle_cores() : 0);
   // The servers write their reports at different times, so a plan must outlast a few of them.
   const MonotonicTime now = read_monotonic_clock();
-  move_time_ =
-      moves.empty() ? MonotonicTime::max() : std::min(move_time_, now + 3 * kSupervisionInterval);
-  if (now < move_time_) {
+  if (std::exchange(planned_assignment_, assignment) != assignment) {
+    plan_time_ = now;
+  }
+  if (moves.empty() || now < plan_time_ + 3 * kSupervisionInterval) {
     return;
   }
   if (const Status status = write_assignment(files_, assignment); !status) {
     return warnings_.write_warning(now, "cannot move nodes: " + status.get_error().message);
   }
   assignment_ = std::move(assignment);
-  move_time_ = MonotonicTime::max();
   for (const NodeMove& move : moves) {
     log_info("moving the node on port {} to {}, because {}", move.port,
              move.target == kDedicatedServer ? "a dedicated server"

@@ -38,7 +38,8 @@ class HostSupervisor {
   std::map<uint16_t, std::string> data_directories_;
   MonotonicTime start_deadline_;  // Until then, each server that is down is started.
   std::map<ServerKey, ServerEntry> servers_;
-  MonotonicTime move_time_ = MonotonicTime::max();  // When the planned moves may start.
+  Assignment planned_assignment_;
+  MonotonicTime plan_time_;  // When `planned_assignment_` last changed.
   IdleCoreMeter idle_cores_;
   WarningThrottle warnings_;
 };

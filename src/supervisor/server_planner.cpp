@@ -72,8 +72,9 @@ class MovePlanner {
     return target ? *target : ++last_index_;
   }
 
-  // Moves the busiest nodes, with about half of the load, to a new server. A node with half of the
-  // load thus gets a server to itself. Nodes never move back, so this cannot oscillate.
+  // Moves the busiest primaries, with about half of the load, to a new server, which a hot one thus
+  // has to itself. Nodes never move back, so this cannot oscillate. Replicas stay, because the
+  // agents of several hosts could otherwise stop members of one shard at the same time.
   bool split_server(const ServerReport& nodes) {
     constexpr size_t kMovedLoadPercent = 40;
     std::vector<std::pair<uint16_t, NodeReport>> candidates(nodes.begin(), nodes.end());
@@ -86,7 +87,7 @@ class MovePlanner {
       if (load_percent >= kMovedLoadPercent || node.load_percent == 0 || nodes.size() == 1) {
         break;
       }
-      if (can_move(node)) {
+      if (node.is_primary && can_move(node)) {
         last_index_ = target;
         load_percent += node.load_percent;
         add_move({port, target, "its server is saturated"});

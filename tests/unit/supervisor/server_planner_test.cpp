@@ -11,7 +11,8 @@ class MovePlannerTest : public testing::Test {
  protected:
   NodeReport& add_node(uint16_t port, ServerIndex server, uint64_t shard_number) {
     assignment.servers_by_port[port] = server;
-    return reports[server][port] = {NodePhase::kServing, {shard_number}, /*can_stop=*/true};
+    return reports[server][port] = {
+               NodePhase::kServing, {shard_number}, /*can_stop=*/true, /*is_primary=*/true};
   }
 
   ServersByPort plan_targets(size_t idle_core_count = 0) {
@@ -92,6 +93,13 @@ TEST_F(MovePlannerTest, GivesAHotNodeItsOwnServerOnlyWithAnIdleCore) {
   add_node(3, 1, 3);
   add_node(2, 2, 2).load_percent = 99;
   EXPECT_EQ(plan_targets(/*idle_core_count=*/1), ServersByPort());
+}
+
+TEST_F(MovePlannerTest, MovesThePrimariesAwayFromAHotReplica) {
+  add_node(1, 1, 1).load_percent = 90;
+  add_node(2, 1, 2).load_percent = 10;
+  reports[1][1].is_primary = false;
+  EXPECT_EQ(plan_targets(/*idle_core_count=*/1), (ServersByPort{{2, 2}}));
 }
 
 TEST_F(MovePlannerTest, HalvesAnEvenlySaturatedServer) {
