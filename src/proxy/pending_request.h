@@ -87,6 +87,8 @@ struct PendingRequest {
   ShardLinks* shard = nullptr;      // Where it is sent, or has or may have run.
   uint64_t number = 0;              // Increases in the client's order.
   uint64_t circuit_number = 0;      // Of the last ShardCircuit on which it was sent.
+  // In this version of the routes, it is sent and reserves no other shard.
+  uint64_t settled_map_version = UINT64_MAX;
   State state = State::kWaiting;
   bool is_refused = false;  // In its present circuit.
   bool is_retried = false;

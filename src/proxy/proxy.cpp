@@ -82,6 +82,11 @@ void Proxy::close_client(ClientId id) {
 }
 
 void Proxy::run_iteration() {
+  for (const ClientId id : std::exchange(services_.advancing_client_ids, {})) {
+    if (const auto entry = clients_.find(id); entry != clients_.end()) {
+      entry->second->get_pipeline().run_deferred_advance();
+    }
+  }
   const bool has_route_changed = links_.take_route_change();
   if (has_route_changed) {
     feeds_.handle_route_change();

@@ -38,6 +38,8 @@ struct ProxyServices {
   uint64_t last_circuit_number = 0;
   AutoUnlinkList<ShardCircuit> circuits;
   AutoUnlinkList<ShardCircuit> blocked_circuits;  // Only a change of the routes concerns these.
+  // They have got replies while requests wait, and advance once in this iteration.
+  std::vector<ClientId> advancing_client_ids;
   std::set<std::pair<MonotonicTime, ClientId>> blocked_clients;  // By BlockedRequest::deadline.
   std::vector<NodeBroadcast*> broadcasts;
   std::vector<ClientId> waiting_client_ids;  // They have a request that no node accepts yet.

@@ -7,7 +7,7 @@ namespace {
 
 using State = PendingRequest::State;
 
-constexpr size_t kMaxRequestCount = 2048;
+constexpr size_t kMaxRequestCount = 4096;
 constexpr size_t kMaxRequestBytes = kMiB;
 // Beyond this much unsent output, a client's circuits get no more credit.
 constexpr size_t kMaxReplyBytes = 2 * kMiB;
@@ -285,6 +285,7 @@ void RequestPipeline::handle_refusal(PendingRequest& request, std::string_view r
     request.redirect_slot = parse_slot(arguments.substr(0, arguments.find(' ')));
     if (request.redirect_slot) {
       request.route.add_slot(*request.redirect_slot);
+      request.settled_map_version = UINT64_MAX;
     }
   }
 }
@@ -314,7 +315,12 @@ void RequestPipeline::finish_circuit_input(ShardCircuit& circuit, ReadPosition p
     circuit.set_reading(false);
     has_paused_circuit_ = true;
   }
-  advance();
+  // Dispatching visits all requests of the pipeline, which is too slow to follow each reply.
+  if (waiting_count_ == 0) [[likely]] {
+    advance();
+  } else if (!std::exchange(is_advance_deferred_, true)) {
+    proxy_.advancing_client_ids.push_back(connection_.session.id);
+  }
 }
 
 bool RequestPipeline::should_read(const ShardCircuit& circuit) const {

@@ -49,6 +49,11 @@ class RequestPipeline {
   void advance();
   // For a client in ProxyServices::waiting_client_ids, which the caller removes from there.
   void retry_requests();
+  // Likewise for ProxyServices::advancing_client_ids.
+  void run_deferred_advance() {
+    is_advance_deferred_ = false;
+    advance();
+  }
   // Gives up `circuit` if its node is silent or late, and another can take over. That may destroy
   // any circuit of this pipeline.
   void check_circuit(ShardCircuit& circuit);
@@ -135,7 +140,7 @@ class RequestPipeline {
   bool is_first_unanswered(const PendingRequest& request) const;
   // The reservations cover the requests that were passed to reserve_shards since they were cleared.
   void clear_reservations();
-  void reserve_shards(const PendingRequest& request);
+  void reserve_shards(PendingRequest& request);
   bool is_reserved(const ShardLinks& shard);
   bool may_message_overtake_write(const ShardLinks& shard) const;
   bool has_exclusive_conflict(const PendingRequest& request) const;
@@ -180,6 +185,7 @@ class RequestPipeline {
   std::unique_ptr<std::bitset<kSlotCount>> written_slots_;
   bool has_paused_circuit_ = false;
   bool is_registered_as_waiting_ = false;
+  bool is_advance_deferred_ = false;
   bool has_publishing_script_ = false;   // Its later scripts are ordered like messages.
   Slot home_slot_;                       // For requests without keys.
   ShardLinks* message_shard_ = nullptr;  // Of the last of them that publishes.

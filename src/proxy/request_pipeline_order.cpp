@@ -76,19 +76,24 @@ void RequestPipeline::clear_reservations() {
   has_writes_on_several_shards_ = false;
 }
 
-void RequestPipeline::reserve_shards(const PendingRequest& request) {
+void RequestPipeline::reserve_shards(PendingRequest& request) {
   if (request.state == State::kAnswered) {
     return;
   }
   const auto reserve_shard = [&](const ShardLinks* shard) {
     if (shard != nullptr && shard != request.shard) [[unlikely]] {
       get_state(*shard).reservation_number = reservation_number_;
+      request.settled_map_version = UINT64_MAX;
     }
   };
-  request.route.visit_slots([&](Slot slot) {
-    reserve_shard(proxy_.routes.find_owner(slot));
-    reserve_shard(proxy_.routes.find_next_owner(slot));
-  });
+  if (request.settled_map_version != proxy_.routes.get_version()) {
+    request.settled_map_version =
+        request.state == State::kSent ? proxy_.routes.get_version() : UINT64_MAX;
+    request.route.visit_slots([&](Slot slot) {
+      reserve_shard(proxy_.routes.find_owner(slot));
+      reserve_shard(proxy_.routes.find_next_owner(slot));
+    });
+  }
   if (request.route.may_write) {
     has_writes_on_several_shards_ |=
         request.shard == nullptr || (write_shard_ != nullptr && write_shard_ != request.shard);

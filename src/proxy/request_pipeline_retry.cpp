@@ -100,6 +100,7 @@ void RequestPipeline::mark_as_waiting(PendingRequest& request) {
   request.state = PendingRequest::State::kWaiting;
   request.circuit = nullptr;
   request.shard = nullptr;
+  request.settled_map_version = UINT64_MAX;
   request.is_refused = false;
   request.queue_time = proxy_.now;
 }
