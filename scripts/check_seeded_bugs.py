@@ -331,6 +331,12 @@ SEEDED_BUGS = (
         "false",
     ),
     SeededBug(
+        "replica-drops-logged-replies",
+        "src/storage/effects/structural_mutation.cpp",
+        "state.applied_replies = effect.value;",
+        "",
+    ),
+    SeededBug(
         "proxy-drops-read-position",
         "src/proxy/request_pipeline.cpp",
         "state.position = std::max(state.position, position);",

@@ -128,7 +128,12 @@ bool LinkServer::handle_frame(Link& link, const Frame& frame) {
       return true;
     case FrameKind::kPing:
       send_frame(link, {.kind = FrameKind::kPing, .value = header.value});
+      link.needs_log_announcement |= link.logs_replies;
       return true;
+    case FrameKind::kLogReplies:
+      link.needs_log_announcement = true;
+      schedule_flush(link);
+      return link.identity.is_valid();
     case FrameKind::kUser:
       return add_user(link, frame.payload);
     case FrameKind::kSubscribe:
@@ -158,6 +163,8 @@ bool LinkServer::handle_frame(Link& link, const Frame& frame) {
 bool LinkServer::handle_data(CircuitAddress address, const Frame& frame) {
   const FrameHeader& header = frame.header;
   Circuit& circuit = address.get_circuit();
+  const uint64_t offset =
+      std::exchange(circuit.received_bytes, circuit.received_bytes + frame.payload.size());
   if (circuit.connection == nullptr) [[unlikely]] {
     if (circuit.awaits_close) {
       return true;
@@ -166,6 +173,7 @@ bool LinkServer::handle_data(CircuitAddress address, const Frame& frame) {
     const ClientId id{kCircuitIdBit | sequence_bits | address.link.index << kIndexBits |
                       address.index};
     circuit.connection = &clients_.open_circuit(id, address.link.remote_address);
+    circuit.write_id_base = address.link.identity.derive_write_id_base(address.index) + offset;
   }
   Session& session = circuit.connection->session;
   if (circuit.user_index != header.user_index) [[unlikely]] {
@@ -176,6 +184,7 @@ bool LinkServer::handle_data(CircuitAddress address, const Frame& frame) {
     session.user_name = address.link.users[header.user_index].name;
     session.permissions = address.link.users[header.user_index].permissions;
   }
+  session.write_id_base = address.link.logs_replies ? circuit.write_id_base : 0;
   session.resp_version = header.is_resp3 ? RespVersion::kResp3 : RespVersion::kResp2;
   session.allows_replica_reads = header.allows_replica_reads;
   // Requests that have yet to run keep their requirement and their view.
@@ -204,7 +213,7 @@ void LinkServer::handle_close(CircuitAddress address) {
     circuit.is_closed_by_proxy = true;
     return clients_.abort_connection(circuit.connection->session.id);
   }
-  circuit = {};
+  circuit = {.received_bytes = circuit.received_bytes};
 }
 
 void LinkServer::resume_sending(ClientId id) {
@@ -298,7 +307,7 @@ void LinkServer::close_circuit(CircuitAddress address) {
   send_frame(address.link, {.kind = FrameKind::kClose,
                             .circuit_index = address.index,
                             .value = connection.is_aborted ? 0U : 1U});
-  circuit = {.awaits_close = !circuit.is_closed_by_proxy};
+  circuit = {.received_bytes = circuit.received_bytes, .awaits_close = !circuit.is_closed_by_proxy};
 }
 
 void LinkServer::send_frame(Link& link, FrameHeader header, std::string_view payload) {
@@ -335,6 +344,10 @@ void LinkServer::flush_link(Link& link) {
     // A proxy that reads nothing gets only the latest map afterwards.
     if (std::exchange(link.needs_own_shard, false)) [[unlikely]] {
       push_own_shard(link);
+    }
+    if (state_.can_log_replies && std::exchange(link.needs_log_announcement, false)) [[unlikely]] {
+      link.logs_replies = true;
+      send_frame(link, {.kind = FrameKind::kLogReplies, .value = state_.position.value});
     }
     if (std::exchange(link.needs_departures, false)) [[unlikely]] {
       push_departures(link);

@@ -17,6 +17,7 @@ struct LinkedNodeState {
   ReadPosition position;
   MonotonicTime now;
   const TransferManager* transfers = nullptr;
+  bool can_log_replies = false;
 };
 
 // The node's end of the links from proxies. It turns each circuit into a connection of the
@@ -55,6 +56,8 @@ class LinkServer final : public ClientIo {
  private:
   struct Circuit {
     ClientConnection* connection = nullptr;  // Null unless it is open.
+    uint64_t received_bytes = 0;             // Of all circuits that have had its index.
+    uint64_t write_id_base = 0;
     uint32_t send_credit = kCircuitWindowBytes;
     uint32_t uncredited_bytes = 0;  // Received since the last kCredit.
     uint16_t user_index = UINT16_MAX;
@@ -79,6 +82,8 @@ class LinkServer final : public ClientIo {
     std::shared_ptr<const ProxyView> view;  // The latest.
     bool needs_departures = false;
     SlotSet announced_slots;  // Of the departures that it has received.
+    bool needs_log_announcement = false;
+    bool logs_replies = false;
     bool is_socket_full = false;
     bool needs_own_shard = true;
     bool is_scheduled = false;  // For the next flush.

@@ -23,6 +23,7 @@ class FeedProducer;
 class Keyspace;
 class PeerSender;
 class ReplicatedLog;
+class ReplyHistory;
 class TransferManager;
 class WorkLimiter;
 
@@ -103,7 +104,8 @@ struct NodeServices {
   SlotSet in_doubt_slots;  // In kAwaitsSkippedShards: a skipped shard may serve them.
   std::array<CachedReply, 2> cluster_slots_replies;  // RESP2 and RESP3.
   SlowLog slow_log;
-  std::weak_ptr<BackupCopier> backup;              // Owned by the session that reads it.
+  std::weak_ptr<BackupCopier> backup;  // Owned by the session that reads it.
+  ReplyHistory* replies = nullptr;
   ProcessControl* process = nullptr;               // Null in a simulation.
   std::optional<MonotonicTime> restart_mark_time;  // See CLUSTER MARKRESTART.
 };

@@ -45,6 +45,8 @@ struct Session {
   bool has_unordered_script = false;  // See kUnorderedScriptValue.
   ReadPosition min_read_position;     // A replica that is behind it first catches up.
   std::shared_ptr<const ProxyView> proxy_view;
+  // Plus the end offset of a write in the input, it is the ID of its logged reply. Zero if none is.
+  uint64_t write_id_base = 0;
   const CommandSpec* last_command = nullptr;
   std::unique_ptr<Subscriber> subscriber;    // Null without subscriptions.
   std::shared_ptr<TrackedClient> tracking;   // Null unless tracking is on.

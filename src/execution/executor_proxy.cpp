@@ -88,6 +88,12 @@ Admission Executor::admit_proxied_command(const Request& request, const Unit& un
   if (command.is_publication() && attempt.session.proxy_view) {
     return admit_in_view({.is_write = true}, attempt.session);
   }
+  if (command.name == "client|outcomes" &&
+      (!writer_ ||
+       std::cmp_less(node_.log.get_term().value, parse_int64(request.arguments[2]).value_or(0)))) {
+    return {.refusal = Error{"CLUSTERDOWN This node is not the primary of that term or a later one",
+                             ErrorCode::kUnavailable}};
+  }
   // Only a primary counts the subscribers of the other processes.
   const bool counts_subscribers =
       command.flags.is_pubsub && command.is_subcommand() && command.name != "pubsub|feed";

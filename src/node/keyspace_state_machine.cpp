@@ -45,6 +45,7 @@ void KeyspaceStateMachine::confirm_proposal(const LogEntry& entry) {
   }
   history_.append_entry(entry, has_notifications);
   tracking_table_.handle_committed_entry(entry);
+  replies_.confirm_proposal(entry.get_position().index.value, entry.get_header().shard_time);
   pipeline_.handle_committed_entry(entry.get_position());
 }
 
@@ -57,6 +58,8 @@ Status KeyspaceStateMachine::apply_entry(const LogEntry& entry) {
   }
   tracking_table_.handle_committed_entry(entry);
   history_.append_entry(entry, has_effects && keyspace_.take_notification_flag());
+  replies_.append_entry(entry.get_position().index.value, entry.get_header().shard_time,
+                        has_effects ? keyspace_.get_applied_replies() : std::string_view());
   return {};
 }
 
@@ -82,6 +85,7 @@ void KeyspaceStateMachine::roll_back_proposals() {
   keyspace_.roll_back_batches();
   notifying_proposals_.clear();
   tracking_table_.invalidate_all_clients();
+  replies_.roll_back_proposals();
   pipeline_.handle_deposition();
 }
 
@@ -96,6 +100,7 @@ std::unique_ptr<SnapshotSource> KeyspaceStateMachine::open_snapshot() {
 
 void KeyspaceStateMachine::clear_state() {
   keyspace_.clear();
+  replies_ = {};
   has_hash_seed_ = false;
   tracking_table_.invalidate_all_clients();
   pipeline_.handle_skipped_entries();

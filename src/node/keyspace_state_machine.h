@@ -6,6 +6,7 @@
 #include "pubsub/feed_history.h"
 #include "replication/state_machine.h"
 #include "storage/keyspace.h"
+#include "storage/reply_history.h"
 #include "wal/disk_request.h"
 
 namespace slotkv {
@@ -40,9 +41,11 @@ class KeyspaceStateMachine : public StateMachine {
   void finish_snapshot(LogPosition position) override {
     history_.skip_to(position);
     tracking_table_.invalidate_all_clients();
+    replies_.skip_to(position.index.value);
   }
 
   FeedHistory& get_history() { return history_; }
+  ReplyHistory& get_replies() { return replies_; }
   // Follows each proposal.
   void handle_proposal(LogPosition position) {
     if (keyspace_.take_notification_flag()) [[unlikely]] {
@@ -62,6 +65,7 @@ class KeyspaceStateMachine : public StateMachine {
   bool has_hash_seed_ = false;
   std::deque<LogPosition> notifying_proposals_;
   FeedHistory history_;
+  ReplyHistory replies_;
 };
 
 }  // namespace slotkv

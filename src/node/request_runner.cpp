@@ -1,5 +1,7 @@
 #include "node/request_runner.h"
 
+#include "protocol/link_frame.h"
+#include "storage/reply_history.h"
 #include "transfer/import_jobs.h"
 
 namespace slotkv {
@@ -301,11 +303,16 @@ ExecutionResult RequestRunner::attempt_request(ClientConnection& connection, con
     attempt.output.truncate_to(reply_offset);
     shared_values_.clear();
   } else {
-    if (!shared_values_.empty()) [[unlikely]] {
+    const bool has_shared_values = !shared_values_.empty();
+    if (has_shared_values) [[unlikely]] {
       connection.shared_values.append_values(shared_values_,
                                              is_primary ? connection.output.size() : 0);
     }
     if (is_primary && result.wait_reason == WaitReason::kNone) {
+      if (connection.session.write_id_base != 0 && result.reply_kind != ReplyKind::kLocal) {
+        log_reply(request, result, connection.session.write_id_base + end_offset,
+                  has_shared_values ? std::string_view() : output.substr(reply_offset));
+      }
       hold_reply(connection, reply_offset, result);
     }
   }
@@ -325,6 +332,16 @@ ExecutionResult RequestRunner::attempt_request(ClientConnection& connection, con
         starts_with_source_command(input.substr(std::min(attempt.request_bytes, input.size())));
   }
   return result;
+}
+
+void RequestRunner::log_reply(const Request& request, const ExecutionResult& result,
+                              uint64_t write_id, std::string_view reply) {
+  if (result.reply_kind >= ReplyKind::kWrite) {
+    node_.replies->add_write(node_.log.get_term().value, write_id, reply);
+  } else if (may_write(request) && !request.command->flags.is_blocking &&
+             !reply.starts_with(kRefusalMarker)) {
+    node_.replies->add_unchanging_write(node_.log.get_term().value, write_id, reply);
+  }
 }
 
 void RequestRunner::hold_reply(ClientConnection& connection, size_t reply_offset,

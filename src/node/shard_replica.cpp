@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "commands/backup_copier.h"
+#include "util/features.h"
 
 namespace slotkv {
 
@@ -22,6 +23,7 @@ ShardReplica::ShardReplica(NodeSettings settings, SharedServices& shared, ClockR
       executor_(services_, keyspace_, queued_transaction_bytes_, seeds.executor) {
   keyspace_.set_max_memory_bytes(settings_.memory.max_memory_bytes);
   clients_.get_import_flow().set_max_socket_count(shared.io.clients.get_max_connection_count());
+  services_.replies = &state_machine_.get_replies();
   services_.process = shared.io.process_control;
 }
 
@@ -177,9 +179,9 @@ void ShardReplica::grant_import_quota() {
 }
 
 void ShardReplica::send_replies() {
-  for (const ClientId source_id :
-       links_.flush_connections({log_.get_shard_id(), executor_.get_read_position(),
-                                 services_.now.monotonic, &transfers_})) {
+  for (const ClientId source_id : links_.flush_connections(
+           {log_.get_shard_id(), executor_.get_read_position(), services_.now.monotonic,
+            &transfers_, kLoggedRepliesFeature.is_enabled(log_.get_format_version())})) {
     transfers_.handle_client_closed(source_id);
   }
 }
@@ -255,10 +257,15 @@ void ShardReplica::reclaim_expired_keys() {
 }
 
 void ShardReplica::seal_batch() {
-  const std::string_view effects = keyspace_.get_open_effects();
+  const bool has_effects = !keyspace_.get_open_effects().empty();
   if (!is_primary()) {
-    SLOTKV_CHECK(effects.empty() && !pipeline_.has_open_output());
-  } else if (!effects.empty() || executor_.needs_time_entry()) {
+    SLOTKV_CHECK(!has_effects && !pipeline_.has_open_output());
+  } else if (has_effects || executor_.needs_time_entry()) {
+    if (const std::string_view records = services_.replies->seal_proposal(log_.get_term().value);
+        !records.empty()) {
+      keyspace_.record_replies(records);
+    }
+    const std::string_view effects = keyspace_.get_open_effects();
     const LogPosition position = log_.propose_effects(effects);
     state_machine_.handle_proposal(position);
     pipeline_.seal_with_entry(position, effects.size(), manager_.take_assignment_updates());

@@ -9,7 +9,7 @@ namespace slotkv {
 
 // As the argument of CLIENT LINK, it turns the connection into one that carries chunks.
 inline constexpr int64_t kMultiplexedLinkVersion = 3;
-inline constexpr size_t kMaxChunkPayloadBytes = 256 * kKiB;
+inline constexpr size_t kMaxChunkPayloadBytes = 512 * kKiB;
 
 enum class ChunkKind : uint8_t {
   kData,      // Bytes of a link.

@@ -62,6 +62,9 @@ enum class FrameKind : uint8_t {
   // From a node, after a kUser and after a change: `value` is one if `user_index` may read.
   kUserAccess,
   kEndpoint,  // From a node, after a kIdentity: its announced client Endpoint.
+  // From a proxy, after its kIdentity: requests logged replies. From a node: it logs those of all
+  // later data, and `value` is a ReadPosition. The node repeats it after each kPing.
+  kLogReplies,
 };
 
 struct FrameHeader {

@@ -7,6 +7,7 @@
 #include <cstdint>
 
 #include "util/identifiers.h"
+#include "util/random.h"
 #include "util/slot_set.h"
 
 namespace slotkv {
@@ -17,6 +18,11 @@ struct LinkIdentity {
   uint64_t generation = 0;  // Increases within the series.
 
   bool is_valid() const { return series_id != 0; }
+  // A write's ID is this number plus that of all data bytes that the link has carried for its
+  // circuit index, through the end of the write.
+  uint64_t derive_write_id_base(uint16_t circuit_index) const {
+    return Random(Random(series_id + generation)() + circuit_index)() >> 1 | 1;
+  }
 };
 
 struct ViewedRange {

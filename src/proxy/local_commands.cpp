@@ -63,6 +63,7 @@ void add_proxy_section(ProxyServices& proxy, ProxyInfoText& info) {
   info.add_field("proxy_hedged_requests", statistics.hedged_request_count);
   info.add_field("proxy_timed_out_requests", statistics.timed_out_request_count);
   info.add_field("proxy_unknown_outcomes", statistics.unknown_outcome_count);
+  info.add_field("proxy_recovered_replies", statistics.recovered_reply_count);
   info.add_field("proxy_link_sends", statistics.link_send_count);
   info.add_field("proxy_link_failures", statistics.link_failure_count);
   info.add_field("proxy_map_updates", statistics.map_update_count);

@@ -32,6 +32,8 @@ LinkCircuit& NodeLink::open_circuit(CircuitReceiver& owner) {
   if (free_circuits.empty()) [[unlikely]] {
     SLOTKV_CHECK(circuits_.size() < kMaxCircuitCount);
     circuits_.push_back({*this, static_cast<uint16_t>(circuits_.size())});
+    circuits_.back().next_write_id =
+        LinkIdentity{series_id_, id_.value}.derive_write_id_base(circuits_.back().index);
     free_circuits.push_back(&circuits_.back());
   }
   LinkCircuit& circuit = *free_circuits.back();
@@ -51,6 +53,7 @@ void NodeLink::send_data(LinkCircuit& circuit, FrameHeader header, std::string_v
   first_send_time_ = first_send_time_.value_or(environment_.now);
   if (bytes.size() <= circuit.send_credit) [[likely]] {
     circuit.send_credit -= bytes.size();
+    circuit.next_write_id += bytes.size();
     return send_frame(header, bytes);
   }
   circuit.unsent_header = header;
@@ -73,6 +76,7 @@ void NodeLink::send_unsent(LinkCircuit& circuit) {
     return;
   }
   circuit.send_credit -= bytes.size();
+  circuit.next_write_id += bytes.size();
   send_frame(circuit.unsent_header, bytes);
   circuit.unsent.consume_front(bytes.size());
   if (circuit.unsent.empty()) {
@@ -90,6 +94,9 @@ void NodeLink::return_credit(LinkCircuit& circuit) {
     send_frame({.kind = FrameKind::kCredit,
                 .circuit_index = circuit.index,
                 .value = std::exchange(circuit.uncredited_bytes, 0)});
+    if (connection_ != nullptr) {
+      connection_->request_immediate_flush();  // The node may be waiting for it.
+    }
   }
 }
 
@@ -275,6 +282,9 @@ Result<std::optional<std::string>> NodeLink::take_handshake_reply(std::string_vi
 void NodeLink::identify_link() {
   state_ = State::kAwaitingMap;
   send_frame({.kind = FrameKind::kIdentity}, encode_value(LinkIdentity{series_id_, id_.value}));
+  if (number_ != 0) {  // A node of 0.3.0 would close the link.
+    send_frame({.kind = FrameKind::kLogReplies});
+  }
   for (size_t index = 0; index < environment_.settings.retired_user_count; ++index) {
     send_frame({.kind = FrameKind::kUser}, encode_value(LinkUser{}));
   }
@@ -324,6 +334,11 @@ Status NodeLink::handle_control_frame(const Frame& frame) {
     is_alias_ = decode_value<Endpoint>(frame.payload) != endpoint_;
     return {};
   }
+  if (frame.header.kind == FrameKind::kLogReplies) {
+    logs_replies_ = true;
+    position_ = {frame.header.value};
+    return {};
+  }
   if (frame.header.kind == FrameKind::kSchedule) {
     return {};
   }
@@ -342,6 +357,7 @@ Status NodeLink::handle_control_frame(const Frame& frame) {
 void NodeLink::handle_circuit_frame(LinkCircuit& circuit, const Frame& frame) {
   if (frame.header.kind == FrameKind::kData) [[likely]] {
     circuit.uncredited_bytes += frame.payload.size();
+    position_ = {frame.header.value};
     if (circuit.owner != nullptr) {
       circuit.owner->handle_circuit_data(circuit, frame.payload, {frame.header.value});
     }
@@ -433,7 +449,7 @@ void NodeLink::disconnect(std::string_view reason) {
   removed_shard_ids_.clear();
   input_ = {};
   output_ = {};
-  is_unresponsive_ = is_alias_ = false;
+  is_unresponsive_ = is_alias_ = logs_replies_ = false;
   first_send_time_ = ping_time_ = std::nullopt;
   environment_.observer.handle_usability_change(*this);
 }

@@ -37,9 +37,18 @@ struct LinkCircuit {
   bool is_closing = false;  // The node has yet to answer this proxy's kClose.
   uint32_t send_credit = kCircuitWindowBytes;
   uint32_t uncredited_bytes = 0;
+  uint64_t next_write_id = 0;  // See LinkIdentity::derive_write_id_base.
   CircuitReceiver* owner = nullptr;
   FrameHeader unsent_header;
   ByteBuffer unsent;  // Beyond the window.
+};
+
+// What a proxy needs to ask for the reply of a write that it has sent.
+struct WriteTicket {
+  uint64_t write_id = 0;  // Zero if its reply is not logged.
+  uint64_t series_id = 0;
+  uint64_t term = 0;      // The last in which it can run.
+  ReadPosition position;  // It precedes the write's entry.
 };
 
 // Changes whenever the ProxyView of a shard does.
@@ -63,6 +72,7 @@ class NodeLink {
   const Endpoint& get_endpoint() const { return endpoint_; }
   // Changes with each connection, and is zero between them.
   LinkId get_id() const { return id_; }
+  uint64_t get_series_id() const { return series_id_; }
   // Whether the node has accepted the link.
   bool is_ready() const { return state_ == State::kReady; }
   // Whether the first attempt to connect has neither succeeded nor failed.
@@ -104,6 +114,11 @@ class NodeLink {
   LinkCircuit& open_circuit(CircuitReceiver& owner);
   // `header` has the client's state and position.
   void send_data(LinkCircuit& circuit, FrameHeader header, std::string_view bytes);
+  // For the write that the circuit's last data has completed.
+  WriteTicket make_write_ticket(const LinkCircuit& circuit) const {
+    return {logs_replies_ && circuit.unsent.empty() ? circuit.next_write_id : 0, series_id_,
+            std::max<uint64_t>(view_version_.term, 1), position_};
+  }
   // See kHangupCredit. The circuit must not be released afterwards.
   void send_hangup(const LinkCircuit& circuit);
   // Without reading, at most a window of further data arrives.
@@ -169,6 +184,8 @@ class NodeLink {
   State state_ = State::kDisconnected;
   bool is_unresponsive_ = false;
   bool is_alias_ = false;
+  bool logs_replies_ = false;
+  ReadPosition position_;  // The latest that the node has reported.
   ShardId shard_id_;
   LinkId id_;
   ViewVersion view_version_;  // Of the last view sent on this connection.

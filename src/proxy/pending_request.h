@@ -78,8 +78,9 @@ struct RequestRoute {
 
 // A command or a whole transaction whose reply the client has yet to get.
 struct PendingRequest {
-  // A kBlocked request keeps its circuit, on which it awaits a ready notice.
-  enum class State : uint8_t { kWaiting, kSent, kBlocked, kAnswered };
+  // A kBlocked request keeps its circuit, on which it awaits a ready notice. For kInDoubt, see
+  // request_pipeline_outcomes.cpp.
+  enum class State : uint8_t { kWaiting, kSent, kBlocked, kInDoubt, kAnswered };
 
   std::unique_ptr<PendingRequest> next;  // Of the same client.
   PendingRequest* next_in_circuit = nullptr;
@@ -113,6 +114,7 @@ struct PendingRequest {
   uint64_t last_map_version = 0;   // When it was last sent.
   MonotonicTime send_time;
   ByteBuffer reply;
+  WriteTicket ticket;  // Of a write, from its last send.
 
   std::shared_ptr<WatchState> watch;  // For WATCH, and for the request that ends it.
   ShardReply* capture = nullptr;      // Receives the reply instead of the client.

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "execution/executor.h"
+
 namespace slotkv {
 namespace {
 
@@ -17,10 +19,6 @@ constexpr Duration kRetryDelay = 2ms;
 // The silence after which a node's requests are given up, unless it is still their primary.
 constexpr Duration kMaxPrimarySilence = 100ms;
 constexpr Duration kMaxReplicaSilence = 500ms;
-
-constexpr std::string_view kUnknownOutcomeReply =
-    "-UNKNOWN The link to the node failed before the command was confirmed; it may have been "
-    "applied\r\n";
 
 // A former primary that is cut off from its shard still answers pings, but holds requests for
 // seconds in case it learns their outcome.
@@ -157,7 +155,9 @@ void RequestPipeline::advance() {
   }
   const size_t old_count = request_count_ + waiting_count_;
   const bool was_blocked = is_blocked_;
-  if (waiting_count_ > 0) {
+  if (doubt_count_ > 0) [[unlikely]] {
+    resolve_doubts();
+  } else if (waiting_count_ > 0) {
     dispatch_waiting_requests();
   }
   output_replies();
@@ -241,6 +241,10 @@ void RequestPipeline::handle_reply(PendingRequest& request, std::string_view las
     return;
   }
   circuit.last_answer_time = proxy_.now;
+  if (reply.front() == '-' && request.route.may_write &&
+      reply.substr(1).starts_with(kUnknownOutcomeError)) [[unlikely]] {
+    return handle_lost_reply(request, reply);
+  }
   if (request.watch && !request.ends_watch && reply.starts_with("-OOM")) [[unlikely]] {
     // As on a node, the watch begins, and its keys count as changed.
     request.watch->circuit_number = circuit.number;
@@ -316,9 +320,11 @@ void RequestPipeline::finish_circuit_input(ShardCircuit& circuit, ReadPosition p
     has_paused_circuit_ = true;
   }
   // Dispatching visits all requests of the pipeline, which is too slow to follow each reply.
-  if (waiting_count_ == 0) [[likely]] {
-    advance();
-  } else if (!std::exchange(is_advance_deferred_, true)) {
+  waiting_count_ + doubt_count_ == 0 ? advance() : defer_advance();
+}
+
+void RequestPipeline::defer_advance() {
+  if (!std::exchange(is_advance_deferred_, true)) {
     proxy_.advancing_client_ids.push_back(connection_.session.id);
   }
 }
@@ -386,8 +392,7 @@ void RequestPipeline::abandon_circuit(ShardCircuit& circuit, bool is_clean) {
     }
     if (request->route.may_write && !is_clean && !request->is_refused &&
         request->state != State::kBlocked) {
-      ++proxy_.statistics.unknown_outcome_count;
-      fail_request(*request, kUnknownOutcomeReply);
+      handle_lost_reply(*request, kLostReplyError);
     } else if (is_clean && !request->refusing_link_id && !request->last_error.empty()) {
       fail_request(*request, request->last_error);  // The node has closed it within a transaction.
     } else {

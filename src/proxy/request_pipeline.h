@@ -3,9 +3,14 @@
 #include <array>
 #include <bitset>
 
+#include "proxy/outcome_query.h"
 #include "proxy/proxy_services.h"
 
 namespace slotkv {
+
+inline constexpr std::string_view kLostReplyError =
+    "-UNKNOWN The link to the node failed before the command was confirmed; it may have been "
+    "applied\r\n";
 
 // A message can announce a change on any shard, which only that shard's primary is sure to have.
 inline bool uses_replicas(const Session& session) {
@@ -49,7 +54,9 @@ class RequestPipeline {
   void advance();
   // For a client in ProxyServices::waiting_client_ids, which the caller removes from there.
   void retry_requests();
-  // Likewise for ProxyServices::advancing_client_ids.
+  // Makes `advance` run once in this iteration, after all input.
+  void defer_advance();
+  // For a client in ProxyServices::advancing_client_ids, which the caller removes from there.
   void run_deferred_advance() {
     is_advance_deferred_ = false;
     advance();
@@ -120,6 +127,13 @@ class RequestPipeline {
   bool enforce_retry_timeout(PendingRequest& request, const ShardLinks& shard,
                              std::string_view cause);
 
+  // request_pipeline_outcomes.cpp
+  void handle_lost_reply(PendingRequest& request, std::string_view unknown_reply);
+  void fail_as_unknown(PendingRequest& request, std::string_view reply);
+  bool is_doubt_expired(const PendingRequest& request) const;
+  void resolve_doubts();
+  void adopt_outcomes(std::string_view reply);
+
   // request_pipeline_blocking.cpp
   bool has_blocking_request() const { return first_request_ && first_request_->may_block; }
   void handle_blocking_notice(PendingRequest& request, std::string_view notice);
@@ -170,6 +184,7 @@ class RequestPipeline {
   const PendingRequest* exclusive_request_ = nullptr;  // From its first send until its reply.
   uint32_t request_count_ = 0;
   uint32_t waiting_count_ = 0;
+  uint32_t doubt_count_ = 0;
   uint64_t last_request_number_ = 0;
   uint64_t reservation_number_ = 1;
   uint64_t reservation_map_version_ = 0;
@@ -191,6 +206,8 @@ class RequestPipeline {
   ShardLinks* message_shard_ = nullptr;  // Of the last of them that publishes.
   // A write has had to wait for a read on a replica, so reads stay on the primary for a while.
   MonotonicTime prefers_primary_until_;
+  std::unique_ptr<OutcomeQuery> outcome_query_;
+  MonotonicTime query_retry_time_;
   std::vector<ShardState> shards_;  // By ShardLinks::index.
 };
 

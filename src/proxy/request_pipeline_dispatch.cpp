@@ -18,7 +18,7 @@ constexpr std::string_view kOvertakenReply =
 
 void RequestPipeline::dispatch_waiting_requests() {
   clear_reservations();
-  is_blocked_ = false;
+  is_blocked_ = doubt_count_ > 0;
   for (PendingRequest* request = first_request_.get(); request != nullptr && !is_blocked_;
        request = request->next.get()) {
     is_blocked_ = request->state == PendingRequest::State::kWaiting && !dispatch_request(*request);
@@ -252,6 +252,10 @@ void RequestPipeline::send_request(PendingRequest& request, ShardCircuit& circui
   exclusive_request_ = request.is_exclusive ? &request : nullptr;
   if (request.route.may_write) {
     record_write(request.route, state);
+    // The effects of the others need not be in the entry that has their reply.
+    const bool has_logged_reply =
+        request.capture == nullptr && !request.may_block && !request.route.may_publish;
+    request.ticket = has_logged_reply ? circuit.make_write_ticket() : WriteTicket{};
   }
   if (request.route.is_keyless_message()) [[unlikely]] {
     message_shard_ = &circuit.shard;

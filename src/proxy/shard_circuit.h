@@ -23,6 +23,7 @@ class ShardCircuit final : public AutoUnlinkHook, private CircuitReceiver {
   void send_bytes(const FrameHeader& header, std::string_view bytes) {
     link.send_data(*circuit_, header, bytes);
   }
+  WriteTicket make_write_ticket() const { return link.make_write_ticket(*circuit_); }
   void send_hangup() {
     has_hung_up_ = true;
     link.send_hangup(*circuit_);

@@ -173,6 +173,12 @@ class Keyspace {
   bool can_isolate_expiry_backlog(StagingId staging_id, const SlotSet& slots, UnixTime now) const;
   // Returns whether a notification was recorded or applied since the last call.
   bool take_notification_flag() { return std::exchange(state_.has_new_notifications, false); }
+  // Adds the batch's one kReplies effect.
+  void record_replies(std::string_view records) {
+    encode_effect({.kind = EffectKind::kReplies, .value = records}, open_effects_);
+  }
+  // Returns the value of the kReplies effect that the last apply_effects has found in its argument.
+  std::string_view get_applied_replies() const { return state_.applied_replies; }
 
   // Batches.
 

@@ -30,6 +30,7 @@ struct KeyspaceState {
   RecordMap records;
   std::set<std::string> changed_records;
   bool has_new_notifications = false;
+  std::string_view applied_replies;
 };
 
 }  // namespace slotkv

@@ -41,6 +41,7 @@ def test_history_through_failing_proxies_has_no_violation(
     for shard in cluster.shards * choose_size(short=25, full=200):
         reset_proxy_links(shard.wait_for_primary())
         time.sleep(0.04)
+    assert sum(proxy.get_info()["proxy_recovered_replies"] for proxy in proxies) > 0
 
     coverage = load.finish(additional_errors=frozenset({"TRYAGAIN"})).history.coverage
     for name in ("proxy_writes", "proxy_replica_reads", "proxy_unknown", "watched_writes"):

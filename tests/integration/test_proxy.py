@@ -202,6 +202,41 @@ def test_agent_faults_fail_no_request(start_cluster, start_proxy, tmp_path, uses
             assert client.read_reply() == index // len(commands) + 1
 
 
+@pytest.mark.parametrize("uses_tls", [False, True])
+def test_writes_on_shared_connections_run_once_when_a_server_dies(
+    start_cluster, start_proxy, tmp_path, uses_tls
+):
+    settings = create_certificate(tmp_path, "node") if uses_tls else {}
+    cluster = start_cluster(3, settings, host_count=3, server_count=1)
+    flags = [f"--tls-ca-cert-file={settings['tls-ca-cert-file']}"] if uses_tls else []
+    proxy = start_proxy(cluster, "--retry-timeout-ms=30000", *flags)
+    wait_until(lambda: proxy.get_info()["proxy_usable_links"] == 9, "all links are usable")
+    assert proxy.get_info()["proxy_server_connections"] == 3
+
+    keys = [make_key(shard.get_slots()[0], "counter") for shard in cluster.shards]
+    commands = [["INCR", key] for key in keys] * 100
+    round_count = 0
+
+    def run_round():
+        nonlocal round_count
+        client.send_commands(commands)
+        for index in range(len(commands)):
+            assert client.read_reply() == 100 * round_count + index // len(keys) + 1
+        round_count += 1
+
+    def wait_for_rounds():
+        min_count = round_count + 5
+        wait_until(lambda: round_count >= min_count, "the proxy answers")
+
+    with proxy.connect() as client, repeat_in_background(run_round):
+        wait_for_rounds()
+        server = cluster.shards[0].wait_for_primary().server
+        server.pause()  # The next round's writes are then in flight.
+        time.sleep(0.02)
+        server.kill()
+        wait_for_rounds()
+
+
 def test_protocol_error_follows_earlier_replies_and_closes(start_cluster, start_proxy):
     proxy = start_proxy(start_cluster(1))
     with socket.create_connection(("127.0.0.1", proxy.port), timeout=30) as connection:

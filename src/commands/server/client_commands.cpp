@@ -8,8 +8,12 @@
 #include "commands/connection_context.h"
 #include "commands/server/client_attribute.h"
 #include "commands/server/server_flags.h"
+#include "commands/server_context.h"
 #include "protocol/link_chunk.h"
 #include "pubsub/tracking_table.h"
+#include "replication/replicated_log.h"
+#include "storage/reply_history.h"
+#include "util/byte_codec.h"
 
 namespace slotkv {
 namespace {
@@ -309,6 +313,38 @@ void execute_link(ConnectionContext& context, ReplyWriter& reply) {
   reply.write_ok();
 }
 
+// CLIENT OUTCOMES min-term position write-ids. The executor checks the role and the term. The reply
+// is held until the proposals that it has observed commit.
+void execute_outcomes(ServerContext& context, ReplyWriter& reply) {
+  constexpr size_t kMaxWriteCount = 1024;
+  if (!context.session.is_proxied) {
+    return reply.write_error("ERR CLIENT OUTCOMES is for slotkv-proxy only");
+  }
+  const std::optional<int64_t> position = parse_int64(context.arguments[3]);
+  const std::string_view encoded_ids = context.arguments[4];
+  if (!parse_int64(context.arguments[2]) || !position ||
+      encoded_ids.size() % sizeof(uint64_t) != 0 ||
+      encoded_ids.size() > kMaxWriteCount * sizeof(uint64_t)) {
+    return reply.write_error(kSyntaxError);
+  }
+  std::vector<uint64_t> write_ids;
+  for (ByteReader reader(encoded_ids); !reader.is_at_end();) {
+    write_ids.push_back(reader.read_fixed<uint64_t>());
+  }
+  // After a forced recovery, the indexes of the earlier epoch name other entries.
+  const ReadPosition epoch_start = make_read_position(context.node.log.get_recovery_epoch(), 0);
+  const uint64_t index = static_cast<uint64_t>(*position) - epoch_start.value;
+  const bool is_same_epoch = index >> ReadPosition::kIndexBits == 0;
+  reply.write_array_header(write_ids.size());
+  for (const std::optional<std::string>& logged_reply :
+       context.node.replies->find_replies(write_ids, is_same_epoch ? index : 0)) {
+    logged_reply || !is_same_epoch ? reply.write_bulk_string(logged_reply.value_or(""))
+                                   : reply.write_null();
+  }
+}
+
+constexpr CommandFlags kOutcomesFlags{.forbids_transaction = true, .reads_replicated_state = true};
+
 constexpr auto kCommands = std::to_array<CommandSpec>({
     {"client|capa", -3, execute_capa, {}, {}, "Accepted for compatibility. Has no effect."},
     {"client|getname", 2, execute_getname, {}, {}, "Returns the name of the connection."},
@@ -319,6 +355,7 @@ constexpr auto kCommands = std::to_array<CommandSpec>({
     {"client|list", -2, execute_list, {}, kAdminQuery, "Describes the matching connections."},
     {"client|no-evict", 3, execute_ignored_switch, {}, {}, "Accepted, but has no effect."},
     {"client|no-touch", 3, execute_ignored_switch, {}, {}, "Accepted, but has no effect."},
+    {"client|outcomes", 5, execute_outcomes, {}, kOutcomesFlags, "For slotkv-proxy only."},
     {"client|reply",
      3,
      execute_reply,

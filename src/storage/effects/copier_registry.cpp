@@ -11,7 +11,7 @@ void CopierRegistry::begin_batch(size_t effect_bytes) {
 }
 
 void CopierRegistry::forward_effect(const Effect& effect, const std::optional<SlotKey>& key) {
-  if (effect.is_notification()) {
+  if (effect.is_notification() || effect.kind == EffectKind::kReplies) {
     return;
   }
   for (SlotCopier* copier : copiers_) {

@@ -50,6 +50,8 @@ enum class EffectKind : uint8_t {
   kRetainSlot = 32,
   // From format version 4. Replaces the last bytes of the item at `index` with `value`.
   kOverwriteItemSuffix = 40,
+  // From format version 4. `value` has records of the ReplyHistory. It changes no state.
+  kReplies = 48,
 };
 
 inline constexpr size_t kMaxItemSuffixBytes = 64;  // In a kOverwriteItemSuffix effect.
@@ -58,7 +60,7 @@ inline constexpr size_t kMaxItemSuffixBytes = 64;  // In a kOverwriteItemSuffix 
 inline constexpr size_t kEffectKindLimit = 64;
 
 struct EffectSpec {
-  enum class Target : uint8_t { kInvalid, kKey, kStructure, kNotification };
+  enum class Target : uint8_t { kInvalid, kKey, kStructure, kNotification, kReplies };
   // The required fields, in encoding order.
   enum Field : uint16_t {
     kKey = 1 << 0,
@@ -131,6 +133,8 @@ inline constexpr auto kEffectSpecs = [] {
   add_kind(Target::kNotification, kKeyEvent, kKey | kIndex);
   add_kind(Target::kNotification, kMessage, kName | kValue | kIndex);
   add_kind(Target::kNotification, kShardMessage, kName | kValue | kIndex);
+
+  add_kind(Target::kReplies, kReplies, kValue);
   return specs;
 }();
 

@@ -112,6 +112,7 @@ Status Keyspace::apply_effects(std::string_view effects) {
     return {};
   };
   copiers_.begin_batch(effects.size());
+  state_.applied_replies = {};
   const uint64_t initial_allocated_bytes = get_allocated_bytes();
   state_.undo_log.set_recording(false);
   Status status = decode_in_windows(effects, get_hasher(), apply_window);

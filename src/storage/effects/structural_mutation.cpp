@@ -252,6 +252,9 @@ MutationOutcome apply_structural_effect(KeyspaceState& state, const Effect& effe
     case EffectKind::kShardMessage:
       state.has_new_notifications = true;
       break;
+    case EffectKind::kReplies:
+      state.applied_replies = effect.value;
+      break;
     default:
       return MutationOutcome::kInapplicable;
   }

@@ -169,7 +169,7 @@ TEST_F(LinkMultiplexerTest, BoundsTheInputOfALinkThatIsNotRead) {
   first->io.set_client_reading(first->link_id, false);
   const std::string chunk =
       encode_chunk(ChunkKind::kData, 1, std::string(kMaxChunkPayloadBytes, 'x'));
-  for (int count = 0; count < 5; ++count) {
+  for (int count = 0; count < 3; ++count) {
     ASSERT_THAT(sockets.closed_ids, IsEmpty());
     send_input(chunk);
   }

@@ -5,11 +5,16 @@ namespace {
 
 using ProxyOrderTest = ProxyTest;
 
+// Its reply is too large for the log.
+Command make_unlogged_write(const std::string& key) {
+  return {"EVAL", "redis.call('SET', KEYS[1], 'held') return string.rep('x', 5000)", "1", key};
+}
+
 TEST_F(ProxyOrderTest, WriteOfAnAbandonedLinkDoesNotFollowALaterOne) {
   proxy.hold_link(primary);
   application.send_command({"SET", key, "held"});
   world.run_for(5s);
-  ASSERT_THAT(application.receive_text(), StartsWith("-UNKNOWN"));
+  ASSERT_EQ(application.receive_text(), "OK");
   ASSERT_EQ(application.run_command({"SET", key, "sold"}), "OK");
   proxy.release_links();
   EXPECT_EQ(application.run_command({"GET", key}), "sold");
@@ -20,7 +25,7 @@ TEST_F(ProxyOrderTest, AbandonedWriteDoesNotRunInALaterTerm) {
   application.send_command({"SET", key, "held"});
   world.run_for(5ms);
   transfer_leadership(replica);
-  ASSERT_THAT(application.receive_text(), StartsWith("-UNKNOWN"));
+  ASSERT_EQ(application.receive_text(), "OK");
   ASSERT_EQ(application.run_command({"SET", key, "sold"}), "OK");
   transfer_leadership(primary);
   proxy.release_links();
@@ -42,7 +47,7 @@ TEST_F(ProxyOrderTest, WriteIsRefusedIfItsSlotHasLeftAndReturned) {
 TEST_F(ProxyOrderTest, ReadAfterAnUnknownWriteGoesToThePrimaryOnce) {
   application.run_command({"READONLY"});
   primary.pause_process(10ms);
-  application.send_command({"SET", key, "held"});
+  application.send_command(make_unlogged_write(key));
   world.run_for(5ms);
   proxy.reset_link(primary);
   ASSERT_THAT(application.receive_text(), StartsWith("-UNKNOWN"));
@@ -55,7 +60,7 @@ TEST_F(ProxyOrderTest, ReadAfterAnUnknownWriteGoesToThePrimaryOnce) {
 TEST_F(ProxyOrderTest, ReadAfterAMessageSeesTheOutcomeOfAnUnknownWrite) {
   application.run_command({"READONLY"});
   primary.stall_disk(200ms);
-  application.send_command({"SET", key, "held"});
+  application.send_command(make_unlogged_write(key));
   world.run_for(5ms);
   proxy.reset_link(primary);
   ASSERT_THAT(application.receive_text(), StartsWith("-UNKNOWN"));
