@@ -1,0 +1,52 @@
+# Transfers take turns
+
+## The problem
+
+At 12 shards, `benchmarks.density --transfers` raised the CPU time per operation from 28.5 to 33.3 µs, and the disk
+bytes from 216 to 1,090. [transfers-at-density.md](transfers-at-density.md) has the earlier attempts. All figures below
+come from single runs on a machine that other work loaded heavily, so they are indications.
+
+## What the load is
+
+The customer imports 333 MB per shard in 720 s, which is 0.46 MB/s. The brief states no rate for migrations, only that
+2.5 slots per shard are moving.
+
+| | `--transfers` | `--transfers customer` |
+|---|---|---|
+| Offered import per shard | 1.04 MB/s in a run of 10 s, of which 20% is aborted | 0.48 MB/s |
+| Slots | The same, once per job of 1 s | The next ones after each round trip, once per job of 2 to 6 s |
+| Moves of an imported byte | One for each later job, so the migrated bytes grow quadratically | About 1.3 in 12 minutes at 120 shards |
+| Phases | All shards at the same instant | Random |
+
+The first load is a closed loop, in which a job waits for the migration of everything imported before it. Its cost is
+therefore whatever the rate limit admits, and no rate lets it import 333 MB in 12 minutes. It stays the default, because
+the earlier figures use it. Both loads now report their throughput, so a lower rate cannot pass for a saving.
+
+## Where the time went
+
+The 876 additional disk bytes per operation are 11 MB/s per shard. Each byte was written six times (three copies, in the shared
+log and in the node's own), so only about 1.8 MB/s of imports and migrations together got through. That is 35 to 60 µs
+of CPU time per KB. The roofline is about 6 µs per KB: a socket read, a command, two peer messages, three insertions
+into fresh memory and three log writes. For the customer's import that is 0.2 µs and 111 disk bytes per operation.
+
+The profile had no peak. Of 10.4 µs (30.1 against 19.7 under `perf`), `memmove` had 0.84 and wake-ups about 1.5. Reading
+the keys took 0.28 µs and staging them 0.21, while all of `run_jobs` took 1.8. The cause was the size of a step. Each transfer had
+an equal share of the host's rate, released every 2 ms, so a step moved about 3 KB: three keys. It still paid for a log entry, a job record that
+three nodes stored and decoded, two messages and several batches.
+
+## The design
+
+One `TransferScheduler` per server gives the whole rate to one stream at a time, in turns of 64 KiB.
+
+- **Reservations instead of a queue.** A stream advances a shared clock and sleeps on its ordinary timer. The event loop
+  needs no list of streams, and nothing to clean up when a job or a node ends.
+- **The target's turn travels in its acknowledgement.** Delaying chunks at the target would put seals and decisions behind
+  them. Delaying the acknowledgement fails too, because the source's repeated offer gets an answer after 40 ms.
+- **A turn is reserved on demand, and expires after a pause of 10 ms.** With a saved turn, all imports of the default load would
+  run in the same tick.
+- **Imports have their own clock.** They must keep a rate, while a migration takes whatever it gets. With one clock, 13
+  primaries on a server would get 0.36 MB/s each (calculated).
+- **Bytes stand for CPU time.** That keeps the scheduler deterministic for the simulator. `WorkScheduler` still ends a source's commands after 200 µs.
+
+Not tried: compression. The benchmark's values are windows of one 9 KB text, so it would gain there and not on real data.
+Separate files for bulk data were not built either.
