@@ -40,8 +40,10 @@ void TransferScheduler::reserve_turn(TransferStream& stream, const TransferConfi
     return;
   }
   const auto turn_bytes = static_cast<int64_t>(compute_turn_bytes(config));
-  // The unused rest of the last turn is refunded only in part, so that turns stay apart.
-  const uint64_t byte_count = std::max(turn_bytes - stream.remaining_bytes, turn_bytes / 2);
+  // A reservation pays for the previous turn. Its minimum keeps turns apart, and is refunded later.
+  const int64_t due_bytes = turn_bytes - stream.remaining_bytes - stream.overpaid_bytes;
+  const int64_t byte_count = std::max(due_bytes, turn_bytes / 2);
+  stream.overpaid_bytes = std::min(byte_count - due_bytes, turn_bytes / 2);
   const uint64_t factor = (stream.kind == StreamKind::kMigrationSource ? 1 : kCopyCount) *
                           (is_overloaded_ ? kOverloadRateDivisor : 1);
   const Duration duration(Duration(1s).count() * factor * byte_count /

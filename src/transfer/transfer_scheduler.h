@@ -15,6 +15,7 @@ struct TransferStream {
   StreamKind kind;
   MonotonicTime turn_time;      // On the scheduler's clock, as is `last_charge_time`.
   int64_t remaining_bytes = 0;  // Of the turn. Negative after a unit that exceeded it.
+  int64_t overpaid_bytes = 0;
   MonotonicTime last_charge_time = MonotonicTime::max();  // The maximum while the turn is unused.
 };
 

@@ -31,7 +31,8 @@ class TransferSchedulerTest : public testing::Test {
       scheduler.begin_iteration(now, node_count);
       size_t tick_bytes = 0;
       for (Sender& sender : senders) {
-        const size_t byte_count = send_units(sender.stream);
+        const size_t byte_count = send_units(
+            sender.stream, std::min(max_offered_bytes, max_total_bytes - sender.sent_bytes));
         sender.sent_bytes += byte_count;
         tick_bytes += byte_count;
       }
@@ -39,9 +40,9 @@ class TransferSchedulerTest : public testing::Test {
     }
   }
 
-  size_t send_units(TransferStream& stream) {
+  size_t send_units(TransferStream& stream, size_t max_bytes) {
     size_t byte_count = 0;
-    for (; byte_count < max_offered_bytes; byte_count += unit_bytes) {
+    for (; byte_count < max_bytes; byte_count += unit_bytes) {
       scheduler.reserve_turn(stream, config);
       if (scheduler.get_delay(stream) > Duration{}) {
         break;
@@ -62,7 +63,8 @@ class TransferSchedulerTest : public testing::Test {
   uint64_t requests_per_tick = 10;
   Duration busy_duration = 500us;
   size_t unit_bytes = kKiB;
-  size_t max_offered_bytes = kMiB;  // Of each sender in each tick.
+  size_t max_offered_bytes = kMiB;    // Of each sender in each tick.
+  size_t max_total_bytes = SIZE_MAX;  // Of each sender.
   std::vector<Sender> senders;
   size_t max_tick_bytes = 0;
 };
@@ -97,6 +99,20 @@ TEST_F(TransferSchedulerTest, StreamsThatResumeTogetherRunInDifferentTicks) {
   max_offered_bytes = kMiB;
   run_for(100ms);
   EXPECT_EQ(max_tick_bytes, 64 * kKiB);
+}
+
+// The customer's import on a server with 13 primaries, in batches that slightly exceed one turn.
+TEST_F(TransferSchedulerTest, PartlyUsedTurnsCostOnlyTheirBytes) {
+  constexpr size_t kBatchBytes = 72 * kKiB;
+  constexpr Duration kBatchInterval = 135ms;
+  add_senders(13, StreamKind::kImport);
+  for (size_t batch_count = 1; batch_count <= 100; ++batch_count) {
+    max_total_bytes = batch_count * kBatchBytes;
+    run_for(kBatchInterval);
+  }
+  for (const Sender& sender : senders) {
+    EXPECT_GE(sender.sent_bytes, 99 * kBatchBytes);
+  }
 }
 
 TEST_F(TransferSchedulerTest, SmallCommandsShareOneTurn) {
