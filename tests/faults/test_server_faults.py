@@ -10,7 +10,7 @@ import pytest
 
 from faults.conftest import LOG_SETTINGS
 from faults.node_faults import wait_for_write
-from harness import ReplyError, make_key, wait_until
+from harness import ReplyError, make_key, run_program, wait_until
 from harness.operations import get_node_state, run_restart
 
 SLOW_SCRIPT = "local count = 0 while true do count = count + 1 end"
@@ -241,6 +241,39 @@ def test_nodes_recover_from_peers_after_damage_to_their_log(cluster, load, damag
     assert all("recovering because" in node.read_log() for node in server.nodes)
     assert (damage == "corrupt") == any(server.directory.glob("quarantine-*"))
     load.finish()
+
+
+def test_start_with_every_log_unmounted_destroys_no_write(cluster):
+    shard = cluster.shards[0]
+    primary = shard.wait_for_primary()
+    key = make_key(0, "seat")
+    primary.execute("SET", key, "sold")
+    for server in cluster.servers:
+        server.kill()
+    log_files = {
+        path: path.read_bytes() for server in cluster.servers for path in server.list_log_files()
+    }
+    for path in log_files:
+        path.unlink()
+    for server in cluster.servers:
+        server.start()
+    assert all("has lost data" in node.read_log() for node in shard.nodes)
+    time.sleep(1)  # The nodes consult each other.
+
+    for server in cluster.servers:
+        server.terminate()
+        for path in server.list_log_files():
+            path.unlink()
+    for path, content in log_files.items():
+        path.write_bytes(content)
+    for server in cluster.servers:
+        server.start()
+    for stopped_shard in cluster.shards:
+        survivor = primary if stopped_shard is shard else stopped_shard.nodes[0]
+        run_program("slotkv", "shard", "recover", "--fenced", "--node", survivor.address)
+    run_program("slotkv", "cluster", "recover", "--seed", primary.address)
+
+    assert shard.wait_for_primary().execute("GET", key) == "sold"
 
 
 @pytest.mark.parametrize("is_empty", [False, True], ids=["old", "empty"])

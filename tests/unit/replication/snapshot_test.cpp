@@ -231,6 +231,14 @@ TEST_F(SnapshotTest, CheckpointsBoundTheDiskUse) {
   EXPECT_GT(primary.get_log().get_checkpoint_index(), LogIndex{5800});
 }
 
+TEST_F(SnapshotTest, CheckpointWaitsForAnotherOfItsServerWithinALimit) {
+  other_replica.set_other_checkpoint_open(true);
+  shard.commit_writes(3000);
+  const uint64_t regular_count = replica.get_checkpoint_start_count();
+  EXPECT_LT(other_replica.get_checkpoint_start_count(), regular_count * 3 / 4);
+  EXPECT_GT(other_replica.get_checkpoint_start_count(), regular_count / 3);
+}
+
 TEST_F(SnapshotTest, IdleNodeRemovesTheFilesThatItKeptForReuse) {
   const auto count_files = [this](std::string_view prefix) {
     return std::ranges::count_if(primary.get_disk().list_paths(),

@@ -38,6 +38,7 @@ class TestNode final : private PeerSender, private DiskQueue {
   uint64_t get_iteration_count() const { return iteration_count_; }
   uint64_t get_log_write_count() const { return log_write_count_; }
   // Includes the snapshots that it began to receive.
+  void set_other_checkpoint_open(bool is_open) { is_other_checkpoint_open_ = is_open; }
   uint64_t get_checkpoint_start_count() const { return checkpoint_start_count_; }
 
   void start_process();
@@ -98,6 +99,7 @@ class TestNode final : private PeerSender, private DiskQueue {
                   std::span<const std::string_view> parts) override;
   std::optional<FormatVersion> find_peer_version(const Endpoint& peer) const override;
   void submit_request(DiskRequest request) override;
+  bool is_other_checkpoint_open() const override { return is_other_checkpoint_open_; }
   Duration compute_drift(double rate) const;
   ClockReading read_clocks() const;
   void stop_process();
@@ -120,6 +122,7 @@ class TestNode final : private PeerSender, private DiskQueue {
   uint64_t iteration_count_ = 0;
   uint64_t log_write_count_ = 0;
   uint64_t checkpoint_start_count_ = 0;
+  bool is_other_checkpoint_open_ = false;
   // Outlives a process, so that a delayed message can reach the next one.
   std::multimap<MonotonicTime, IncomingMessage> inbox_;
   std::unique_ptr<Process> process_;
