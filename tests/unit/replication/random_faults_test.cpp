@@ -76,8 +76,12 @@ class RandomFaultRun {
       node.set_wall_clock_offset({});
     }
     shard_.run_for(5s);  // Pauses, stalls and delayed duplicates end.
-    confirm_membership();
-    ASSERT_TRUE(shard_.wait_until_converged(30s)) << shard_.describe_nodes();
+    // A node that was refused as a copy asks for the operator only after its next attempt.
+    Duration timeout = 30s;
+    while (!confirm_membership() && timeout > 1s && !shard_.wait_until_converged(1s)) {
+      timeout -= 1s;
+    }
+    ASSERT_TRUE(shard_.wait_until_converged(timeout)) << shard_.describe_nodes();
     shard_.run_for(1s);
     TestNode& primary = shard_.wait_for_primary();
     const Term term = primary.get_log().get_term();
@@ -105,8 +109,9 @@ class RandomFaultRun {
   using Fault = void (RandomFaultRun::*)(TestNode&);
 
   // A shard waits for an operator if one voter has lost data and another has rebooted. The
-  // SafetyChecker still requires that the forced recovery loses nothing.
-  void confirm_membership() {
+  // SafetyChecker still requires that the forced recovery loses nothing. Returns whether it has
+  // requested one.
+  bool confirm_membership() {
     const auto newest = std::ranges::max_element(shard_.get_nodes(), {}, [](const TestNode& node) {
       return node.get_log().get_commit_index();
     });
@@ -127,6 +132,7 @@ class RandomFaultRun {
     if (selected != nullptr) {
       selected->run_request([](ReplicatedLog& log) { return log.force_recovery({}); });
     }
+    return selected != nullptr;
   }
 
   // The primary is drawn more often than the other nodes.
