@@ -301,6 +301,8 @@ TEST_F(RepairTest, ShardThatRebootsBeforeItsSpareHasJoinedClaimsItAgain) {
   ASSERT_TRUE(get_membership(primary).replacement && spare.has_role(ServingRole::kUnconfigured));
   primary.lose_power();
   other_replica.lose_power();
+  spare.kill_process();  // Under another node ID, it joins only the shard that claims it.
+  spare.start_process();
   world.run_for(kSpareClaimTimeout + 1s);
   network.restore_all_links();
   for (Machine* machine : {&primary, &replica, &other_replica}) {
