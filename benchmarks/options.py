@@ -12,6 +12,7 @@ from pathlib import Path
 
 from benchmarks.clusters import (
     BUILD_DIRECTORY,
+    NODES_PER_SHARD,
     SLOTKV_PROGRAM_DIRECTORY,
     BenchmarkError,
     LocalCluster,
@@ -104,6 +105,9 @@ def run_pinned_cluster(
     options: argparse.Namespace, system: System, shard_count: int = 1
 ) -> Iterator[LocalCluster]:
     """Runs a new cluster on --server-cores, with its data in --output-directory."""
+    if system.program_directory == SLOTKV_PROGRAM_DIRECTORY and system.server_count is None:
+        # Like a peer, slotkv gets a process for each core.
+        system = replace(system, server_count=max(1, len(options.server_cores) // NODES_PER_SHARD))
     ports = find_free_ports(options.base_port, shard_count)
     with (
         tempfile.TemporaryDirectory(dir=options.output_directory) as directory,

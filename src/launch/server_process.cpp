@@ -217,6 +217,7 @@ std::vector<LocalAgent> list_local_agents(const fs::path& cluster_directory) {
   }
   candidates.erase(fs::path());
   std::vector<LocalAgent> agents;
+  agents.reserve(candidates.size());
   for (const fs::path& candidate : candidates) {
     agents.push_back({cluster_directory, candidate});
   }

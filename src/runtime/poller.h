@@ -18,7 +18,6 @@ enum class EventSource : uint8_t {
   kPeerListener,
   kWakeup,  // Only interrupts the poll.
   kTimer,
-  kAgentSocket,
   kSignal,
   kMonitoring,
   kHttp,

@@ -196,8 +196,8 @@ class HostLauncher {
     host_count_ = agent_directories.size();
     // A local cluster assigns its ports to the shards round-robin.
     const size_t shard_count = std::max<size_t>(nodes.size() / kNodesPerShard, 1);
-    std::ranges::stable_sort(nodes_, {}, [&](const PlannedNode& node) {
-      return (node.files.port - nodes.front().port) % shard_count;
+    std::ranges::sort(nodes_, {}, [&](const PlannedNode& node) {
+      return std::pair((node.files.port - nodes.front().port) % shard_count, node.files.port);
     });
     return {};
   }
@@ -213,6 +213,7 @@ class HostLauncher {
                                        ? stored.requested_server_count
                                        : options_.server_count;
     std::vector<uint16_t> ports;
+    ports.reserve(nodes_.size());
     for (const PlannedNode& node : nodes_) {
       ports.push_back(node.files.port);
     }

@@ -104,6 +104,7 @@ void HostSupervisor::move_nodes() {
 
 std::vector<ServerProcess> HostSupervisor::list_processes() {
   std::vector<LocalNode> nodes;
+  nodes.reserve(assignment_.servers_by_port.size());
   for (const auto& [port, index] : assignment_.servers_by_port) {
     nodes.push_back({files_.cluster_directory, port});
   }

@@ -70,7 +70,7 @@ void execute_nodestate(ServerContext& context, ReplyWriter& reply) {
   const KeyCounters counters = node.keyspace.get_served_counters();
   const ImportGauges gauges = node.transfers.get_import_gauges();
   const ProcessUsage usage = node.control.read_process_usage();
-  reply.write_map_header(39);
+  reply.write_map_header(38);
   write_field(reply, "id", format_identifier(node.log.get_node_id()));
   write_field(reply, "shard_id", format_identifier(node.log.get_shard_id()));
   write_field(reply, "cluster_id", format_identifier(node.cluster_map.get_cluster_id()));
@@ -106,9 +106,6 @@ void execute_nodestate(ServerContext& context, ReplyWriter& reply) {
   write_field(reply, "secret_checksum", compute_secret_checksum(context));
   write_field(reply, "is_agent_missing",
               !node.settings.agent_directory.empty() && node.process != nullptr &&
-                  node.process->read_agent_run_id().empty());
-  write_field(reply, "is_agent_missing",
-              node.process != nullptr && !node.settings.agent_directory.empty() &&
                   node.process->read_agent_run_id().empty());
   write_field(reply, "max_memory_bytes", node.settings.memory.max_memory_bytes);
   write_field(reply, "max_served_bytes", node.settings.memory.get_serving_bytes());

@@ -43,7 +43,7 @@ TEST(PortDivisionTest, KeepsConsecutivePortsTogether) {
 
 TEST_F(MovePlannerTest, KeepsDistinctShardsAndUnconfiguredNodes) {
   for (const uint16_t port : {1, 2, 3, 4}) {
-    add_node(port, 1, port / 3 * port);
+    add_node(port, 1, port < 3 ? 0 : port);
   }
   EXPECT_EQ(plan_targets(/*idle_core_count=*/8), ServersByPort());
 }
