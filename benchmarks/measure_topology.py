@@ -226,7 +226,11 @@ def run_measurements(options: argparse.Namespace) -> None:
             stack.enter_context(tempfile.TemporaryDirectory(prefix="slotkv-topology-"))
         )
         start_time = time.monotonic()
-        cluster = stack.enter_context(run_slotkv_cluster(options.programs, directory, ports, server_count=DEDICATED_SERVER_COUNT))
+        cluster = stack.enter_context(
+            run_slotkv_cluster(
+                options.programs, directory, ports, server_count=DEDICATED_SERVER_COUNT
+            )
+        )
         print(f"Started {len(ports)} nodes in {time.monotonic() - start_time:.1f} s")
         measure_idle_cost(cluster, directory)
         clients = {port: stack.enter_context(Client(f"{HOST}:{port}")) for port in ports}

@@ -78,8 +78,9 @@ class MovePlanner {
   bool split_server(const ServerReport& nodes) {
     constexpr size_t kMovedLoadPercent = 40;
     std::vector<std::pair<uint16_t, NodeReport>> candidates(nodes.begin(), nodes.end());
-    std::ranges::sort(candidates, std::greater(),
-                             [](const auto& entry) { return std::pair(entry.second.load_percent, -entry.first); });
+    std::ranges::sort(candidates, std::greater(), [](const auto& entry) {
+      return std::pair(entry.second.load_percent, -entry.first);
+    });
     const size_t previous_move_count = moves_.size();
     const auto target = static_cast<ServerIndex>(last_index_ + 1);
     size_t load_percent = 0;

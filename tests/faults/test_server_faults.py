@@ -136,6 +136,37 @@ def test_disabled_node_stops_alone(cluster, load, has_empty_disk):
     load.finish()
 
 
+@pytest.mark.parametrize("is_source_killed", [False, True], ids=["orderly", "killed_source"])
+def test_primary_moves_between_servers(start_fault_cluster, start_load, is_source_killed):
+    cluster = start_fault_cluster(shard_count=4, server_count=2)
+    load = start_load(cluster)
+    node = cluster.shards[0].wait_for_primary()
+    source = node.server
+    [target] = {other.server for other in node.agent.nodes} - {source}
+    assignment = node.agent.read_assignment()
+    assignment[node.port] = assignment[target.nodes[0].port]
+    new_path = node.agent.directory / "new-assignment"
+    new_path.write_text("".join(f"{port} = {index}\n" for port, index in assignment.items()))
+    node.agent.kill()  # As if it had just decided on the move.
+
+    if is_source_killed:
+        source.kill()
+    new_path.rename(node.agent.directory / "assignment")
+    wait_until(lambda: node.get_info("server")["process_id"] == target.pid, f"{node} has moved")
+    node.detach_process()
+    node.attach_process()
+    source.nodes.remove(node)
+    target.nodes.append(node)
+    node.server = target
+    if is_source_killed:
+        source.start()
+    target.kill()
+    target.start()
+
+    load.finish()
+    assert_no_recovery(cluster.nodes)
+
+
 def test_idle_shard_does_not_pin_the_log(cluster):
     idle_shard, busy_shard = cluster.shards
     idle_key, busy_key = (make_key(shard.get_slots()[0]) for shard in cluster.shards)
