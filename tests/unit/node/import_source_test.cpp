@@ -47,7 +47,7 @@ class ImportSourceTest : public ShardTest {
 TEST(ImportRateTest, NodeThatWasPausedSleepsWhileTheHostRateDelaysACommand) {
   NodeSettings settings;
   settings.transfer.host_bytes_per_second = 256 * kKiB;
-  Cluster cluster({.settings = settings});
+  Cluster cluster({.shard_count = 2, .settings = settings, .shared_host_count = 3});
   World& world = cluster.get_world();
   Machine& machine = cluster.get_machines()[1];
   machine.pause_process(3s);
@@ -55,15 +55,15 @@ TEST(ImportRateTest, NodeThatWasPausedSleepsWhileTheHostRateDelaysACommand) {
   BlockingClient client = cluster.connect_to(machine);
   ASSERT_EQ(client.run_command({"CLUSTER", "FAILOVER"}), "OK");
   world.run_for(200ms);
-  ASSERT_EQ(client.run_command({"IMPORT", "BEGIN", "job", "SLOTSRANGE", "0", "16383"}), "OK");
+  ASSERT_EQ(client.run_command({"IMPORT", "BEGIN", "job", "SLOTSRANGE", "0", "8191"}), "OK");
   const Duration start_time = world.get_elapsed();
   BlockingClient reader = cluster.connect_to(machine);
   for (int sequence = 1; sequence <= 20; ++sequence) {
-    client.send_command({"IMPORT", "APPLY", "job", "source", std::to_string(sequence), "SET", "key",
+    client.send_command({"IMPORT", "APPLY", "job", "source", std::to_string(sequence), "SET", "b",
                          std::string(32 * kKiB, 'v')});
-    while (!client.has_reply()) {  // The rate applies only to a busy node.
+    while (!client.has_reply()) {  // The rate applies only to a busy server with several nodes.
       for (int index = 0; index < 1000; ++index) {
-        reader.send_command({"GET", "key"});
+        reader.send_command({"GET", "b"});
       }
       world.run_for(40ms);
     }
