@@ -59,6 +59,13 @@ The stop witness stays, because three hosts have no suspension by default.
 Spin finds a loss or two leaders if the suspended voter counts, if a node skips without the witness, if the witness forgets, if a pending lifting is
 ignored, and if old votes or acknowledgements count. Suspending and lifting in one search, with three entries, did not finish in 2.6 GB.
 
+Under `reset-beside-dead-peer` and the liveness check, the longest outage of 60 seeds was 1.3 s, including up to 1 s without power. With nine real processes under
+checked load on a busy machine, a write succeeded 0.19 to 0.36 s after the reset node's process had started (one run for each order and role, with little data).
+
+Seed 933002108 found a deadlock. A required voter had moved and the witness was lost. The suspended voter's log lacked the suspension, so it ignored the move and waited
+for an election without that member. It now asks the other voters whether they have accepted the move. That also makes a rebooted primary which was refused as a copy
+report another member's lost disk, after its 10 s of backoff.
+
 ## Waits that stay
 
 **A zone is down, and both other processes crash.** The two cannot tell this from a history in which `recover --fenced` has discarded them
