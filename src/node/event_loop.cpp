@@ -9,7 +9,7 @@ namespace slotkv {
 namespace {
 
 // Deferred work delays a step of a commit by this much, plus one batch.
-constexpr Duration kDeferredSlice = 100us;
+constexpr Duration kDeferredSlice = 50us;
 // Replies to proxies share a send with those of the deferred work, unless that takes this long.
 constexpr Duration kMaxClientFlushInterval = 1ms;
 
@@ -140,8 +140,9 @@ void EventLoop::run_primaries(MonotonicTime now) {
   send_replies();
 }
 
-// A slice lasts at least as long as the rest of its iteration, so busy primaries starve no replica.
+// Work that a tick finds unfinished gets as much time as its primaries, which so starve no replica.
 void EventLoop::run_deferred_work(MonotonicTime now) {
+  const bool is_overdue = !is_between_ticks_ && !deferred_nodes_.empty();
   for (const auto& node : nodes_) {
     const bool is_due =
         is_between_ticks_ ? node->has_remaining_work() : node->get_next_wakeup() <= now;
@@ -154,7 +155,7 @@ void EventLoop::run_deferred_work(MonotonicTime now) {
   }
   const MonotonicTime start_time = host_.read_clocks().monotonic;
   const Duration slice =
-      is_between_ticks_ ? kDeferredSlice : std::max(kDeferredSlice, start_time - now);
+      is_overdue ? std::max(kDeferredSlice, start_time - now) : kDeferredSlice;
   do {
     HostedNode& node = *deferred_nodes_.front();
     deferred_nodes_.pop_front();

@@ -20,16 +20,17 @@ class TickGrid {
 
   // The end of the time in which the log write of the present or imminent tick waits for entries.
   MonotonicTime get_gather_deadline(MonotonicTime now) const {
-    return get_nearest_time(now) + get_margin();
+    return get_nearest_time(now) + 2 * get_margin();
   }
   // Whether a node that last appended at `append_time` did so in time for the previous tick's
   // write, and so is expected to do it again.
   bool is_append_expected(MonotonicTime now, MonotonicTime append_time) const {
-    return std::chrono::abs(get_nearest_time(now) - interval_ - append_time) < get_margin();
+    const Duration delay = append_time - (get_nearest_time(now) - interval_);
+    return delay > -get_margin() && delay < 2 * get_margin();
   }
 
  private:
-  // How far from a tick the entries may arrive that belong to it.
+  // The entries of a tick arrive at most this much before it, and twice this after it.
   Duration get_margin() const { return interval_ / 4; }
   MonotonicTime get_time_after(MonotonicTime now, Duration wall_time) const {
     return now + get_margin() + interval_ - (wall_time + get_margin()) % interval_;
