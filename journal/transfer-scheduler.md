@@ -36,7 +36,7 @@ three nodes stored and decoded, two messages and several batches.
 
 ## The design
 
-One `TransferScheduler` per server gives the whole rate to one stream at a time, in turns of 64 KiB.
+One `TransferScheduler` per server gives the whole rate to one stream at a time, in turns of 32 KiB.
 
 - **Reservations instead of a queue.** A stream advances a shared clock and sleeps on its ordinary timer. The event loop
   needs no list of streams, and nothing to clean up when a job or a node ends.
@@ -48,5 +48,46 @@ One `TransferScheduler` per server gives the whole rate to one stream at a time,
   primaries on a server would get 0.36 MB/s each (calculated).
 - **Bytes stand for CPU time.** That keeps the scheduler deterministic for the simulator. `WorkScheduler` still ends a source's commands after 200 µs.
 
-Not tried: compression. The benchmark's values are windows of one 9 KB text, so it would gain there and not on real data.
-Separate files for bulk data were not built either.
+## Results
+
+The shared event loop and the common log arrived at the same time, so only the cost that transfers add is comparable. 12 shards, one server per host, turns of 64 KiB:
+
+| | CPU µs | Added by transfers | Disk bytes | Import per shard, MB/s | Migrated keys/s per shard |
+|---|---|---|---|---|---|
+| Before, no transfers | 21.2 | | 214 | | |
+| Before, `--transfers` | 30.9 | 9.7 (4.8 in the earlier run above) | 1,090 | Not reported | Not reported |
+| No transfers | 13.0 | | 248 | | |
+| `--transfers` | 14.8 | 1.8 | 1,018 | 0.50 of the 0.67 requested | 1,661 |
+| `--transfers customer` | 14.8 | 1.8 | 548 | 0.46 | 1,004 |
+
+Checkout p99 was 13 to 38 ms with transfers and 31 ms without, because other processes filled the cores. It shows nothing.
+
+By calculation, half of the added disk bytes are the zeros that fill each new log segment. They end once checkpoints release segments for reuse.
+
+With 120 shards on nine servers at a quarter of the request rate, the customer's transfers took 1.9 cores, which would be 1.2 µs at 1.5 million
+operations/s. The roofline is about 0.4 µs with the migrations. The profile is flat: `memmove` has 0.08 µs, control records 0.06, and no other user function
+over 0.03. Gossip (100 messages/s per node) and route probes (about 200 per shard) were not reduced.
+
+| Change | Effect by itself | Kept |
+|---|---|---|
+| Refund the minimum charge of a partly used turn | At 120 shards the import rose from 0.84 to 0.99 of the required rate (the second run had more cores and fewer requests). A batch of 72 KiB had paid for 96 | Yes |
+| Turns of 32 instead of 64 KiB | 14.1 and 14.2 against 14.0 and 14.2 µs. It halves the longest step and the bytes in one sync | Yes |
+| A second chunk in flight while the target has no delay | Not measured. It offsets the smaller turn for a single migration | Yes |
+| No scan of all 16,384 slots in an import commit, a handoff and each push of a handoff to a proxy | Not measured | Yes |
+| Prefetching buckets in a publication's merge | 410 to 630 against 595 to 645 µs for 2,000 keys, which is within the noise | No |
+
+Single steps with cold caches, in µs of thread CPU time:
+
+| Step | 100-byte values | 1 KiB values |
+|---|---|---|
+| Reading 64 KiB | 100 to 115 | 50 to 65 |
+| Staging 64 KiB, with page faults that a server's prefault threads take | 415 to 540 | 250 to 670 |
+| One step of freeing 2,048 keys | 80 to 120 | 85 to 125 |
+| Publishing 2,000 keys into 9,000 | 620 to 640 | 595 to 645 |
+
+**The aim of 200 µs per step is missed by a publication**, which is linear up to 16,384 keys, and so can take about 5 ms. A background merge
+for smaller jobs would index the served keys too, which is five times the work in this example. At the customer's ratios a server with 40 nodes
+publishes ten times per second, which takes 0.6% of its time.
+
+Compression was not tried. The benchmark's values are windows of one 9 KB text, so it would gain there and not on real data.
+[common-log.md](common-log.md) shows why bulk data stays in the common log.

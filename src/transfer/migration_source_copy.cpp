@@ -175,7 +175,11 @@ void MigrationSource::send_chunks() {
 }
 
 bool MigrationSource::poll_turn(const Session& session) {
-  if (session.target_turn_bytes > 0 && !session.window.is_empty()) {
+  // A second chunk follows only if the target's last turn had no delay, so its rate is not used up.
+  const uint64_t max_unacknowledged_bytes =
+      session.target_turn_time > session.last_contact_time ? 0 : session.target_turn_bytes * 3 / 2;
+  if (session.target_turn_bytes > 0 &&
+      session.window.get_unacknowledged_bytes() > max_unacknowledged_bytes) {
     return false;
   }
   return context_.poll_deadline(std::max(

@@ -83,7 +83,7 @@ struct MigrationProgress {
   bool is_target_busy = false;  // See TransferPacer.
 
   static constexpr size_t kVersion1FieldCount = 7;
-  // Unless this is zero, the source sends one chunk of this size at a time, after `turn_delay`.
+  // Unless this is zero, the source sends chunks of this size, and the next one after `turn_delay`.
   uint64_t turn_bytes = 0;
   static constexpr size_t kVersion3FieldCount = 8;
   // The unacknowledged chunks of this job that the target can buffer.

@@ -5,7 +5,7 @@
 namespace slotkv {
 namespace {
 
-constexpr size_t kTurnsPerSecond = 512;
+constexpr size_t kTurnsPerSecond = 1024;
 constexpr size_t kMinTurnBytes = 16 * kKiB;
 // A stream that pauses for this long loses the rest of its turn. Otherwise all streams could resume
 // in the same tick.

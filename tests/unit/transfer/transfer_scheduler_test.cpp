@@ -75,7 +75,7 @@ TEST_F(TransferSchedulerTest, StreamsShareTheRateEquallyAndOneRunsPerTick) {
   for (size_t index = 0; index < senders.size(); ++index) {
     EXPECT_NEAR(get_sent_mib(index), 4, 0.1);
   }
-  EXPECT_EQ(max_tick_bytes, 64 * kKiB);
+  EXPECT_EQ(max_tick_bytes, 32 * kKiB);
 }
 
 TEST_F(TransferSchedulerTest, ImportsGetThreeQuartersBesideAnyNumberOfMigrations) {
@@ -87,7 +87,7 @@ TEST_F(TransferSchedulerTest, ImportsGetThreeQuartersBesideAnyNumberOfMigrations
   add_senders(100, StreamKind::kMigrationTarget);
   run_for(3s);
   EXPECT_NEAR(get_sent_mib(0), 48, 1);
-  EXPECT_GT(get_sent_mib(100), 0.85);  // One turn per kMaxDelay.
+  EXPECT_GT(get_sent_mib(100), 0.42);  // One turn per kMaxDelay.
 }
 
 TEST_F(TransferSchedulerTest, StreamsThatResumeTogetherRunInDifferentTicks) {
@@ -98,10 +98,10 @@ TEST_F(TransferSchedulerTest, StreamsThatResumeTogetherRunInDifferentTicks) {
   run_for(100ms);
   max_offered_bytes = kMiB;
   run_for(100ms);
-  EXPECT_EQ(max_tick_bytes, 64 * kKiB);
+  EXPECT_EQ(max_tick_bytes, 32 * kKiB);
 }
 
-// The customer's import on a server with 13 primaries, in batches that slightly exceed one turn.
+// The customer's import on a server with 13 primaries, in batches that slightly exceed two turns.
 TEST_F(TransferSchedulerTest, PartlyUsedTurnsCostOnlyTheirBytes) {
   constexpr size_t kBatchBytes = 72 * kKiB;
   constexpr Duration kBatchInterval = 135ms;
