@@ -15,6 +15,9 @@ constexpr Duration kMinIdleDuration = kPressureCheckInterval / 2;
 // Extra readers share this fraction of the input limit. Each is granted at least one full read.
 constexpr size_t kExtraInputDivisor = 16;
 constexpr size_t kMinExtraInputBytes = 128 * kKiB;
+// In a proxy, a reader that would exceed the input limit first waits for the reply to a request of
+// this fraction of the limit, for up to kClientStallTimeout.
+constexpr size_t kLargeRequestDivisor = 8;
 // A preferred reader that blocks another request must receive this much per kClientStallTimeout.
 constexpr size_t kMinReaderProgressBytes = 512 * kKiB;
 
@@ -190,9 +193,18 @@ ClientId ClientMemoryLimiter::select_reader(
   if (std::ranges::any_of(largest_first, has_large_waiting_write)) {
     return {};
   }
+  const bool expects_free_memory =
+      std::ranges::any_of(largest_first, [this](const ClientConnection* connection) {
+        return connection->forwarded_bytes > 0 &&
+               connection->input.size() >= limits_.max_input_bytes / kLargeRequestDivisor &&
+               now_ - connection->last_input_time < kClientStallTimeout;
+      });
   const ClientConnection* latest_sender = nullptr;  // The least likely to have stalled.
   for (const ClientConnection* connection : largest_first) {
-    if (!awaits_input(*connection)) {
+    const size_t missing_bytes =
+        subtract_saturating(connection->parser.get_announced_bytes(), connection->input.size());
+    if (!awaits_input(*connection) ||
+        (expects_free_memory && input_bytes_ + missing_bytes > limits_.max_input_bytes)) {
       continue;
     }
     if (now_ >= stall_search_deadline_) {
