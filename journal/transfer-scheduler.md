@@ -72,6 +72,7 @@ over 0.03. Gossip (100 messages/s per node) and route probes (about 200 per shar
 |---|---|---|
 | Refund the minimum charge of a partly used turn | At 120 shards the import rose from 0.84 to 0.99 of the required rate (the second run had more cores and fewer requests). A batch of 72 KiB had paid for 96 | Yes |
 | Turns of 32 instead of 64 KiB | 14.1 and 14.2 against 14.0 and 14.2 µs. It halves the longest step and the bytes in one sync | Yes |
+| A quarter of the rate for imports too while the loop is overloaded | With other processes filling the cores, the import fell to 0.42 of the required rate at 120 shards, and 0.73 at 12. Half of the rate carries the customer's import for eight primaries per server (calculated) | No |
 | A second chunk in flight while the target has no delay | Not measured. It offsets the smaller turn for a single migration | Yes |
 | No scan of all 16,384 slots in an import commit, a handoff and each push of a handoff to a proxy | Not measured | Yes |
 | Prefetching buckets in a publication's merge | 410 to 630 against 595 to 645 µs for 2,000 keys, which is within the noise | No |

@@ -15,7 +15,13 @@ constexpr uint64_t kCopyCount = 3;
 constexpr Duration kLoadInterval = 100ms;
 // The event loop is overloaded if it sleeps for less than this fraction of the time.
 constexpr int kMinIdleDivisor = 10;
-constexpr uint64_t kOverloadRateDivisor = 4;
+
+// The multiple of its bytes that a stream pays. An import yields less, since it must keep a rate.
+uint64_t get_cost_factor(StreamKind kind, bool is_overloaded) {
+  const uint64_t overload_factor = kind == StreamKind::kImport ? 2 : 4;
+  return (kind == StreamKind::kMigrationSource ? 1 : kCopyCount) *
+         (is_overloaded ? overload_factor : 1);
+}
 
 }  // namespace
 
@@ -44,8 +50,7 @@ void TransferScheduler::reserve_turn(TransferStream& stream, const TransferConfi
   const int64_t due_bytes = turn_bytes - stream.remaining_bytes - stream.overpaid_bytes;
   const int64_t byte_count = std::max(due_bytes, turn_bytes / 2);
   stream.overpaid_bytes = std::min(byte_count - due_bytes, turn_bytes / 2);
-  const uint64_t factor = (stream.kind == StreamKind::kMigrationSource ? 1 : kCopyCount) *
-                          (is_overloaded_ ? kOverloadRateDivisor : 1);
+  const uint64_t factor = get_cost_factor(stream.kind, is_overloaded_);
   const Duration duration(Duration(1s).count() * factor * byte_count /
                           config.host_bytes_per_second);
   stream.turn_time = advance_clock(next_migration_time_, duration);

@@ -122,15 +122,23 @@ TEST_F(TransferSchedulerTest, SmallCommandsShareOneTurn) {
   EXPECT_GT(senders.back().sent_bytes, 950 * unit_bytes);
 }
 
-TEST_F(TransferSchedulerTest, OverloadLeavesAQuarterOfTheRate) {
+TEST_F(TransferSchedulerTest, OverloadHalvesTheRateOfImports) {
   busy_duration = 950us;
   run_for(200ms);
   add_senders(1, StreamKind::kImport);
   run_for(1s);
-  EXPECT_NEAR(get_sent_mib(0), 2, 0.1);
+  EXPECT_NEAR(get_sent_mib(0), 4, 0.1);
   busy_duration = 800us;
   run_for(1s);
-  EXPECT_GT(get_sent_mib(0), 8.5);
+  EXPECT_GT(get_sent_mib(0), 11);
+}
+
+TEST_F(TransferSchedulerTest, OverloadLeavesMigrationsAQuarterOfTheRate) {
+  busy_duration = 950us;
+  run_for(200ms);
+  add_senders(1, StreamKind::kMigrationTarget);
+  run_for(3s);
+  EXPECT_NEAR(get_sent_mib(0), 8, 0.1);
 }
 
 TEST_F(TransferSchedulerTest, LargeValueDelaysAnImportFarLessThanItsTimeouts) {
