@@ -113,9 +113,12 @@ void ForcedRecovery::add_next_node() {
     machine.kill_process();
     machine.set_format_version(kLatestFormatVersion);
     machine.start_process();
+    return schedule_step(kMaxStepInterval);
   }
   const ReplicatedLog& log = machine.get_services().log;
   const std::optional<MemberProgress> progress = find_progress(*primary, machine);
+  // erase_machine also ends the primary if the two share a server.
+  const size_t voter_count = get_membership(*primary).count_voters();
   if (log.get_shard_id() && (!progress || progress->member.id != log.get_node_id())) {
     erase_machine(machine);  // A late message has given it a former identity.
   } else if (!progress) {
@@ -127,8 +130,7 @@ void ForcedRecovery::add_next_node() {
     discarded_machines_.pop_back();
   }
   // The discarded machines can include the spare of an unfinished repair.
-  if (discarded_machines_.empty() ||
-      get_membership(*primary).count_voters() == Cluster::kFounderCount) {
+  if (discarded_machines_.empty() || voter_count == Cluster::kFounderCount) {
     phase_ = Phase::kFinished;
   } else {
     schedule_step(kMaxStepInterval);
