@@ -26,6 +26,6 @@ matters only while another server loads that node, and a simulated load is atomi
 
 Each of the seven new seeded bugs of the log, and the one that releases unsuperseded writes, fails the durability check
 within the first five seeds. An outdated export crashed seed 90. The bugs that ignore lost writes or join the writes of a later state passed
-120 seeds, because they need a fault that destroys data, after which the check is off. Scripted tests of the log detect those.
+120 seeds, because they need a fault that destroys data, after which a loss is allowed unless the disk counts as verified. Scripted tests of the log detect those.
 
 The check also caught a regression that no client could see: a node reported a lost log again at its next start, in 7% of the seeds.

@@ -273,7 +273,7 @@ SEEDED_BUGS = (
     SeededBug(
         "keep-entries-in-former-log",
         "src/wal/data_directory.cpp",
-        "should_export = is_legacy || is_foreign;",
+        "should_export = is_legacy || (is_foreign && !is_log_missing_);",
         "should_export = is_legacy;",
         "move-crashed-nodes,kill-process",
     ),

@@ -56,7 +56,8 @@ void DurabilityChecker::attach_loader(StoredStateLoader& loader) {
 }
 
 Status DurabilityChecker::check_load() {
-  Status status = std::exchange(may_lose_data_, false) ? Status() : compare_contents();
+  const bool may_differ = std::exchange(may_lose_data_, false) && !loaded_.is_verified;
+  Status status = may_differ ? Status() : compare_contents();
   acknowledged_ = std::move(loaded_);
   return status;
 }
@@ -100,6 +101,7 @@ Status DurabilityChecker::load_entry(LogEntry entry) {
 void DurabilityChecker::finish_loading(const HardState& hard_state, DiskTrust trust) {
   loaded_.hard_state = hard_state;
   loaded_.is_damaged = trust == DiskTrust::kDamaged;
+  loaded_.is_verified = trust == DiskTrust::kVerified;
   loader_->finish_loading(hard_state, trust);
 }
 

@@ -12,7 +12,7 @@ namespace slotkv::simulation {
 // checks of the history.
 class DurabilityChecker final : public StoredStateLoader {
  public:
-  // The next successful load is not checked.
+  // The next successful load is checked only if it claims DiskTrust::kVerified.
   void expect_data_loss() { may_lose_data_ = true; }
 
   void record_request(const DiskRequest& request);
@@ -39,6 +39,7 @@ class DurabilityChecker final : public StoredStateLoader {
     Checksums entries;
     HardState hard_state;
     bool is_damaged = false;
+    bool is_verified = false;
   };
 
   struct PendingWrite {

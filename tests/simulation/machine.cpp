@@ -58,9 +58,9 @@ void Machine::start_process() {
   }
   log_holders_ = {server_};
   if (const Status status = durability_checker_.check_load(); !status && checks_durability_) {
-    world_.report_violation(format_text("{} has lost data in {} without a fault of its disk: {}",
-                                        get_name(), server_->get_name(),
-                                        status.get_error().message));
+    world_.report_violation(
+        format_text("{} has lost data in {}, without a fault of its disk or unnoticed: {}",
+                    get_name(), server_->get_name(), status.get_error().message));
   }
   if (const ReplicatedLog& log = get_services().log; log.get_shard_id()) {
     has_stored_log_ |= log.get_last_position().index != LogIndex{};
