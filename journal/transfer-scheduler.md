@@ -60,7 +60,10 @@ The shared event loop and the common log arrived at the same time, so only the c
 | `--transfers` | 14.8 | 1.8 | 1,018 | 0.50 of the 0.67 requested | 1,661 |
 | `--transfers customer` | 14.8 | 1.8 | 548 | 0.46 | 1,004 |
 
-Checkout p99 was 13 to 38 ms with transfers and 31 ms without, because other processes filled the cores. It shows nothing.
+Two alternating rounds of the final design, with 100,000 keys per shard, gave 15.2 and 12.4 µs without transfers, 17.2 and 15.2 with `--transfers`
+(0.56 and 0.58 MB/s of imports), and 15.2 and 15.1 with the customer's load. They wrote 106 to 166, about 1,030, and 521 to 548 disk bytes.
+
+Checkout p99 was 13 to 89 ms with transfers and 25 to 74 ms without, because other processes filled the cores. It shows nothing.
 
 By calculation, half of the added disk bytes are the zeros that fill each new log segment. They end once checkpoints release segments for reuse.
 
