@@ -88,9 +88,20 @@ def _is_primary(port: int) -> bool:
 
 
 def run_script(main: Callable[[], None]) -> None:
-    """Calls `main`. SIGTERM and SIGHUP unwind the stack as SIGINT does, which stops any cluster."""
-    for signal_number in (signal.SIGTERM, signal.SIGHUP):
-        signal.signal(signal_number, signal.default_int_handler)
+    """Calls `main`. SIGTERM and SIGHUP unwind the stack as SIGINT does, which stops any cluster.
+
+    Only a further SIGINT interrupts that cleanup, because `timeout` sends SIGTERM twice.
+    """
+    is_interrupted = False
+
+    def handle_signal(signal_number: int, _frame: object) -> None:
+        nonlocal is_interrupted
+        if not is_interrupted or signal_number == signal.SIGINT:
+            is_interrupted = True
+            raise KeyboardInterrupt
+
+    for signal_number in (signal.SIGINT, signal.SIGTERM, signal.SIGHUP):
+        signal.signal(signal_number, handle_signal)
     try:
         main()
     except (BenchmarkError, OSError) as error:

@@ -10,12 +10,14 @@ import os
 import resource
 import tempfile
 import time
-from collections.abc import Iterator
-from contextlib import ExitStack
+from collections import deque
+from collections.abc import Generator, Iterator
+from contextlib import ExitStack, closing
 from dataclasses import dataclass
 from functools import partial
+from multiprocessing.connection import Connection, wait
 from pathlib import Path
-from queue import Queue
+from typing import cast
 
 from benchmarks.clusters import NODES_PER_SHARD, BenchmarkError, find_free_ports, run_script
 from benchmarks.options import add_system_options, assign_cores, select_systems
@@ -56,6 +58,9 @@ GROUPS = {
     "expiry": size_cases.survey_expiry,
 }
 PORTS_PER_SHARD = 30
+
+# The samples of a run, and the error that ended it early, if any.
+Outcome = tuple[list[Sample], str | None]
 
 
 @dataclass(frozen=True)
@@ -132,22 +137,64 @@ def survey_system(
                 print(f"{system.name}, {key_count:,} keys: {name} took {seconds:.0f} s", flush=True)
 
 
-def collect_samples(
-    options: argparse.Namespace, free_resources: Queue[ShardResources], run: Run
-) -> tuple[list[Sample], str | None]:
-    """Returns the samples, and the error that ended the run early, if any.
-
-    Runs in a worker process, so that the other shards' clients do not delay its timers.
-    """
-    resources = free_resources.get()
+def send_outcome(
+    options: argparse.Namespace, run: Run, resources: ShardResources, sender: Connection
+) -> None:
     samples: list[Sample] = []
     try:
         samples.extend(survey_system(options, run, resources))
-        return samples, None
+        sender.send((samples, None))
     except (BenchmarkError, OSError, ReplyError) as error:
-        return samples, f"{run.system.name} at {run.million_keys} million keys: {error}"
-    finally:
-        free_resources.put(resources)
+        sender.send((samples, str(error)))
+
+
+def stop_worker(worker: multiprocessing.Process) -> None:
+    worker.terminate()
+    worker.join()
+
+
+def collect_outcomes(
+    options: argparse.Namespace, runs: list[Run]
+) -> Generator[dict[int, Outcome], None, None]:
+    """Yields the outcomes so far by their indexes in `runs`, whenever a run ends.
+
+    Each run has a worker process, so that the other shards' clients do not delay its timers. The
+    worker exits after its run, whereas a multiprocessing.Pool can deadlock after a signal.
+    """
+    free_resources = partition_resources(options)
+    pending_runs = deque(enumerate(runs))
+    workers: dict[Connection, tuple[int, ShardResources]] = {}
+    outcomes: dict[int, Outcome] = {}
+    with ExitStack() as stack:
+        while pending_runs or workers:
+            while pending_runs and free_resources:
+                (index, run), resources = pending_runs.popleft(), free_resources.pop(0)
+                receiver, sender = multiprocessing.Pipe(duplex=False)
+                with sender:
+                    worker = multiprocessing.Process(
+                        target=run_script,
+                        args=[partial(send_outcome, options, run, resources, sender)],
+                    )
+                    worker.start()
+                stack.callback(stop_worker, worker)
+                workers[stack.enter_context(receiver)] = index, resources
+            receiver = cast(Connection, wait(workers)[0])
+            index, resources = workers.pop(receiver)
+            free_resources.append(resources)
+            try:
+                outcomes[index] = receiver.recv()
+            except EOFError:
+                outcomes[index] = [], "the worker process exited without an outcome"
+            yield outcomes
+
+
+def tabulate_samples(runs: list[Run], outcomes: dict[int, Outcome], million_keys: int) -> Results:
+    table: Results = {}
+    for index, (samples, _) in sorted(outcomes.items()):
+        for sample in samples if runs[index].million_keys == million_keys else []:
+            values = table.setdefault((sample.case, sample.unit), {})
+            values.setdefault(runs[index].system.name, []).append(sample.value)
+    return table
 
 
 def main() -> None:
@@ -160,22 +207,17 @@ def main() -> None:
     results: dict[int, Results] = {size: {} for size in sorted(options.million_keys, reverse=True)}
     runs = [Run(system, size) for size in results for system in systems * options.runs]
     errors: list[str] = []
-    partitions = partition_resources(options)
-    with multiprocessing.Manager() as manager, multiprocessing.Pool(len(partitions)) as pool:
-        free_resources = manager.Queue()
-        for resources in partitions:
-            free_resources.put(resources)
-        outcomes = pool.imap(partial(collect_samples, options, free_resources), runs)
-        for run, (samples, error) in zip(runs, outcomes, strict=True):
-            errors += [error] if error else []
-            table = results[run.million_keys]
-            for sample in samples:
-                values = table.setdefault((sample.case, sample.unit), {})
-                values.setdefault(run.system.name, []).append(sample.value)
-            output_path = options.output_directory / f"survey-{run.million_keys}m.md"
-            output_path.write_text(format_results(table, systems))
-        pool.close()
-        pool.join()
+    with closing(collect_outcomes(options, runs)) as updates:
+        for outcomes in updates:
+            for size in {runs[index].million_keys for index in outcomes}:
+                results[size] = tabulate_samples(runs, outcomes, size)
+                output_path = options.output_directory / f"survey-{size}m.md"
+                output_path.write_text(format_results(results[size], systems))
+            errors = [
+                f"{runs[index].system.name} at {runs[index].million_keys} million keys: {error}"
+                for index, (_, error) in sorted(outcomes.items())
+                if error is not None
+            ]
     summary = "\n".join(
         f"## {size} million keys\n\n{format_summary(table, systems)}"
         for size, table in reversed(results.items())
