@@ -10,8 +10,10 @@ namespace {
 constexpr Duration kMaxHoldDuration = 250ms;
 constexpr Duration kStallCheckInterval = 50ms;
 
-bool has_pending_reply(const ClientConnection& connection) {
-  return !connection.held_replies.empty() || connection.forwarded_bytes > 0;
+// A push overtakes a blocked command, but not the held replies before that.
+bool are_pushes_held(const ClientConnection& connection) {
+  return !connection.held_replies.empty() ||
+         (connection.forwarded_bytes > 0 && !connection.session.blocked);
 }
 
 // Without `keys`, it invalidates all.
@@ -81,7 +83,7 @@ void InvalidationSender::send_to_client(TrackedClient& client, MonotonicTime now
   } else {
     write_invalidations(client, std::move(invalidations.keys), receiver->session.resp_version,
                         push);
-    if (has_pending_reply(*receiver) && !receiver->session.blocked) {
+    if (are_pushes_held(*receiver)) {
       hold_times_.try_emplace(receiver->session.id, now);
     }
   }
@@ -118,12 +120,13 @@ ClientConnection* InvalidationSender::find_receiver(TrackedClient& client) {
 }
 
 // A reply can take seconds in a failover. The client then clears its cache at once, and the held
-// invalidations still follow the replies that they concern.
+// invalidations still follow the replies that they concern. This repeats until they are sent,
+// because the client can meanwhile receive and cache one of those replies.
 void InvalidationSender::check_stalled_connections(MonotonicTime now) {
   std::erase_if(hold_times_, [&](const auto& entry) {
     const auto& [id, hold_time] = entry;
     ClientConnection* connection = clients_.find_connection(id);
-    if (connection == nullptr || !has_pending_reply(*connection) || connection->session.blocked ||
+    if (connection == nullptr || !are_pushes_held(*connection) ||
         (connection->session.resp_version == RespVersion::kResp2 &&
          connection->session.subscriber == nullptr)) {
       return true;
@@ -141,7 +144,7 @@ void InvalidationSender::check_stalled_connections(MonotonicTime now) {
     connection->shared_values.replace_range(offset, 0, connection->output.size() - offset);
     connection->has_released_replies = true;
     clients_.finish_push(*connection);
-    return true;
+    return false;
   });
 }
 

@@ -64,6 +64,28 @@ def test_invalidation_follows_the_reply_that_it_concerns(node_or_proxy, start_tr
     assert [client.read_reply() for _ in range(4)] == ["OK", "1", "OK", make_invalidation("key")]
 
 
+def test_invalidation_behind_two_slow_replies_is_overtaken_twice(
+    start_cluster, start_proxy, start_tracking
+):
+    cluster = start_cluster(3)
+    keys = [make_key(shard.get_slots()[0]) for shard in cluster.shards]
+    first, second, third = (shard.wait_for_primary() for shard in cluster.shards)
+    second.execute("SET", keys[1], "free")
+    reader = start_tracking(start_proxy(cluster))
+    for primary in (first, third):
+        primary.execute("CLIENT", "PAUSE", 600_000, "WRITE")
+    reader.send_commands([["SET", keys[0], 1], ["GET", keys[1]], ["SET", keys[2], 1]])
+    wait_until(lambda: second.get_info()["tracking_total_keys"] == 1, "the GET has run")
+    second.execute("SET", keys[1], "sold")
+    assert reader.read_reply() == ALL_KEYS_INVALIDATED
+
+    first.execute("CLIENT", "UNPAUSE")
+    while (reply := reader.read_reply()) == ALL_KEYS_INVALIDATED:
+        pass
+
+    assert [reply, reader.read_reply(), reader.read_reply()] == ["OK", "free", ALL_KEYS_INVALIDATED]
+
+
 def test_key_of_a_blocking_read_is_invalidated_after_its_reply(
     node_or_proxy, writer, start_tracking
 ):

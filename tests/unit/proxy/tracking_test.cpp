@@ -45,6 +45,13 @@ TEST_F(TrackingTest, CutOffMemberClearsTheCachesOfItsClients) {
   }
 }
 
+TEST_F(TrackingTest, CutOffPrimaryClearsTheCacheOfABlockedClientWithAnUncommittedWrite) {
+  RecordingSubscriber reader = start_reader(primary, "", "GET " + key);
+  isolate_member(primary);
+  reader.send_request(format_text("DEL {0}\r\nBLPOP {0} 0", key));
+  EXPECT_THAT(reader.take_texts(1500ms), Contains(full_invalidation));
+}
+
 TEST_F(TrackingTest, ReplicaInvalidatesByTheDeadline) {
   const Duration deadline = world.get_elapsed() + 1s;
   client.run_command({"SET", key, "cart", "PX", "1000"});
