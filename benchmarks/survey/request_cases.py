@@ -2,7 +2,9 @@
 
 from collections.abc import Iterator
 
+from benchmarks.clusters import HOST
 from benchmarks.survey.shard import KEY, RANDOM, Load, Sample, Shard, execute_command
+from checker.resp import Client
 
 # Each write precedes the reads that need its keys. "@" stands for a random number.
 FAMILY_COMMANDS = (
@@ -30,11 +32,18 @@ FAMILY_COMMANDS = (
     ("LRANGE list:@ 0 9", False),
     ("LPOP list:@", True),
     ("EVAL return(redis.call('INCR',KEYS[1])) 1 counter:@", True),
+    ("FCALL increment 1 counter:@", True),
     ("PING", False),
+)
+LIBRARY = (
+    "#!lua name=survey\n"
+    "redis.register_function('increment', function(keys) return redis.call('INCR', keys[1]) end)"
 )
 
 
 def survey_families(shard: Shard) -> Iterator[Sample]:
+    with Client(f"{HOST}:{shard.find_primary()}") as client:
+        client.execute("FUNCTION", "LOAD", "REPLACE", LIBRARY)
     for command, is_write in FAMILY_COMMANDS:
         load = Load(command.split()[0], command.replace("@", RANDOM), is_write, random_range=10_000)
         yield from shard.measure_load(load)

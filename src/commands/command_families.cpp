@@ -69,6 +69,7 @@ std::vector<CommandSpec> collect_family_commands() {
 
       // scripting/
       {"scripting", get_script_commands()},
+      {"scripting", get_function_commands()},
 
       // Transactions.
       {"transactions", get_transaction_commands()},

@@ -74,6 +74,7 @@ std::span<const CommandSpec> get_migration_commands();
 
 // scripting/
 std::span<const CommandSpec> get_script_commands();
+std::span<const CommandSpec> get_function_commands();
 
 // Transactions.
 std::span<const CommandSpec> get_transaction_commands();

@@ -56,6 +56,7 @@ struct CommandFlags {
   bool reads_replicated_state : 1 = false;
   bool forbids_script : 1 = false;  // Other flags can imply it: see is_allowed_in_script.
   bool is_read_only_script : 1 = false;
+  bool changes_catalog : 1 = false;  // Repeating it later can undo another change of ScriptCatalog.
   bool has_secret_arguments : 1 = false;    // The slow log redacts them.
   bool is_pubsub : 1 = false;               // Its keys are shard channels.
   bool allows_subscribed_mode : 1 = false;  // See Session::is_in_subscribed_mode.
@@ -105,7 +106,7 @@ struct CommandSpec {
   bool is_script() const { return std::holds_alternative<ScriptHandler>(handler); }
   // Whether it writes, publishes, or runs a script that may do either.
   bool may_change_state() const {
-    return is_write() || is_publication() ||
+    return is_write() || is_publication() || flags.changes_catalog ||
            (is_script() && !is_subcommand() && !flags.is_read_only_script);
   }
   bool is_allowed_in_script() const {

@@ -32,7 +32,7 @@ Permission derive_permission(const CommandSpec& command) {
     return flags.forbids_transaction || command.is_write() ? Permission::kAdminister
                                                            : Permission::kInspect;
   }
-  if (command.is_write()) {
+  if (command.is_write() || flags.changes_catalog) {
     return flags.is_keyspace_wide || flags.requires_primary ? Permission::kAdminister
                                                             : Permission::kWrite;
   }

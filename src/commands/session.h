@@ -19,6 +19,7 @@ namespace slotkv {
 
 class BackupCopier;
 class TrackedClient;
+struct CatalogChange;
 struct TrackingChannel;
 
 // A pending WAIT. It ends once `replica_count` replicas hold the entry at `index`.
@@ -59,6 +60,7 @@ struct Session {
   std::optional<ReplicationWait> replication_wait;
   std::unique_ptr<BlockedRequest> blocked;  // Null unless a blocking command has had to wait.
   std::shared_ptr<BackupCopier> backup;
+  std::shared_ptr<CatalogChange> catalog_change;  // For which the next request waits.
   std::shared_ptr<TrackingChannel> tracking_channel;
   SlotSet refused_slots;  // Of a proxied request. The proxy learns their owners.
 

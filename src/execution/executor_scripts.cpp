@@ -44,6 +44,28 @@ class Executor::ScriptCommandRunner final : public ScriptHost {
     return unit_.outcome.is_granted();
   }
 
+  bool await_catalog() override {
+    const AdmissionState& state = executor_.admission_state_;
+    unit_.reads_replicated_state = true;
+    if (is_serving_state(state.serving_state) &&
+        state.keyspace.get_records().contains(kIncompleteCatalogRecordName)) {
+      unit_.outcome =
+          attempt_.progress.waited < state.settings.unavailable_timeout
+              ? Admission{WaitReason::kRouting}
+              : Admission{.refusal = Error{"CLUSTERDOWN The new shard lacks the loaded scripts",
+                                           ErrorCode::kUnavailable}};
+    } else if (state.serving_state == ServingState::kReplica) {
+      // Without a primary, the replica answers from its own state.
+      unit_.outcome.wait_reason =
+          admit_after_barrier(BarrierKind::kReadIndex, state, unit_.requirements, attempt_.progress)
+              .wait_reason;
+    }
+    return unit_.outcome.is_granted();
+  }
+
+  void defer_request() override { unit_.outcome = {WaitReason::kLog}; }
+  bool can_wait_for_change() const override { return !unit_.requirements.is_exec; }
+
  private:
   // Whether a proxy has chosen this shard among several, unknown to its client.
   bool runs_on_arbitrary_shard() const {

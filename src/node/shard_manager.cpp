@@ -25,6 +25,7 @@ void ShardManager::handle_gossip(const Endpoint& sender, const GossipMessage::Bo
   spare_.handle_message(sender, body, node_.now.wall);
   arbiter_.handle_message(sender, body);
   locator_.handle_message(sender, body);
+  catalog_.handle_message(sender, body);
 }
 
 void ShardManager::run_before_log_timers() {
@@ -75,9 +76,13 @@ void ShardManager::sample_disk_space(MonotonicTime now) {
 void ShardManager::run_after_requests(bool can_propose) {
   registrar_.answer_queries(is_confirmed_primary());
   registrar_.run_timers(node_.now.monotonic, can_propose && is_confirmed_primary());
+  catalog_.run_timers(is_confirmed_primary(), can_propose);
+  has_routing_change_ |= catalog_.take_progress();
 }
 
-MonotonicTime ShardManager::get_next_wakeup() const { return membership_check_.get_next_wakeup(); }
+MonotonicTime ShardManager::get_next_wakeup() const {
+  return std::min(membership_check_.get_next_wakeup(), catalog_.get_next_wakeup());
+}
 
 std::vector<SlotAssignmentUpdate> ShardManager::take_assignment_updates() {
   std::vector<SlotAssignmentUpdate> updates;

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "commands/server_context.h"
+#include "node/catalog_replicator.h"
 #include "node/commit_pipeline.h"
 #include "node/health_monitor.h"
 #include "node/member_locator.h"
@@ -24,7 +25,10 @@ class ShardManager final : public ShardControl {
 
   // Takes each gossip message after Gossip has merged it into the cluster map.
   void handle_gossip(const Endpoint& sender, const GossipMessage::Body& body);
-  void handle_record_change(std::string_view name) { topology_.handle_record_change(name); }
+  void handle_record_change(std::string_view name) {
+    topology_.handle_record_change(name);
+    catalog_.handle_record_change(name);
+  }
 
   // Precedes the log's timers, so that a discarded node never campaigns.
   void run_before_log_timers();
@@ -93,6 +97,7 @@ class ShardManager final : public ShardControl {
   ShardRepairer repairer_{node_.settings.repair, node_.statistics, keyspace_, log_, map_, peers_};
   SuspensionArbiter arbiter_{node_.settings.repair, log_, map_, peers_,
                              IncarnationId{node_.statistics.run_id | 1}};
+  CatalogReplicator catalog_{node_, keyspace_, peers_};
   MemberLocator locator_{node_.settings, log_, map_, peers_};
 };
 

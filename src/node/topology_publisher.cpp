@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <ranges>
 
+#include "commands/scripts/script_catalog.h"
 #include "transfer/transfer_environment.h"
 #include "util/log.h"
 
@@ -27,6 +28,9 @@ std::string encode_initial_effects(const ClusterMap& map, ShardId shard_id,
           reserved_slots.contains(slot) ? SlotState::kReserved : SlotState::kStable;
       initial_state.set_slot_status(slot, {state, assignment.epoch, shard_id});
     }
+  }
+  if (map.list_planned_additions().contains(shard_id)) {
+    initial_state.set_record(kIncompleteCatalogRecordName, "");
   }
   initial_state.set_record(kMapRecordName, map.encode_map());
   return std::string(initial_state.get_open_effects());

@@ -27,7 +27,6 @@ CommandPolicy derive_policy(const CommandSpec& command) {
       {"pubsub|channels", kForward},
       {"pubsub|numpat", kForward},
       {"pubsub|numsub", kForward},
-      {"script|flush", kNodeBroadcast},
       {"time", kForward},
       {"unwatch", kUnwatch},
       {"watch", kWatch},

@@ -166,6 +166,7 @@ void NodeLink::move_to_connection(ServerConnection& connection, uint64_t node_nu
   const uint32_t number = connection.add_link(*this, node_number);
   std::exchange(connection_, &connection)->remove_link(*this, std::exchange(number_, number));
   output_.clear();
+  is_legacy_node_ = false;
   send_handshake(State::kAuthenticating);
 }
 
@@ -247,12 +248,13 @@ void NodeLink::receive_handshake_input(std::string_view bytes) {
     return;
   }
   const std::string& line = **reply;
+  is_legacy_node_ = state_ == State::kDialing ? line.find(kLinkVersionError) == 1 : is_legacy_node_;
   if (line == "+OK") {
     return state_ == State::kDialing
                ? connection_->start_multiplexing(std::exchange(input_, {}).get_view())
                : identify_link();
   }
-  if (state_ == State::kDialing && line.find(kLinkVersionError) == 1) {  // A node of 0.3.0.
+  if (state_ == State::kDialing && is_legacy_node_) {
     return send_handshake(State::kAuthenticating);
   }
   const std::string_view advice =

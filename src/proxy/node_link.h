@@ -139,6 +139,9 @@ class NodeLink {
   // Takes the time from a request to its reply.
   void record_latency(Duration sample) { connection_->record_latency(sample); }
 
+  // Whether the node ran 0.3.0 at the last handshake.
+  bool is_legacy_node() const { return is_legacy_node_; }
+
   void connect_if_due();
   // The node is known to run, so the next attempt need not wait.
   void clear_backoff() { backoff_.clear_failures(); }
@@ -184,6 +187,7 @@ class NodeLink {
   State state_ = State::kDisconnected;
   bool is_unresponsive_ = false;
   bool is_alias_ = false;
+  bool is_legacy_node_ = false;
   bool logs_replies_ = false;
   ReadPosition position_;  // The latest that the node has reported.
   ShardId shard_id_;

@@ -38,6 +38,7 @@ struct RequestRoute {
   bool may_publish = false;
   bool reads_keys = false;
   bool has_script = false;
+  bool changes_catalog = false;  // Its effects are in no entry that could hold its reply.
   bool allows_replica = false;
   bool is_expensive = false;  // It can occupy a node until the execution timeout.
 
@@ -71,6 +72,7 @@ struct RequestRoute {
     may_publish |= command.is_publication();
     reads_keys |= !request.keys.empty() || command.flags.is_keyspace_wide;
     has_script |= runs_script;
+    changes_catalog |= command.flags.changes_catalog;
     is_expensive |= !runs_script && !command.flags.is_fast && !command.flags.is_size_bounded &&
                     (command.flags.reads_all_keys || request.keys.size() > 1);
   }

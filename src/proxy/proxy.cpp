@@ -132,7 +132,6 @@ void Proxy::run_maintenance() {
   services_.key_counter.run_timers();
   services_.wake_collecting_client();
   std::ranges::for_each(services_.broadcasts, &NodeBroadcast::check_completion);
-  scripts_.send_deferred_loads();
   for (const ClientId id : std::exchange(services_.waiting_client_ids, {})) {
     if (const auto entry = clients_.find(id); entry != clients_.end()) {
       entry->second->get_pipeline().retry_requests();
@@ -231,7 +230,6 @@ Status Proxy::replace_credentials(std::vector<UserCredential> credentials) {
       connections_.abort_connection(id);
     }
   }
-  scripts_.cancel_deferred_loads();  // Their credential indexes become invalid.
   tracking_relay_.close_channels();
   settings_.retired_user_count += std::exchange(present, std::move(credentials)).size();
   const bool are_indexes_exhausted =

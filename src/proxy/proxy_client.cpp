@@ -165,6 +165,23 @@ bool ProxyClient::run_command(const Request& request, size_t request_bytes, Repl
   if (watch_ && watch_->is_refused && !transaction.is_open()) [[unlikely]] {
     watch_.reset();
   }
+  if (request.command->flags.changes_catalog) [[unlikely]] {
+    if (!pipeline_.is_empty()) {
+      return false;
+    }
+    if (request.command->name == "script|flush") {
+      if (!has_valid_flush_options(request.arguments, 2)) {
+        reply.write_error("ERR SCRIPT FLUSH only support SYNC|ASYNC option");
+        return true;
+      }
+      // No node can flush the scripts of the others before the upgrade has ended.
+      if (broadcast_ || std::ranges::any_of(proxy_.links.get_links(), [](const auto& entry) {
+            return entry.second.is_legacy_node();
+          })) {
+        return run_broadcast(request, reply);
+      }
+    }
+  }
   switch (policy) {
     case CommandPolicy::kForward:
       if (request.may_block()) [[unlikely]] {
@@ -272,10 +289,6 @@ bool ProxyClient::run_broadcast(const Request& request, ReplyWriter& reply) {
   }
   if (!broadcast_) {
     if (is_script_flush) {
-      if (!has_valid_flush_options(request.arguments, 2)) {
-        reply.write_error("ERR SCRIPT FLUSH only support SYNC|ASYNC option");
-        return true;
-      }
       proxy_.scripts.flush_scripts();
     }
     broadcast_ = std::make_unique<NodeBroadcast>(proxy_, connection_, request.arguments);
@@ -421,8 +434,7 @@ void ProxyClient::add_command(const Request& request, PendingRequest& pending) {
   }
   if (const CommandPolicy policy = get_command_policy(*request.command);
       policy == CommandPolicy::kForwardScript) {
-    proxy_.scripts.record_request(request, connection_.session.credential_index,
-                                  pending.script_digests);
+    proxy_.scripts.record_request(request, pending.script_digests);
   } else if (policy == CommandPolicy::kForwardToSlot) {
     pending.route.add_slot(parse_slot(request.arguments[2]).value_or(Slot{}));
   }

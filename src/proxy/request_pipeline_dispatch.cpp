@@ -69,7 +69,8 @@ bool RequestPipeline::dispatch_to_shard(PendingRequest& request, ShardLinks& sha
   const bool is_split = std::ranges::any_of(request.route.other_slots, [&](Slot slot) {
     return proxy_.routes.find_owner(slot) != &shard;
   });
-  request.is_exclusive |= is_split || (request.route.has_script && !request.route.slot);
+  request.is_exclusive |= is_split || request.route.changes_catalog ||
+                          (request.route.has_script && !request.route.slot);
   if (has_exclusive_conflict(request) || may_overtake_watch(request, shard) ||
       (request.route.may_publish && may_message_overtake_write(shard))) [[unlikely]] {
     return false;
@@ -253,8 +254,8 @@ void RequestPipeline::send_request(PendingRequest& request, ShardCircuit& circui
   if (request.route.may_write) {
     record_write(request.route, state);
     // The effects of the others need not be in the entry that has their reply.
-    const bool has_logged_reply =
-        request.capture == nullptr && !request.may_block && !request.route.may_publish;
+    const bool has_logged_reply = !request.route.changes_catalog && request.capture == nullptr &&
+                                  !request.may_block && !request.route.may_publish;
     request.ticket = has_logged_reply ? circuit.make_write_ticket() : WriteTicket{};
   }
   if (request.route.is_keyless_message()) [[unlikely]] {

@@ -13,7 +13,8 @@ namespace slotkv {
 // slotkv writes only plain encodings, so Redis 5.0 and every later server load its output.
 // Field deadlines need kValkeyRdbVersion instead.
 inline constexpr uint16_t kWrittenRdbVersion = 9;
-inline constexpr uint16_t kStreamRdbVersion = 11;  // For streams. Redis 7.2 and Valkey load it.
+inline constexpr uint16_t kFunctionRdbVersion = 10;  // For function libraries, from Redis 7.0.
+inline constexpr uint16_t kStreamRdbVersion = 11;    // For streams. Redis 7.2 and Valkey load it.
 inline constexpr uint16_t kMinRdbVersion = 1;
 inline constexpr uint16_t kMinChecksummedRdbVersion = 5;
 inline constexpr uint16_t kMaxRedisRdbVersion = 17;  // Redis 8.12.

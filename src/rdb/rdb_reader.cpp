@@ -12,7 +12,6 @@ namespace {
 
 constexpr uint16_t kRedis8RdbVersion = 12;
 constexpr size_t kHeaderBytes = 9;
-constexpr size_t kDumpFooterBytes = sizeof(uint16_t) + sizeof(uint64_t);
 
 uint16_t get_dump_version(std::string_view payload) {
   return load_fixed<uint16_t>(&payload[payload.size() - kDumpFooterBytes]);
@@ -132,8 +131,7 @@ class RecordReader {
         deadline_ = UnixTime(input_.read_fixed<int32_t>() * 1s);
         return {};
       case RdbTag::kFunctionLibrary:
-        input_.skip_string();
-        return report_unsupported(nullptr, "a function library");
+        return read_function_library();
       case RdbTag::kModuleData:
         input_.skip_lengths(1);  // Module ID.
         skip_rdb_module_fields(input_);
@@ -231,6 +229,15 @@ class RecordReader {
       input_.mark_corrupt(format_text("a key name exceeds {} bytes", kMaxValueBytes));
     }
     return read_value(tag, {key_name_, database_index_, std::exchange(deadline_, kNoDeadline)});
+  }
+
+  Status read_function_library() {
+    constexpr size_t kMaxLibraryBytes = 16 << 20;
+    std::string source;
+    if (!input_.read_string(kMaxLibraryBytes, source) || input_.has_failed()) {
+      return report_unsupported(nullptr, "a function library of over 16 MiB");
+    }
+    return handler_.handle_function_library(source);
   }
 
   Status report_unsupported(const RdbKey* key, std::string_view description) {

@@ -28,6 +28,10 @@ class RdbHandler {
   // `key` is null for data outside the keyspace. Success skips the data.
   virtual Status handle_unsupported(const RdbKey* key, std::string_view description) = 0;
 
+  virtual Status handle_function_library(std::string_view /*source*/) {
+    return handle_unsupported(nullptr, "a function library");
+  }
+
   // Precedes the keys of a snapshot whose server was receiving `slots` from another node. Its keys
   // in those slots are partial copies, which the server discards unless the job finishes later.
   virtual Status handle_slot_import(std::string_view job_name, const SlotSet& slots);
@@ -43,6 +47,7 @@ class RdbHandler {
 // if this succeeds.
 Status read_rdb_snapshot(RdbInput& input, RdbHandler& handler);
 
+inline constexpr size_t kDumpFooterBytes = sizeof(uint16_t) + sizeof(uint64_t);
 // Checks the version and checksum of a DUMP payload.
 bool has_valid_dump_footer(std::string_view payload);
 // Decodes `payload`, which must have a valid footer, as the value of `key`.

@@ -13,6 +13,7 @@ void append_tag(ByteBuffer& output, RdbTag tag) { output.push_back(static_cast<c
 uint16_t select_rdb_version(RdbContents contents) {
   return contents.has_field_deadlines ? kValkeyRdbVersion
          : contents.has_streams       ? kStreamRdbVersion
+         : contents.has_libraries     ? kFunctionRdbVersion
                                       : kWrittenRdbVersion;
 }
 
@@ -93,6 +94,11 @@ RdbWriter::RdbWriter(RdbContents contents) {
                                               : format_text("REDIS{:04}", version));
   append_tag(output_, RdbTag::kSelectDatabase);
   append_length(output_, 0);
+}
+
+void RdbWriter::append_library(std::string_view source) {
+  append_tag(output_, RdbTag::kFunctionLibrary);
+  append_string(output_, source);
 }
 
 void RdbWriter::append_entry(KeyReader& reader, const Entry& entry) {

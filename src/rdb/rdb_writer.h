@@ -12,6 +12,7 @@ ByteBuffer encode_dump_payload(KeyReader& reader, const Entry& entry);
 struct RdbContents {
   bool has_field_deadlines = false;  // Redis cannot load those.
   bool has_streams = false;
+  bool has_libraries = false;
 };
 
 // Encodes a snapshot of database 0 incrementally.
@@ -20,6 +21,7 @@ class RdbWriter {
   // The entries must not have what `contents` excludes.
   explicit RdbWriter(RdbContents contents);
 
+  void append_library(std::string_view source);
   void append_entry(KeyReader& reader, const Entry& entry);
   // Appends the end marker and the checksum. No entry may follow.
   void finish_snapshot();

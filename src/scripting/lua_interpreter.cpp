@@ -1,6 +1,7 @@
 #include "scripting/lua_interpreter.h"
 
 #include "scripting/interpreter_factory.h"
+#include "scripting/lua_function_library.h"
 #include "scripting/lua_libraries.h"
 #include "scripting/lua_replies.h"
 
@@ -14,13 +15,14 @@ constexpr size_t kMaxRetainedBlockBytes = 256 * kKiB;
 
 // The upvalues of run_task.
 constexpr int kGlobalsIndex = lua_upvalueindex(1);
-constexpr int kFunctionsIndex = lua_upvalueindex(2);  // By script ID.
+constexpr int kFunctionsIndex = lua_upvalueindex(2);  // By script ID. For a library, its callbacks.
 constexpr int kErrorHandlerIndex = lua_upvalueindex(3);
 
 struct Task {
   const Script& script;
   const ScriptCall* call;  // Null if the script is only compiled.
   ReplyWriter* reply;
+  std::vector<FunctionSpec>* functions;  // Not null if a library is only examined.
   Status status;
 };
 
@@ -53,12 +55,16 @@ int format_uncaught_error(lua_State* lua) {
   return 1;
 }
 
-Status push_script_function(lua_State* lua, const Script& script) {
+// Pushes the compiled function of a script, or the table of a library's callbacks.
+Status push_compiled_script(lua_State* lua, const Script& script, bool is_library) {
   const auto id = static_cast<double>(script.id);
   lua_pushnumber(lua, id);
   lua_rawget(lua, kFunctionsIndex);
   if (lua_isnil(lua, -1)) {
-    if (!compile_code(lua, script.get_code(), "@user_script")) {
+    if (is_library) {
+      std::vector<FunctionSpec> functions;
+      SLOTKV_RETURN_IF_ERROR(push_library_callbacks(lua, script, functions));
+    } else if (!compile_code(lua, script.get_code(), "@user_script")) {
       return make_error("ERR Error compiling script (new function): {}", get_reply_line(lua, -1));
     }
     lua_pushnumber(lua, id);
@@ -68,14 +74,13 @@ Status push_script_function(lua_State* lua, const Script& script) {
   return {};
 }
 
-void set_global_array(lua_State* lua, const char* name, Arguments elements) {
+void push_array(lua_State* lua, Arguments elements) {
   lua_createtable(lua, static_cast<int>(elements.size()), 0);
   int index = 0;
   for (const std::string_view element : elements) {
     push_string(lua, element);
     lua_rawseti(lua, -2, ++index);
   }
-  lua_setfield(lua, kGlobalsIndex, name);
 }
 
 // Does everything that can allocate, inside a protected call.
@@ -84,13 +89,29 @@ int run_task(lua_State* lua) {
   get_runtime(lua).check_deadline(lua);
   lua_pushvalue(lua, kErrorHandlerIndex);
   const int handler_index = lua_gettop(lua);
-  task.status = push_script_function(lua, task.script);
+  if (task.functions != nullptr) {
+    task.status = push_library_callbacks(lua, task.script, *task.functions);
+    return 0;
+  }
+  const bool is_library = task.call != nullptr && !task.call->function_name.empty();
+  task.status = push_compiled_script(lua, task.script, is_library);
   if (!task.status || task.call == nullptr) {
     return 0;
   }
-  set_global_array(lua, "KEYS", task.call->keys);
-  set_global_array(lua, "ARGV", task.call->arguments);
-  const int status = lua_pcall(lua, 0, 1, handler_index);
+  if (is_library) {
+    push_string(lua, task.call->function_name);
+    lua_rawget(lua, -2);
+  }
+  push_array(lua, task.call->keys);
+  push_array(lua, task.call->arguments);
+  if (is_library) {  // It gets the arrays as arguments, and must not see those of an earlier
+                     // script.
+    lua_pushnil(lua);
+    lua_pushnil(lua);
+  }
+  lua_setfield(lua, kGlobalsIndex, "ARGV");
+  lua_setfield(lua, kGlobalsIndex, "KEYS");
+  const int status = lua_pcall(lua, is_library ? 2 : 0, 1, handler_index);
   get_runtime(lua).raise_if_aborted(lua);
   if (status == 0) {
     write_value(lua, *task.reply);
@@ -120,6 +141,13 @@ Status LuaInterpreter::compile_script(const Script& script, ScriptContext& conte
   return run_protected(script, context, nullptr, nullptr);
 }
 
+Result<std::vector<FunctionSpec>> LuaInterpreter::list_functions(const Script& library,
+                                                                 ScriptContext& context) {
+  std::vector<FunctionSpec> functions;
+  SLOTKV_RETURN_IF_ERROR(run_protected(library, context, nullptr, nullptr, &functions));
+  return functions;
+}
+
 Status LuaInterpreter::run_script(const ScriptCall& call, ScriptContext& context,
                                   ReplyWriter& reply) {
   runtime_.is_read_only = call.is_read_only;
@@ -134,11 +162,12 @@ bool LuaInterpreter::is_reusable() const {
 }
 
 Status LuaInterpreter::run_protected(const Script& script, ScriptContext& context,
-                                     const ScriptCall* call, ReplyWriter* reply) {
+                                     const ScriptCall* call, ReplyWriter* reply,
+                                     std::vector<FunctionSpec>* functions) {
   const NodeServices& node = context.node;
   const Duration timeout = get_timeout(node.settings);
   const size_t max_bytes = node.settings.scripts.max_memory_bytes;
-  Task task{script, call, reply};
+  Task task{script, call, reply, functions};
   runtime_.context = &context;
   runtime_.begin_script(node.control, context.start_time + timeout, max_bytes);
   lua_pushvalue(lua_, 1);

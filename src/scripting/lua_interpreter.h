@@ -14,6 +14,8 @@ class LuaInterpreter final : public ScriptInterpreter {
   ~LuaInterpreter() override;
 
   Status compile_script(const Script& script, ScriptContext& context) override;
+  Result<std::vector<FunctionSpec>> list_functions(const Script& library,
+                                                   ScriptContext& context) override;
   Status run_script(const ScriptCall& call, ScriptContext& context, ReplyWriter& reply) override;
 
   size_t get_memory_bytes() const override {
@@ -24,7 +26,7 @@ class LuaInterpreter final : public ScriptInterpreter {
 
  private:
   Status run_protected(const Script& script, ScriptContext& context, const ScriptCall* call,
-                       ReplyWriter* reply);
+                       ReplyWriter* reply, std::vector<FunctionSpec>* functions = nullptr);
 
   LuaRuntime runtime_;
   lua_State* lua_;

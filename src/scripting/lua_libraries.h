@@ -7,6 +7,11 @@ namespace slotkv {
 // Creates the read-only environment of scripts, and pushes the writable table behind it.
 void open_sandbox(lua_State* lua);
 
+// Replaces the table on top of the stack with a proxy that refuses writes.
+void make_read_only(lua_State* lua);
+// Makes the read of an absent field an error, for the table on top of the stack.
+void refuse_unknown_fields(lua_State* lua);
+
 // Pushes the function compiled from `code`, or pushes an error message and returns false.
 // Refuses bytecode.
 bool compile_code(lua_State* lua, std::string_view code, const char* chunk_name);

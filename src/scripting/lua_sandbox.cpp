@@ -19,17 +19,6 @@ int refuse_unknown_global(lua_State* lua) {
                                sanitize_text(check_string(lua, 2))));
 }
 
-// Replaces the table on top of the stack with its proxy.
-void make_read_only(lua_State* lua) {
-  wrap_in_table(lua, "__index");
-  set_function(lua, "__newindex", refuse_write);
-  lua_pushboolean(lua, 0);
-  lua_setfield(lua, -2, "__metatable");
-  lua_newtable(lua);
-  lua_insert(lua, -2);
-  lua_setmetatable(lua, -2);
-}
-
 // math.random([[min,] max]). The original shares the process-wide state of rand().
 int draw_random(lua_State* lua) {
   const double fraction = get_runtime(lua).random.draw_fraction();
@@ -99,6 +88,22 @@ void hide_string_metatable(lua_State* lua) {
 
 }  // namespace
 
+void make_read_only(lua_State* lua) {
+  wrap_in_table(lua, "__index");
+  set_function(lua, "__newindex", refuse_write);
+  lua_pushboolean(lua, 0);
+  lua_setfield(lua, -2, "__metatable");
+  lua_newtable(lua);
+  lua_insert(lua, -2);
+  lua_setmetatable(lua, -2);
+}
+
+void refuse_unknown_fields(lua_State* lua) {
+  lua_newtable(lua);
+  set_function(lua, "__index", refuse_unknown_global);
+  lua_setmetatable(lua, -2);
+}
+
 void open_sandbox(lua_State* lua) {
   const std::initializer_list<std::pair<const char*, void (*)(lua_State*)>> libraries = {
       {"coroutine", push_coroutine_library},
@@ -122,11 +127,8 @@ void open_sandbox(lua_State* lua) {
   lua_setfield(lua, globals_index, "redis");
   hide_string_metatable(lua);
 
-  lua_newtable(lua);
-  set_function(lua, "__index", refuse_unknown_global);
-  lua_setmetatable(lua, globals_index);
-
   lua_pushvalue(lua, globals_index);
+  refuse_unknown_fields(lua);
   make_read_only(lua);
   lua_pushvalue(lua, -1);
   lua_setfield(lua, globals_index, "_G");

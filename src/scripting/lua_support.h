@@ -16,6 +16,8 @@ namespace slotkv {
 // Bounds the recursion over nested tables.
 inline constexpr int kMaxTableDepth = 1000;
 
+struct LibraryRegistration;
+
 // The C++ data of one Lua state. Lua 5.1 has room for one pointer, which is its allocator's.
 struct LuaRuntime : ScriptLimiter {
   // Set for each script.
@@ -23,6 +25,7 @@ struct LuaRuntime : ScriptLimiter {
   bool is_read_only = false;
   RespVersion resp_version = RespVersion::kResp2;
   Random random{0};
+  LibraryRegistration* registration = nullptr;  // While the top level of a library runs.
 
   // A script has changed something that later scripts must not see, or that retains memory.
   bool must_discard_state = false;

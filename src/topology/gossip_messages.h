@@ -109,10 +109,14 @@ struct GossipMessage {
     IncarnationId sender_incarnation;
     NodeId survivor_id;  // Zero while there is no decision.
   };
+  // An encoded CatalogMessage (node/catalog_replicator.h).
+  struct CatalogPayload {
+    std::string bytes;
+  };
   using Body = std::variant<MapDelta, RootDigest, BucketDigests, BucketContents, ClockReport,
                             MembershipQuery, MembershipReply, SpareClaim, SpareReply, LocationQuery,
                             MemberLocation, OwnershipQuery, OwnershipReply, AssignmentQuery,
-                            AssignmentReply, SurvivorQuery, SurvivorReply>;
+                            AssignmentReply, SurvivorQuery, SurvivorReply, CatalogPayload>;
 
   ClusterId cluster_id;
   Body body;

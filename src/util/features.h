@@ -41,6 +41,7 @@ inline constexpr Feature kGeoStoreFeature{"stored results of geospatial searches
 inline constexpr Feature kSilentVotersFeature{"restarts beside silent voters", kFormatVersion4};
 inline constexpr Feature kZoneRepairsFeature{"repairs into other zones", kFormatVersion4};
 inline constexpr Feature kLoggedRepliesFeature{"logged replies", kFormatVersion4};
+inline constexpr Feature kScriptCatalogFeature{"function libraries", kFormatVersion4};
 inline constexpr Feature kStreamsFeature{"streams", kFormatVersion4};
 
 // This one depends on the version of a link.

@@ -453,3 +453,13 @@ def test_first_import_needs_no_flag_after_a_migration_of_the_previous_release(
     if "an import by an earlier release" in result.stderr:
         raise KnownIssueError(result.stderr)
     assert result.returncode == 0, result.stderr
+
+
+def test_functions_are_refused_beside_a_member_of_the_previous_release(old_cluster):
+    shard = old_cluster.shards[0]
+    upgrade_primary(shard)
+    library = "#!lua name=seats\nredis.register_function('f', function() return 1 end)"
+    with shard.wait_for_primary().connect() as client:
+        assert "finish the upgrade" in str(client.try_execute("FUNCTION", "LOAD", library))
+        assert client.execute("EVALSHA", client.execute("SCRIPT", "LOAD", "return 1"), 0) == 1
+        assert client.execute("SCRIPT", "FLUSH") == "OK"

@@ -151,6 +151,7 @@ def test_unsupported_data_stops_the_import_unless_skipped(
     assert read_cluster_contents(cluster) == {}
 
     library = "#!lua name=library\nredis.register_function('f', function() return 1 end)"
+    library += " " * 2**20
     source.execute_all(
         [["FUNCTION", "LOAD", library], ["SET", "k" * 65536, 1], ["SELECT", 3], ["SET", "key:1", 1]]
     )

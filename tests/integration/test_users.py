@@ -90,13 +90,16 @@ def test_each_role_is_denied_exactly_its_commands(primary, connect_as):
         return {name for name, (_, flags) in commands.items() if flag in flags}
 
     denied = {user: list_denied_commands(connect_as(user), commands) for user in ROLES}
-    scripting = {name for name in commands if name.startswith(("eval", "script|"))}
+    scripting = {
+        name for name in commands if name.startswith(("eval", "script|", "fcall", "function|"))
+    }
     keyed = select_by_flag("write") | select_by_flag("readonly") | scripting | {"watch"}
     keyed |= select_by_flag("pubsub") | {"client|tracking", "client|relay"}
 
     assert denied["ops"] == list_denied_commands(connect_as("default"), commands) == set()
     assert denied["shop"] == select_by_flag("admin") | {"flushall", "flushdb", "cluster|emptyslots"}
-    assert denied["reports"] == denied["shop"] | select_by_flag("write") | {"publish", "spublish"}
+    changing = {"publish", "spublish", "function|load", "function|delete"}
+    assert denied["reports"] == denied["shop"] | select_by_flag("write") | changing
     assert denied["exporter"] == (denied["shop"] | keyed) - INSPECTING_COMMANDS
     unauthenticated = list_denied_commands(connect_as(), commands, "NOAUTH")
     assert set(commands) - unauthenticated == {"auth", "quit", "reset"}

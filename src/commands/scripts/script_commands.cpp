@@ -2,24 +2,27 @@
 
 #include "commands/argument_parsing.h"
 #include "commands/command_families.h"
-#include "commands/scripts/script_context.h"
+#include "commands/scripts/script_support.h"
 
 namespace slotkv {
 namespace {
 
 constexpr std::string_view kNoScriptError = "NOSCRIPT No matching script.";
 
-enum class ScriptAccess : uint8_t { kReadWrite, kReadOnly };
+// Returns null if the request must wait.
+using ScriptFinder = Result<const Script*> (*)(ScriptContext& context, std::string_view argument);
 
-using ScriptFinder = Result<const Script*> (*)(ScriptContext& context);
-
-Result<const Script*> find_by_source(ScriptContext& context) {
-  return context.node.scripts.load_script(context.arguments[1], context);
+const Script* find_known_script(ScriptContext& context, std::string_view digest) {
+  return context.node.scripts.find_script(digest, context.node.settings.scripts.max_cache_bytes);
 }
 
-Result<const Script*> find_by_digest(ScriptContext& context) {
-  const Script* script = context.node.scripts.get_cache().find_by_digest(context.arguments[1]);
-  if (script == nullptr) {
+Result<const Script*> find_by_source(ScriptContext& context, std::string_view source) {
+  return context.node.scripts.load_script(source, context);
+}
+
+Result<const Script*> find_by_digest(ScriptContext& context, std::string_view digest) {
+  const Script* script = find_known_script(context, digest);
+  if (script == nullptr && context.host.await_catalog()) {
     return Error{std::string(kNoScriptError)};
   }
   return script;
@@ -28,75 +31,100 @@ Result<const Script*> find_by_digest(ScriptContext& context) {
 // EVAL script numkeys [key ...] [arg ...], and its variants.
 template <ScriptFinder find_script, ScriptAccess kAccess>
 Status execute_eval(ScriptContext& context, ReplyWriter& reply) {
-  const Arguments parameters = context.arguments.subspan(3);
   SLOTKV_ASSIGN_OR_RETURN(const int64_t key_count, parse_integer(context.arguments[2]));
-  if (key_count < 0) {
-    return Error{"ERR Number of keys can't be negative"};
+  SLOTKV_ASSIGN_OR_RETURN(const auto parameters, split_parameters(context.arguments, key_count));
+  SLOTKV_ASSIGN_OR_RETURN(const Script* script, find_script(context, context.arguments[1]));
+  if (script == nullptr) {
+    return {};
   }
-  if (key_count > std::ssize(parameters)) {
-    return Error{"ERR Number of keys can't be greater than number of args"};
-  }
-  SLOTKV_ASSIGN_OR_RETURN(const Script* script, find_script(context));
-  if (script->has_no_cluster_flag) {
-    return Error{"ERR Can not run script on cluster, 'no-cluster' flag is set."};
-  }
-  if (script->declares_writes()) {
-    if (kAccess == ScriptAccess::kReadOnly) {
-      return Error{"ERR Can not execute a script with write flag using *_ro command."};
-    }
-    if (!context.host.admit_writes(/*grows_memory=*/!script->has_allow_oom_flag)) {
-      return {};
-    }
-  }
-  const ScriptCall call{*script, parameters.first(key_count), parameters.subspan(key_count),
-                        kAccess == ScriptAccess::kReadOnly || script->has_no_writes_flag};
-  context.source = script->source;
-  return context.node.scripts.run_script(call, context, reply);
+  return run_flagged_call(
+      {*script, parameters.first, parameters.second, kAccess == ScriptAccess::kReadOnly},
+      script->flags, script->declares_writes(), context, reply);
 }
 
-// SCRIPT LOAD script
-Status execute_script_load(ScriptContext& context, ReplyWriter& reply) {
-  ScriptEngine& engine = context.node.scripts;
-  SLOTKV_ASSIGN_OR_RETURN(const Script* script, engine.load_script(context.arguments[2], context));
-  engine.get_cache().pin_script(*script);
+// SCRIPT CACHE script
+Status execute_script_cache(ScriptContext& context, ReplyWriter& reply) {
+  SLOTKV_ASSIGN_OR_RETURN(const Script* script, find_by_source(context, context.arguments[2]));
   reply.write_bulk_string(script->digest);
   return {};
 }
 
-// SCRIPT EXISTS sha1 [sha1 ...]
-void execute_script_exists(ServerContext& context, ReplyWriter& reply) {
+// SCRIPT LOAD script. While the catalog is unsupported, only this node's cache gets the script.
+Status execute_script_load(ScriptContext& context, ReplyWriter& reply) {
+  ScriptEngine& engine = context.node.scripts;
+  if (!context.session.catalog_change) {
+    SLOTKV_ASSIGN_OR_RETURN(const Script* script, find_by_source(context, context.arguments[2]));
+    engine.get_cache().pin_script(*script);
+    if (!context.host.await_catalog()) {
+      return {};
+    }
+    const auto* item = engine.get_catalog().find_item(kScriptKeyPrefix, script->digest);
+    if (item == nullptr || !item->is_acknowledged) {
+      start_catalog_change({.entries = {{.key = std::string(kScriptKeyPrefix) + script->digest,
+                                         .source = script->source}},
+                            .skips_silent_shards = true},
+                           context);
+    }
+    if (!context.session.catalog_change || !context.host.can_wait_for_change()) {
+      context.session.catalog_change.reset();
+      reply.write_bulk_string(script->digest);
+      return {};
+    }
+  }
+  if (const std::shared_ptr<CatalogChange> change = await_catalog_change(context)) {
+    if (change->state != CatalogChange::State::kUnsupported) {
+      SLOTKV_RETURN_IF_ERROR(check_change_stored(*change));
+    }
+    reply.write_bulk_string(change->entries.front().get_name());
+  }
+  return {};
+}
+
+// SCRIPT EXISTS sha1 [sha1 ...]. With kScriptKeyPrefix, as from a proxy, a digest ignores the
+// cache.
+Status execute_script_exists(ScriptContext& context, ReplyWriter& reply) {
+  if (!context.host.await_catalog()) {
+    return {};
+  }
+  ScriptEngine& engine = context.node.scripts;
   const Arguments digests = context.arguments.subspan(2);
   reply.write_array_header(digests.size());
-  for (const std::string_view digest : digests) {
-    reply.write_integer(context.node.scripts.get_cache().find_by_digest(digest) != nullptr ? 1 : 0);
+  for (std::string_view digest : digests) {
+    const bool is_cached = engine.get_cache().find_by_digest(digest) != nullptr;
+    digest.remove_prefix(digest.starts_with(kScriptKeyPrefix) ? kScriptKeyPrefix.size() : 0);
+    const bool is_loaded =
+        engine.get_catalog().find_item(kScriptKeyPrefix, to_lower_case(digest)) != nullptr;
+    reply.write_integer(is_cached || is_loaded ? 1 : 0);
   }
+  return {};
 }
 
 // SCRIPT SHOW sha1
-void execute_script_show(ServerContext& context, ReplyWriter& reply) {
-  const Script* script = context.node.scripts.get_cache().find_by_digest(context.arguments[2]);
-  script != nullptr ? reply.write_bulk_string(script->source) : reply.write_error(kNoScriptError);
-}
-
-// SCRIPT FLUSH [ASYNC | SYNC]
-void execute_script_flush(ServerContext& context, ReplyWriter& reply) {
-  OptionReader options(context.arguments, 2);
-  if (!options.consume_keyword("async")) {
-    options.consume_keyword("sync");
+Status execute_script_show(ScriptContext& context, ReplyWriter& reply) {
+  SLOTKV_ASSIGN_OR_RETURN(const Script* script, find_by_digest(context, context.arguments[2]));
+  if (script != nullptr) {
+    reply.write_bulk_string(script->source);
   }
-  if (options.has_more()) {
-    return reply.write_error("ERR SCRIPT FLUSH only support SYNC|ASYNC option");
+  return {};
+}
+
+// SCRIPT FLUSH [ASYNC | SYNC]. While the catalog is unsupported, it empties only this node's cache.
+Status execute_script_flush(ScriptContext& context, ReplyWriter& reply) {
+  if (!context.session.catalog_change) {
+    if (!has_valid_flush_mode(context.arguments)) {
+      return Error{"ERR SCRIPT FLUSH only support SYNC|ASYNC option"};
+    }
+    start_catalog_change({.entries = {{.key = std::string(kScriptKeyPrefix)}}}, context);
   }
-  context.node.scripts.flush_scripts();
-  reply.write_ok();
+  if (const std::shared_ptr<CatalogChange> change = await_catalog_change(context)) {
+    context.node.scripts.flush_scripts();
+    if (change->state != CatalogChange::State::kUnsupported) {
+      SLOTKV_RETURN_IF_ERROR(check_change_stored(*change));
+    }
+    reply.write_ok();
+  }
+  return {};
 }
-
-// No other command runs during a script, which the time limit ends.
-void execute_script_kill(ServerContext& /*context*/, ReplyWriter& reply) {
-  reply.write_error("NOTBUSY No scripts in execution right now.");
-}
-
-constexpr KeyPositions kDeclaredKeys{.first = 3, .count_index = 2};
 
 // clang-format off
 constexpr auto kCommands = std::to_array<CommandSpec>({
@@ -108,14 +136,17 @@ constexpr auto kCommands = std::to_array<CommandSpec>({
      "Runs a cached script, given its SHA-1 digest."},
     {"evalsha_ro", -3, execute_eval<find_by_digest, ScriptAccess::kReadOnly>, kDeclaredKeys,
      {.is_read_only_script = true}, "Runs a cached script that may not write."},
-    {"script|exists", -3, execute_script_exists, {}, {.forbids_script = true},
-     "Reports which scripts are in this node's cache."},
-    {"script|flush", -2, execute_script_flush, {}, {.is_admin = true, .forbids_transaction = true},
-     "Empties this node's script cache."},
+    {"script|cache", 3, execute_script_cache, {}, {},
+     "Compiles a script into this node's cache only, as EVAL does."},
+    {"script|exists", -3, execute_script_exists, {}, {.is_read_only_script = true},
+     "Reports which scripts are loaded, or in this node's cache."},
+    {"script|flush", -2, execute_script_flush, {},
+     {.is_admin = true, .forbids_transaction = true, .changes_catalog = true},
+     "Removes the loaded and cached scripts from every node."},
     {"script|kill", 2, execute_script_kill, {}, {.forbids_script = true},
      "Answers NOTBUSY, because the time limit ends a slow script."},
-    {"script|load", 3, execute_script_load, {}, {}, "Compiles a script into this node's cache."},
-    {"script|show", 3, execute_script_show, {}, {.forbids_script = true},
+    {"script|load", 3, execute_script_load, {}, {}, "Stores a script on every shard."},
+    {"script|show", 3, execute_script_show, {}, {.is_read_only_script = true},
      "Returns the source of a cached script."},
 });
 // clang-format on

@@ -15,11 +15,17 @@ class ScriptHost {
   [[nodiscard]] virtual bool admit_writes(bool grows_memory) = 0;
   // Admits and runs one command. If the command fails, its own changes are rolled back.
   [[nodiscard]] virtual bool run_command(const Request& request, ReplyWriter& reply) = 0;
+  // Precedes a reply that needs every acknowledged change of the ScriptCatalog.
+  [[nodiscard]] virtual bool await_catalog() = 0;
+  // Runs the request again later, and discards its present reply.
+  virtual void defer_request() = 0;
+  // False inside a transaction.
+  virtual bool can_wait_for_change() const = 0;
 };
 
 struct ScriptContext {
   Arguments arguments;
-  const Session& session;
+  Session& session;
   NodeServices& node;
   ScriptHost& host;
   Random& random;

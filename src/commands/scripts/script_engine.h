@@ -4,6 +4,7 @@
 
 #include "commands/command_table.h"
 #include "commands/scripts/script_cache.h"
+#include "commands/scripts/script_catalog.h"
 
 namespace slotkv {
 
@@ -12,6 +13,7 @@ struct ScriptCall {
   Arguments keys;
   Arguments arguments;
   bool is_read_only = false;
+  std::string_view function_name;  // Empty unless `script` is a library.
 };
 
 class ScriptInterpreter {
@@ -19,6 +21,8 @@ class ScriptInterpreter {
   virtual ~ScriptInterpreter() = default;
 
   virtual Status compile_script(const Script& script, ScriptContext& context) = 0;
+  virtual Result<std::vector<FunctionSpec>> list_functions(const Script& library,
+                                                           ScriptContext& context) = 0;
   virtual Status run_script(const ScriptCall& call, ScriptContext& context, ReplyWriter& reply) = 0;
   // False if the next script needs a new interpreter.
   virtual bool is_reusable() const = 0;
@@ -27,8 +31,7 @@ class ScriptInterpreter {
 
 using InterpreterFactory = std::unique_ptr<ScriptInterpreter> (*)();
 
-// A node's script cache and interpreter. It allocates nothing before the first script, and none of
-// its state is replicated.
+// A node's script cache, catalog and interpreter. It allocates nothing before the first script.
 class ScriptEngine {
  public:
   explicit ScriptEngine(InterpreterFactory create_interpreter)
@@ -38,7 +41,21 @@ class ScriptEngine {
   Result<const Script*> load_script(std::string_view source, ScriptContext& context);
   // After an error, `reply` may hold part of a reply.
   Status run_script(const ScriptCall& call, ScriptContext& context, ReplyWriter& reply);
+  // Runs the top level of a library, and returns its entry without a version.
+  Result<CatalogEntry> compile_library(std::string_view source, ScriptContext& context);
+  // Looks in the cache, and then in the catalog, from which it fills the cache.
+  const Script* find_script(std::string_view digest, size_t max_cache_bytes);
+  // Empties the cache, and not the catalog.
   void flush_scripts();
+  // Mirrors the record of `key`, which has `entry` or was deleted.
+  void update_catalog(std::string_view key, std::optional<CatalogEntry> entry);
+
+  ScriptCatalog& get_catalog() { return catalog_; }
+  const ScriptCatalog& get_catalog() const { return catalog_; }
+  // CatalogReplicator takes these in the same batch.
+  std::vector<std::shared_ptr<CatalogChange>>& get_submitted_changes() {
+    return submitted_changes_;
+  }
 
   ScriptCache& get_cache() { return cache_; }
   const ScriptCache& get_cache() const { return cache_; }
@@ -50,6 +67,8 @@ class ScriptEngine {
 
   InterpreterFactory create_interpreter_;
   ScriptCache cache_;
+  ScriptCatalog catalog_;
+  std::vector<std::shared_ptr<CatalogChange>> submitted_changes_;
   std::unique_ptr<ScriptInterpreter> interpreter_;
   uint64_t next_script_id_ = 1;
 };

@@ -85,7 +85,8 @@ void add_memory_section(const NodeServices& node, InfoText& info) {
   const size_t tracking_bytes = node.control.get_tracking_table().get_memory_bytes();
   const uint64_t used_bytes = usage.get_total_bytes() + node.keyspace.get_undo_record_bytes() +
                               client_bytes + tracking_bytes + lua_bytes +
-                              script_cache.get_memory_bytes();
+                              script_cache.get_memory_bytes() +
+                              node.scripts.get_catalog().get_memory_bytes();
   info.add_size("used_memory", used_bytes);
   const ProcessUsage process = node.control.read_process_usage();
   info.add_size("used_memory_rss", process.resident_bytes);
@@ -96,6 +97,7 @@ void add_memory_section(const NodeServices& node, InfoText& info) {
   info.add_number("used_memory_vm_total", lua_bytes);
   info.add_number("used_memory_scripts_eval", script_cache.get_memory_bytes());
   info.add_number("used_memory_scripts", script_cache.get_memory_bytes());
+  info.add_number("used_memory_functions", node.scripts.get_catalog().get_memory_bytes());
   info.add_number("number_of_cached_scripts", script_cache.count_scripts());
   info.add_size("maxmemory", node.settings.memory.max_memory_bytes);
   info.add_text("maxmemory_policy", "noeviction");

@@ -49,10 +49,10 @@ TEST_F(ProxyOperationTest, BroadcastOmitsOnlyMembersThatAPrimaryReportsAsDown) {
   }
 }
 
-TEST_F(ProxyOperationTest, ScriptFlushThatOnlyTheProxyAppliesIsUnknown) {
+TEST_F(ProxyOperationTest, ScriptFlushThatReachesNoNodeIsRefused) {
   replica.kill_process();
   ProxyMachine new_proxy(cluster, {.seeds = {{replica.get_name(), 7000}}});
-  EXPECT_THAT(new_proxy.connect().run_command({"SCRIPT", "FLUSH"}), StartsWith("-UNKNOWN"));
+  EXPECT_THAT(new_proxy.connect().run_command({"SCRIPT", "FLUSH"}), StartsWith("-CLUSTERDOWN"));
 }
 
 TEST_F(ProxyOperationTest, ScriptFlushReachesReplicas) {
@@ -61,15 +61,6 @@ TEST_F(ProxyOperationTest, ScriptFlushReachesReplicas) {
   ASSERT_EQ(replica_client.run_command({"SCRIPT", "EXISTS", digest}), "[1]");
   ASSERT_EQ(application.run_command({"SCRIPT", "FLUSH"}), "OK");
   EXPECT_EQ(replica_client.run_command({"SCRIPT", "EXISTS", digest}), "[0]");
-}
-
-TEST_F(ProxyOperationTest, ScriptLoadUsesNoSecondLinkThatAFlushCouldOvertake) {
-  ProxyMachine new_proxy(cluster, {.seeds = {{shard.machines.back()->get_name(), 7000}}});
-  new_proxy.resolve_name(*shard.machines.back(), replica);
-  world.run_for(500ms);
-  ASSERT_THAT(new_proxy.connect().run_command({"SCRIPT", "LOAD", "return 1"}), testing::SizeIs(40));
-  world.run_for(50ms);
-  EXPECT_EQ(count_calls(replica, "script|load"), 1);
 }
 
 TEST_F(ProxyOperationTest, BroadcastAcceptsNoReplyOfAnotherNodeForAMember) {

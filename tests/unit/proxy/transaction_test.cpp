@@ -150,7 +150,6 @@ TEST_F(DeferredScriptLoadTest, ReachesANodeThatWasSilent) {
   const std::string digest = load_script_beside_silent_link();
   resume_link();
   EXPECT_EQ(replica_client.run_command({"SCRIPT", "EXISTS", digest}), "[1]");
-  EXPECT_EQ(count_calls(replica, "script|load"), 1);
 }
 
 TEST_F(DeferredScriptLoadTest, DoesNotFollowALaterFlush) {
@@ -163,26 +162,23 @@ TEST_F(DeferredScriptLoadTest, DoesNotFollowALaterFlush) {
   EXPECT_EQ(replica_client.run_command({"SCRIPT", "EXISTS", digest}), "[0]");
 }
 
-// Expected to fail: see docs/known-issues.md.
 TEST_F(DeferredScriptLoadTest, DoesNotFollowAFlushOfAnotherProxy) {
   ProxyMachine other_proxy(cluster);
   const std::string digest = load_script_beside_silent_link();
   ASSERT_EQ(other_proxy.connect().run_command({"SCRIPT", "FLUSH"}), "OK");
   resume_link();
   const std::string reply = replica_client.run_command({"SCRIPT", "EXISTS", digest});
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(reply, "[0]"), "[1]");
+  EXPECT_EQ(reply, "[0]");
 }
 
-// Expected to fail: see docs/known-issues.md.
 TEST_F(DeferredScriptLoadTest, ReachesANodeWhoseLinkHasFailed) {
   const std::string digest = load_script_beside_silent_link();
   proxy.reset_link(replica);
   world.run_for(2s);
   const std::string reply = replica_client.run_command({"SCRIPT", "EXISTS", digest});
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(reply, "[1]"), "[0]");
+  EXPECT_EQ(reply, "[1]");
 }
 
-// Expected to fail: see docs/known-issues.md.
 TEST_F(DeferredScriptLoadTest, ReachesTheNodesOfALaterMap) {
   proxy.kill_process();
   proxy.start_process();
@@ -190,7 +186,7 @@ TEST_F(DeferredScriptLoadTest, ReachesTheNodesOfALaterMap) {
   ASSERT_THAT(digest, testing::MatchesRegex("[0-9a-f]{40}"));
   world.run_for(2s);
   const std::string reply = replica_client.run_command({"SCRIPT", "EXISTS", digest});
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(reply, "[1]"), "[0]");
+  EXPECT_EQ(reply, "[1]");
 }
 
 TEST_F(ProxyTransactionTest, ScriptWithUndeclaredKeysFollowsThem) {
@@ -260,12 +256,12 @@ TEST_F(ProxyTransactionTest, PipelinedEvalshaRunsInOrderAfterTheNodeHasLostTheSc
   EXPECT_EQ(application.run_transaction({increment}), "[7]");
 }
 
-TEST_F(ProxyTransactionTest, ScriptExistsOnlyIfTheProxyCanLoadItOnEveryNode) {
-  const Command load = {"SCRIPT", "LOAD", "return 1"};
-  const std::string digest = client.run_command(load);
-  ASSERT_EQ(cluster.connect_to(foreign_primary).run_command(load), digest);
+TEST_F(ProxyTransactionTest, ScriptExistsOnlyIfItRunsOnEveryNode) {
+  const Command cache = {"SCRIPT", "CACHE", "return 1"};
+  const std::string digest = client.run_command(cache);
+  ASSERT_EQ(cluster.connect_to(foreign_primary).run_command(cache), digest);
   EXPECT_EQ(application.run_command({"SCRIPT", "EXISTS", digest}), "[0]");
-  ASSERT_EQ(application.run_command(load), digest);
+  ASSERT_EQ(client.run_command({"SCRIPT", "LOAD", "return 1"}), digest);
   EXPECT_EQ(application.run_command({"SCRIPT", "EXISTS", "0", digest}), "[0, 1]");
 }
 

@@ -2,8 +2,10 @@
 
 #include "rdb/rdb_writer.h"
 #include "storage/key_reader.h"
+#include "transfer/control_records.h"
 #include "transfer/group_records.h"
 #include "transfer/job_table.h"
+#include "util/serialization.h"
 
 namespace slotkv::cli {
 namespace {
@@ -94,6 +96,18 @@ void activate_staged_slots(const ShardCut& cut, Keyspace& partition) {
   }
 }
 
+// A change can be in progress at the cut, and all files must have the same libraries.
+void merge_catalog_records(const Keyspace& state, ScriptCatalog& catalog) {
+  for (const auto& [name, value] : find_records_with_prefix(state, kCatalogRecordPrefix)) {
+    if (auto entry = decode_value<CatalogEntry>(value); entry && catalog.is_new_entry(*entry)) {
+      catalog.set_entry(*std::move(entry), /*library_id=*/0);
+    }
+  }
+  for (const std::string& key : catalog.list_obsolete_keys()) {
+    catalog.erase_entry(key);
+  }
+}
+
 }  // namespace
 
 Result<ClusterCut> take_cluster_cut(ShardCopies& copies, Milliseconds max_pause) {
@@ -115,12 +129,15 @@ Result<ClusterCut> take_cluster_cut(ShardCopies& copies, Milliseconds max_pause)
 Status assign_cut_slots(const ShardCopies& copies, ClusterCut& cut,
                         std::set<ShardId>& required_shard_ids) {
   std::vector<SlotLocation> locations(kSlotCount);
+  const auto catalog = std::make_shared<ScriptCatalog>();
   for (const auto& [shard_id, copy] : copies) {
     SLOTKV_ASSIGN_OR_RETURN(const auto state, copy.build_control_state(cut.at(shard_id).offset));
     JobTable jobs(*state);
     for (const auto& [name, value] : state->get_records()) {
       jobs.reload_record(name);
     }
+    merge_catalog_records(*state, *catalog);
+    cut.at(shard_id).catalog = catalog;
     add_slot_locations(shard_id, *state, jobs, locations);
     cut.at(shard_id).slot_groups = collect_slot_groups(*state, jobs);
   }
@@ -153,7 +170,13 @@ Result<BackupFile> write_shard_file(FileSystem& directory, ShardId shard_id, con
   SLOTKV_RETURN_IF_ERROR(directory.remove_file(file.name));
   SLOTKV_ASSIGN_OR_RETURN(const auto output,
                           directory.open_file(file.name, {.should_create = true}));
-  RdbWriter writer(spool.get_contents());
+  const auto libraries = cut.catalog->list_libraries();
+  RdbContents contents = spool.get_contents();
+  contents.has_libraries = !libraries.empty();
+  RdbWriter writer(contents);
+  for (const ScriptCatalog::Item* library : libraries) {
+    writer.append_library(library->entry.source);
+  }
   const auto append_output = [&](const ByteBuffer& bytes) {
     return output->write_at(std::exchange(file.byte_count, file.byte_count + bytes.size()),
                             bytes.get_view());

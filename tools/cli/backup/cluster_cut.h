@@ -6,6 +6,7 @@
 
 #include "cli/backup/backup_manifest.h"
 #include "cli/backup/shard_copy.h"
+#include "commands/scripts/script_catalog.h"
 
 namespace slotkv::cli {
 
@@ -17,7 +18,8 @@ struct ShardCut {
   SlotSet slots;  // Those that the backup takes from this shard.
   // The slots among them that were handed to the shard, and that it has yet to activate.
   std::map<Slot, StagingId> staged_slots;
-  std::vector<SlotGroup> slot_groups;  // Includes those that the shard is handing off.
+  std::shared_ptr<const ScriptCatalog> catalog;  // Merged from all shards.
+  std::vector<SlotGroup> slot_groups;            // Includes those that the shard is handing off.
 };
 using ClusterCut = std::map<ShardId, ShardCut>;
 

@@ -45,6 +45,10 @@ class NamedKeyLoader final : public RdbKeyRouter {
     }
     return {};
   }
+  Status handle_function_library(std::string_view source) override {
+    server_.add_library(source);
+    return {};
+  }
   Status handle_slot_import(std::string_view job_name, const SlotSet& slots) override {
     server_.begin_slot_import(job_name, slots);
     return {};

@@ -130,6 +130,10 @@ class SourceMerger final : public RdbKeyRouter {
                : spooler_->handle_unsupported(key, description);
   }
 
+  Status handle_function_library(std::string_view source) override {
+    return spooler_->handle_function_library(source);
+  }
+
   Status handle_slot_import(std::string_view /*job_name*/, const SlotSet& slots) override {
     importing_slots_.insert_set(slots);
     return {};

@@ -3,6 +3,7 @@
 #include "cli/import/command_spool.h"
 #include "cli/import/import_options.h"
 #include "cli/import/replication_offsets.h"
+#include "cli/import/source_libraries.h"
 #include "cli/task_group.h"
 #include "client/reply.h"
 #include "placement/slot_group.h"
@@ -55,6 +56,7 @@ struct ImportContext {
   std::vector<SlotSet> followed_shard_slots;  // Of each source shard, with --follow.
   ImportCounters counters;
   ConflictReport conflicts;
+  SourceLibraries libraries;
   TaskGroup tasks;
 };
 

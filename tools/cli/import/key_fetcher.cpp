@@ -150,7 +150,7 @@ Status KeyFetcher::scan_keyspace() {
   return {};
 }
 
-// Reports the data that a snapshot would include and SCAN does not reach.
+// Handles the data that a snapshot would include and SCAN does not reach.
 Status KeyFetcher::check_unscanned_data() {
   SLOTKV_ASSIGN_OR_RETURN(const auto info, node_.run_checked_command({"INFO", "keyspace"}));
   std::istringstream lines(info.text);
@@ -161,10 +161,13 @@ Status KeyFetcher::check_unscanned_data() {
           "the source", "keys in database " + sanitize_text(line.substr(2, line.find(':') - 2))));
     }
   }
-  SLOTKV_ASSIGN_OR_RETURN(const client::Reply libraries, node_.run_command({"FUNCTION", "LIST"}));
-  return libraries.elements.empty()
-             ? Status{}
-             : context_.report_unsupported("the source", "a function library");
+  SLOTKV_ASSIGN_OR_RETURN(const client::Reply libraries,
+                          node_.run_command({"FUNCTION", "LIST", "WITHCODE"}));
+  for (const client::Reply& library : libraries.elements) {
+    SLOTKV_RETURN_IF_ERROR(
+        context_.libraries.add_library(library.get_field("library_code").text, context_));
+  }
+  return {};
 }
 
 }  // namespace slotkv::cli

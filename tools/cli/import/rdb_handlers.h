@@ -13,6 +13,7 @@ class NullRdbHandler : public RdbHandler {
   Status handle_unsupported(const RdbKey* /*key*/, std::string_view /*description*/) override {
     return {};
   }
+  Status handle_function_library(std::string_view /*source*/) override { return {}; }
   Status handle_slot_import(std::string_view /*job_name*/, const SlotSet& /*slots*/) override {
     return {};
   }

@@ -1,6 +1,8 @@
 #include "cli/import/replayed_server.h"
 
 #include "cli/import/source_commands.h"
+#include "commands/scripts/script.h"
+#include "rdb/function_payload.h"
 
 namespace slotkv::cli {
 namespace {
@@ -93,15 +95,37 @@ Status ReplayedServer::replay_keyless_command(const std::string& name, Arguments
   } else if (name == "cluster") {
     return replay_cluster_command(arguments);
   } else if (name == "function" && arguments.size() > 1) {
-    replay_function_command(arguments);
+    return replay_function_command(arguments);
   }
   return {};
 }
 
-void ReplayedServer::replay_function_command(Arguments arguments) {
-  has_function_library_ |= creates_function_library("function", arguments);
-  has_function_library_ &= !equals_ignoring_case(arguments[1], "flush");
-  has_restored_functions_ |= equals_ignoring_case(arguments[1], "restore");
+void ReplayedServer::add_library(std::string_view source) {
+  const Result<std::string_view> name = parse_library_name(source);
+  libraries_[std::string(name ? *name : "")] = source;
+}
+
+// The file has only commands that have succeeded.
+Status ReplayedServer::replay_function_command(Arguments arguments) {
+  const std::string name = to_lower_case(arguments[1]);
+  if (name == "flush" || (name == "restore" && equals_ignoring_case(arguments.back(), "flush"))) {
+    libraries_.clear();
+  }
+  if (name == "load") {
+    add_library(arguments.back());
+  } else if (name == "delete") {
+    libraries_.erase(std::string(arguments.back()));
+  } else if (name == "restore" && arguments.size() > 2) {
+    has_restored_functions_ = true;
+    if (arguments[2].size() > kDumpFooterBytes) {
+      SLOTKV_ASSIGN_OR_RETURN(const std::vector<std::string> sources,
+                              decode_function_payload(arguments[2], kGiB));
+      for (const std::string& source : sources) {
+        add_library(source);
+      }
+    }
+  }
+  return {};
 }
 
 // CLUSTER FLUSHSLOT slot
@@ -173,8 +197,8 @@ Status ReplayedServer::export_state(RdbHandler& handler) {
   for (const auto& [job_name, slots] : slot_imports_) {
     SLOTKV_RETURN_IF_ERROR(handler.handle_slot_import(job_name, slots));
   }
-  if (has_function_library_) {
-    SLOTKV_RETURN_IF_ERROR(handler.handle_unsupported(nullptr, "a function library"));
+  for (const auto& [name, source] : libraries_) {
+    SLOTKV_RETURN_IF_ERROR(handler.handle_function_library(source));
   }
   for (const auto& [index, database] : databases_) {
     SLOTKV_RETURN_IF_ERROR(database.keys->export_keys(index, handler));

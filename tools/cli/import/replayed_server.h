@@ -20,6 +20,7 @@ class ReplayedServer {
   void begin_slot_import(std::string_view job_name, const SlotSet& slots) {
     slot_imports_[std::string(job_name)] = slots;
   }
+  void add_library(std::string_view source);
   void begin_file() { selected_index_ = 0; }
   Status replay_command(Arguments arguments);
 
@@ -41,7 +42,7 @@ class ReplayedServer {
   Result<uint64_t> parse_database_index(Arguments arguments, size_t index);
   Status replay_keyless_command(const std::string& name, Arguments arguments);
   Status replay_cluster_command(Arguments arguments);
-  void replay_function_command(Arguments arguments);
+  Status replay_function_command(Arguments arguments);
   Status replay_keyed_command(const std::string& name, Arguments arguments);
   void flush_slots(const SlotSet& slots, std::optional<uint64_t> only_index = std::nullopt);
 
@@ -49,7 +50,7 @@ class ReplayedServer {
   uint64_t selected_index_ = 0;
   std::map<std::string, SlotSet> slot_imports_;  // By job name.
   bool has_replayed_commands_ = false;
-  bool has_function_library_ = false;
+  std::map<std::string, std::string> libraries_;  // By name, which is empty for invalid ones.
   bool has_restored_functions_ = false;
 };
 

@@ -97,8 +97,9 @@ Status ReplicationSpooler::handle_command(Arguments arguments) {
       (name == "swapdb" && std::ranges::count(arguments, imported_database_) == 1)) {
     return make_error("the source ran {}, which --follow cannot apply", to_upper_case(name));
   }
-  if (creates_function_library(name, arguments)) {
-    return context_.report_unsupported("the source", "a function library");
+  if (changes_function_libraries(name, arguments)) {
+    return context_.report_unsupported("the source",
+                                       "a change of a function library during the import");
   }
   if (is_one_of(name, {"function", "flushdb", "swapdb"})) {
     return {};  // It changes only data that is not imported.

@@ -100,13 +100,13 @@ std::vector<std::string> list_omitted_key_candidates(std::string_view name, Argu
   return keys;
 }
 
-bool creates_function_library(std::string_view name, Arguments arguments) {
+bool changes_function_libraries(std::string_view name, Arguments arguments) {
   // A slot migration of Redis logs FUNCTION RESTORE even if there is no library.
   constexpr size_t kEmptyPayloadBytes = 10;
-  return name == "function" && arguments.size() > 2 &&
-         (equals_ignoring_case(arguments[1], "load") ||
-          (equals_ignoring_case(arguments[1], "restore") &&
-           arguments[2].size() > kEmptyPayloadBytes));
+  return name == "function" &&
+         (arguments.size() <= 2 || !equals_ignoring_case(arguments[1], "restore") ||
+          arguments[2].size() > kEmptyPayloadBytes ||
+          equals_ignoring_case(arguments.back(), "flush"));
 }
 
 bool deletes_fields(std::string_view name) { return is_one_of(name, {"hdel", "hgetdel"}); }

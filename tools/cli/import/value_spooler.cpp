@@ -98,6 +98,10 @@ Status ValueSpooler::end_value() {
   return {};
 }
 
+Status ValueSpooler::handle_function_library(std::string_view source) {
+  return context_.libraries.add_library(source, context_);
+}
+
 Status ValueSpooler::handle_unsupported(const RdbKey* key, std::string_view description) {
   if (key == nullptr) {
     return context_.report_unsupported("the source", description);

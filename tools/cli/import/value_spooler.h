@@ -31,6 +31,7 @@ class ValueSpooler final : public RdbHandler {
   Status begin_value(const RdbKey& key, ValueType type) override;
   Status add_element(const RdbElement& element) override;
   Status end_value() override;
+  Status handle_function_library(std::string_view source) override;
   Status handle_unsupported(const RdbKey* key, std::string_view description) override;
   // Fails if any of `slots` is imported.
   Status handle_slot_import(std::string_view job_name, const SlotSet& slots) override;

@@ -72,6 +72,9 @@ class Importer {
       SLOTKV_RETURN_IF_ERROR(context_.tasks.join_tasks());
       return report_dry_run();
     }
+    if (status) {
+      status = context_.libraries.load_libraries(context_, target_);
+    }
     context_.tasks.report_status(status ? load_spool() : status);
     should_stop_following_ = true;
     if (const Status outcome = context_.tasks.join_tasks(); !outcome) {

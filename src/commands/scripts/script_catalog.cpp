@@ -1,0 +1,148 @@
+#include "commands/scripts/script_catalog.h"
+
+#include <algorithm>
+#include <ranges>
+
+#include "storage/slot_key.h"
+
+namespace slotkv {
+namespace {
+
+// Bounds the number of entries, all of which each change visits.
+constexpr size_t kEntryOverheadBytes = kKiB;
+constexpr size_t kFunctionOverheadBytes = 128;
+
+uint64_t hash_entry(const CatalogEntry& entry) {
+  return KeyHasher(entry.version.content_hash + entry.version.sequence).hash_bytes(entry.key);
+}
+
+void sort_newest_first(std::vector<const ScriptCatalog::Item*>& items) {
+  std::ranges::stable_sort(items, std::greater(),
+                           [](const ScriptCatalog::Item* item) { return item->entry.version; });
+}
+
+}  // namespace
+
+size_t CatalogEntry::get_charged_bytes() const {
+  size_t bytes = kEntryOverheadBytes + key.size() + source.size();
+  for (const FunctionSpec& function : functions) {
+    bytes += kFunctionOverheadBytes + function.name.size() +
+             (function.description ? function.description->size() : 0);
+  }
+  return bytes;
+}
+
+void ScriptCatalog::set_entry(CatalogEntry entry, uint64_t library_id) {
+  const auto previous = items_.find(entry.key);
+  if (previous != items_.end() && previous->second.entry.version == entry.version) {
+    return;
+  }
+  Item item{.is_acknowledged = has_content(entry) && previous->second.is_acknowledged};
+  if (!entry.functions.empty()) {
+    item.library = {
+        .id = library_id, .source = entry.source, .shebang_bytes = entry.source.find('\n')};
+  }
+  erase_entry(entry.key);
+  digest_ ^= hash_entry(entry);
+  memory_bytes_ += entry.get_charged_bytes() + item.library.source.size();
+  const std::string key = entry.key;
+  item.entry = std::move(entry);
+  items_.emplace(key, std::move(item));
+}
+
+void ScriptCatalog::erase_entry(std::string_view key) {
+  functions_.reset();
+  if (const auto position = items_.find(key); position != items_.end()) {
+    const Item& item = position->second;
+    digest_ ^= hash_entry(item.entry);
+    memory_bytes_ -= item.entry.get_charged_bytes() + item.library.source.size();
+    items_.erase(position);
+  }
+}
+
+void ScriptCatalog::mark_acknowledged(const CatalogEntry& entry) {
+  if (has_content(entry)) {
+    items_.at(entry.key).is_acknowledged = true;
+  }
+}
+
+const ScriptCatalog::Item* ScriptCatalog::find_item(std::string_view prefix,
+                                                    std::string_view name) const {
+  const auto position = items_.find(std::string(prefix).append(name));
+  return name.empty() || position == items_.end() ? nullptr : &position->second;
+}
+
+std::vector<const ScriptCatalog::Item*> ScriptCatalog::list_libraries() const {
+  std::vector<const Item*> libraries;
+  for (const Item& item : std::views::values(items_)) {
+    if (!item.entry.functions.empty()) {
+      libraries.push_back(&item);
+    }
+  }
+  return libraries;
+}
+
+const ScriptCatalog::Function* ScriptCatalog::find_function(std::string_view name) const {
+  if (!functions_) [[unlikely]] {
+    std::vector<const Item*> libraries = list_libraries();
+    sort_newest_first(libraries);
+    functions_.emplace();
+    for (const Item* item : libraries) {
+      for (const FunctionSpec& spec : item->entry.functions) {
+        functions_->emplace(spec.name, Function{item->library, spec});
+      }
+    }
+  }
+  auto position = functions_->find(name);
+  if (position == functions_->end()) {
+    position = std::ranges::find_if(
+        *functions_, [name](const auto& entry) { return equals_ignoring_case(entry.first, name); });
+  }
+  return position != functions_->end() ? &position->second : nullptr;
+}
+
+bool ScriptCatalog::is_new_entry(const CatalogEntry& entry) const {
+  const auto position = items_.find(entry.key);
+  return entry.version >= get_flush_version(entry.get_prefix()) &&
+         (position == items_.end() || position->second.entry.version < entry.version);
+}
+
+bool ScriptCatalog::has_content(const CatalogEntry& entry) const {
+  const Item* item = find_item(entry.get_prefix(), entry.get_name());
+  return item != nullptr && item->entry.source == entry.source;
+}
+
+std::vector<std::string> ScriptCatalog::list_obsolete_keys() const {
+  std::vector<const Item*> items;
+  for (const Item& item : std::views::values(items_)) {
+    items.push_back(&item);
+  }
+  sort_newest_first(items);
+  std::vector<std::string> keys;
+  size_t script_bytes = 0;
+  for (const Item* item : items) {
+    const CatalogEntry& entry = item->entry;
+    const bool is_script = entry.get_prefix() == kScriptKeyPrefix && !entry.is_flush();
+    script_bytes += is_script ? entry.get_charged_bytes() : 0;
+    if (entry.version < get_flush_version(entry.get_prefix()) ||
+        (is_script && script_bytes > kMaxCatalogBytes)) {
+      keys.push_back(entry.key);
+    }
+  }
+  return keys;
+}
+
+CatalogVersion ScriptCatalog::get_flush_version(std::string_view prefix) const {
+  const auto position = items_.find(prefix);
+  return position != items_.end() ? position->second.entry.version : CatalogVersion{};
+}
+
+uint64_t ScriptCatalog::find_max_sequence() const {
+  uint64_t sequence = 0;
+  for (const Item& item : std::views::values(items_)) {
+    sequence = std::max(sequence, item.entry.version.sequence);
+  }
+  return sequence;
+}
+
+}  // namespace slotkv

@@ -1,0 +1,105 @@
+#pragma once
+
+#include <map>
+#include <memory>
+#include <optional>
+#include <vector>
+
+#include "commands/scripts/script.h"
+
+namespace slotkv {
+
+// An entry is stored in the control record kCatalogRecordPrefix + its key.
+inline constexpr std::string_view kCatalogRecordPrefix = "catalog/";
+// The shard was added to a running cluster, and has not received the catalog yet.
+inline constexpr std::string_view kIncompleteCatalogRecordName = "incomplete-catalog";
+
+// The key of a script continues with its digest, and that of a library with its name. The prefix
+// alone is the key of the last flush, which removes all earlier entries of that kind.
+inline constexpr std::string_view kScriptKeyPrefix = "script/";
+inline constexpr std::string_view kLibraryKeyPrefix = "library/";
+
+// For each of the two kinds, in CatalogEntry::get_charged_bytes.
+inline constexpr size_t kMaxCatalogBytes = 4 * kMiB;
+
+// Orders all changes. `sequence` exceeds that of every change that was acknowledged earlier.
+struct CatalogVersion {
+  uint64_t sequence = 0;
+  uint64_t content_hash = 0;  // Orders concurrent changes. Equal ones have the same version.
+
+  friend auto operator<=>(const CatalogVersion&, const CatalogVersion&) = default;
+};
+
+// The field order is part of the disk and peer formats.
+struct CatalogEntry {
+  std::string key;
+  CatalogVersion version;
+  std::string source;  // Empty for a flush and for a deleted library.
+  std::vector<FunctionSpec> functions;
+
+  std::string_view get_prefix() const { return std::string_view(key).substr(0, key.find('/') + 1); }
+  std::string_view get_name() const { return std::string_view(key).substr(key.find('/') + 1); }
+  bool is_flush() const { return get_name().empty(); }
+  size_t get_charged_bytes() const;
+  bool is_valid() const {
+    return get_prefix() == kScriptKeyPrefix || get_prefix() == kLibraryKeyPrefix;
+  }
+};
+
+// A command's request to add `entries` to the catalog of every shard.
+struct CatalogChange {
+  enum class State : uint8_t { kPending, kStored, kUnknown, kUnsupported };
+
+  std::vector<CatalogEntry> entries;  // Without versions.
+  bool skips_silent_shards = false;
+  State state = State::kPending;
+};
+
+// The loaded scripts and function libraries of the cluster: an index of this shard's catalog
+// records. The entry with the higher version wins, so merging is commutative and idempotent.
+class ScriptCatalog {
+ public:
+  struct Item {
+    CatalogEntry entry;
+    Script library;  // Only of a library.
+    // This node has acknowledged a command that stored this content.
+    bool is_acknowledged = false;
+  };
+  struct Function {
+    const Script& library;
+    const FunctionSpec& spec;
+  };
+  using ItemMap = std::map<std::string, Item, std::less<>>;
+
+  // Mirrors a record. `library_id` is a new Script::id.
+  void set_entry(CatalogEntry entry, uint64_t library_id);
+  void erase_entry(std::string_view key);
+  void mark_acknowledged(const CatalogEntry& entry);
+
+  const ItemMap& get_items() const { return items_; }
+  const Item* find_item(std::string_view prefix, std::string_view name) const;
+  // Omits the deleted ones.
+  std::vector<const Item*> list_libraries() const;
+  // If concurrently loaded libraries define `name`, the later one wins.
+  const Function* find_function(std::string_view name) const;
+
+  // Whether merging `entry` would change the catalog.
+  bool is_new_entry(const CatalogEntry& entry) const;
+  // Whether the catalog has the content of `entry`, at any version.
+  bool has_content(const CatalogEntry& entry) const;
+  // The entries that precede a flush, and the oldest scripts beyond kMaxCatalogBytes.
+  std::vector<std::string> list_obsolete_keys() const;
+  CatalogVersion get_flush_version(std::string_view prefix) const;
+  uint64_t find_max_sequence() const;
+  // Equal for equal catalogs, and zero for an empty one.
+  uint64_t get_digest() const { return digest_; }
+  size_t get_memory_bytes() const { return memory_bytes_; }
+
+ private:
+  ItemMap items_;
+  uint64_t digest_ = 0;
+  size_t memory_bytes_ = 0;
+  mutable std::optional<std::map<std::string_view, Function>> functions_;  // Built on demand.
+};
+
+}  // namespace slotkv

@@ -1,0 +1,230 @@
+"""Loaded scripts and function libraries are state of the whole cluster."""
+
+from concurrent.futures import ThreadPoolExecutor
+
+import pytest
+
+from harness import (
+    Shard,
+    convert_to_dict,
+    get_error_code,
+    make_key,
+    run_program,
+    wait_until,
+)
+from harness.imports import run_failing_import, run_import
+from harness.operations import run_operation
+from harness.transfers import migrate_slots
+
+pytestmark = pytest.mark.sanitize
+
+SEATS_LIBRARY = """#!lua name=seats
+local function sell(keys, args)
+  redis.call('SET', keys[1], args[1])
+  if args[2] then return redis.error_reply('ERR ' .. args[2]) end
+  return 1
+end
+redis.register_function('sell', sell)
+redis.register_function{function_name='get_owner', description='Reads a seat', flags={'no-writes'},
+  callback=function(keys) return redis.call('GET', keys[1]) end}
+"""
+
+
+def make_library(name, body, function_name=None):
+    return (
+        f"#!lua name={name}\nredis.register_function{{function_name='{function_name or name}', "
+        f"flags={{'no-writes'}}, callback=function(keys, args) {body} end}}"
+    )
+
+
+def list_libraries(node):
+    libraries = map(convert_to_dict, node.execute("FUNCTION", "LIST", "WITHCODE"))
+    return {library["library_name"]: library["library_code"] for library in libraries}
+
+
+def list_nodes(cluster):
+    return [node for shard in cluster.shards for node in shard.wait_until_readable()]
+
+
+def test_function_is_atomic_and_obeys_its_flags(shard):
+    primary, key = shard.wait_for_primary(), make_key(0, "seat")
+    with primary.connect() as client:
+        assert client.execute("FUNCTION", "LOAD", SEATS_LIBRARY) == "seats"
+        assert client.execute("FCALL", "sell", 1, key, "first") == 1
+        assert "declined" in str(client.try_execute("FCALL", "sell", 1, key, "second", "declined"))
+        assert "write flag" in str(client.try_execute("FCALL_RO", "sell", 1, key, "third"))
+        assert client.execute_transaction(["FCALL", "GET_OWNER", 1, key]) == ["first"]
+        assert "Function not found" in str(client.try_execute("FCALL", "absent", 0))
+    shard.wait_until_readable()
+    shard.wait_until_replicated()
+    with shard.get_replicas()[0].connect(readonly=True) as client:
+        assert client.execute("FCALL_RO", "get_owner", 1, key) == "first"
+        assert get_error_code(client.try_execute("FCALL", "sell", 1, key, "fourth")) == "MOVED"
+        assert get_error_code(client.try_execute("FUNCTION", "FLUSH")) == "READONLY"
+
+
+def test_functions_have_the_sandbox_and_limits_of_scripts(shard):
+    expected_errors = {
+        "return KEYS[1]": "nonexistent global variable 'KEYS'",
+        "value = 1": "readonly table",
+        "while true do end": "time limit",
+        "return redis.call('SET', 'key', 1)": "not allowed from read-only scripts",
+    }
+    expected_load_errors = {
+        "": "No functions registered",
+        "(": "Error compiling function",
+        "while true do end": "time limit",
+        "redis.call('SET', 'key', 1)": "nonexistent global variable 'call'",
+        "redis.register_function('sell', function() end)": "Function sell already exists",
+        "redis.register_function('a b', function() end)": "Function names can only contain",
+    }
+    with shard.wait_for_primary().connect() as client:
+        client.execute("FUNCTION", "LOAD", SEATS_LIBRARY)
+        for body, expected_error in expected_errors.items():
+            client.execute("FUNCTION", "LOAD", "REPLACE", make_library("probe", body))
+            client.execute("EVAL", "return 1", 1, "key")
+            assert expected_error in str(client.try_execute("FCALL", "probe", 0))
+        for code, expected_error in expected_load_errors.items():
+            reply = client.try_execute("FUNCTION", "LOAD", f"#!lua name=invalid\n{code}")
+            assert expected_error in str(reply)
+            assert client.execute("EVAL", "return redis.call('EXISTS', 'key')", 0) == 0
+
+
+def test_catalog_is_bounded(shard):
+    padding = "--" + "x" * 1_000_000 + "\n"
+    with shard.wait_for_primary().connect() as client:
+        replies = [
+            client.try_execute("FUNCTION", "LOAD", make_library(f"library{index}", padding))
+            for index in range(5)
+        ]
+        assert replies[:4] == [f"library{index}" for index in range(4)]
+        assert "exceeds the limit of 4194304 bytes" in str(replies[4])
+        digests = [client.execute("SCRIPT", "LOAD", f"{padding}return {n}") for n in range(5)]
+    shard.wait_until_readable()
+    assert shard.get_replicas()[0].execute("SCRIPT", "EXISTS", *digests) == [0, 1, 1, 1, 1]
+
+
+def test_changes_survive_failovers_and_restarts_and_reach_a_new_shard(start_cluster, start_proxy):
+    cluster = start_cluster(2)
+    with start_proxy(cluster).connect() as client:
+        flushed_digest = client.execute("SCRIPT", "LOAD", "return 1")
+        client.execute("SCRIPT", "FLUSH")
+        digest = client.execute("SCRIPT", "LOAD", "return 2")
+        client.execute("FUNCTION", "LOAD", make_library("deleted", "return 0"))
+        client.execute("FUNCTION", "DELETE", "deleted")
+        keys = [make_key(shard.get_slots()[0], "seat") for shard in cluster.shards]
+        commands = [
+            ["FUNCTION", "LOAD", SEATS_LIBRARY],
+            *(["FCALL", "sell", 1, k, 1] for k in keys),
+        ]
+        assert client.execute_pipeline(commands) == ["seats", 1, 1]
+
+    def check_nodes(nodes):
+        for node in nodes:
+            assert node.execute("SCRIPT", "EXISTS", flushed_digest, digest) == [0, 1]
+            assert node.execute("EVALSHA", digest, 0) == 2
+            assert list_libraries(node) == {"seats": SEATS_LIBRARY}
+
+    check_nodes(list_nodes(cluster))
+    for shard in cluster.shards:
+        former_primary = shard.wait_for_primary()
+        former_primary.kill()
+        check_nodes([shard.wait_for_primary(excluded=former_primary)])
+        former_primary.start()
+    check_nodes(list_nodes(cluster))
+
+    new_shard = Shard(cluster.start_spare_nodes(3))
+    run_operation(cluster, "add-shard", *(node.address for node in new_shard.nodes))
+    slot = cluster.shards[0].get_slots()[0]
+    migrate_slots(cluster.shards[0], new_shard, [slot])
+    assert new_shard.wait_for_primary().execute("FCALL", "get_owner", 1, keys[0]) == "1"
+    check_nodes(new_shard.wait_until_readable())
+
+
+def test_each_primary_accepts_a_change_once(start_cluster):
+    cluster = start_cluster(2)
+    primaries = [shard.wait_for_primary() for shard in cluster.shards]
+    primaries[0].execute("FUNCTION", "LOAD", SEATS_LIBRARY)
+    payload = primaries[0].execute("FUNCTION", "DUMP")
+    primaries[0].execute("FUNCTION", "FLUSH")
+    for command, expected_error, expected_names in (
+        (["LOAD", SEATS_LIBRARY], "already exists", ["seats"]),
+        (["DELETE", "seats"], "Library not found", []),
+        (["RESTORE", payload], "already exists", ["seats"]),
+    ):
+        for primary in primaries:
+            primary.execute("FUNCTION", *command)
+        for primary in primaries:
+            with primary.connect() as client:
+                assert expected_error in str(client.try_execute("FUNCTION", *command))
+            assert list(list_libraries(primary)) == expected_names
+
+
+def test_concurrent_changes_have_one_result_on_all_nodes(start_cluster):
+    cluster = start_cluster(3)
+    primaries = [shard.wait_for_primary() for shard in cluster.shards]
+
+    def load_libraries(index):
+        primaries[index].execute("FUNCTION", "LOAD", make_library(f"own{index}", "return 0"))
+        for _ in range(10):
+            library = make_library("shared", f"return {index}")
+            primaries[index].execute("FUNCTION", "LOAD", "REPLACE", library)
+
+    with ThreadPoolExecutor() as executor:
+        list(executor.map(load_libraries, range(3)))
+
+    results = [list_libraries(node) for node in list_nodes(cluster)]
+    assert list(results[0]) == ["own0", "own1", "own2", "shared"]
+    assert results == [results[0]] * 9
+
+
+def test_unavailable_shard_fails_a_function_change_and_gets_a_script_later(start_cluster):
+    cluster = start_cluster(2)
+    running_shard, paused_shard = cluster.shards
+    list_nodes(cluster)
+    for node in paused_shard.nodes:
+        node.pause()
+    with running_shard.wait_for_primary().connect() as client:
+        assert get_error_code(client.try_execute("FUNCTION", "LOAD", SEATS_LIBRARY)) == "UNKNOWN"
+        digest = client.execute("SCRIPT", "LOAD", "return 1")
+    for node in paused_shard.nodes:
+        node.resume()
+
+    wait_until(
+        lambda: all(node.execute("SCRIPT", "EXISTS", digest) == [1] for node in paused_shard.nodes),
+        "the script on the resumed shard",
+    )
+
+
+@pytest.mark.parametrize("method", ["snapshot", "scan", "log"])
+def test_import_and_backup_carry_libraries(start_cluster, start_reference, tmp_path, method):
+    original, restored = start_cluster(2), start_cluster(1)
+    source_directory, backup_directory = tmp_path / "source", tmp_path / "backup"
+    source_directory.mkdir()
+    source = start_reference(
+        "valkey", "--dir", source_directory, "--appendonly", "yes", "--appendfsync", "always"
+    )
+    source.execute_all(
+        [
+            ["FUNCTION", "LOAD", make_library("deleted", "return 0")],
+            ["FUNCTION", "LOAD", SEATS_LIBRARY],
+            ["FUNCTION", "DELETE", "deleted"],
+            ["SET", "seat", "sold"],
+        ]
+    )
+    location = source_directory if method == "log" else source.url
+    run_import(original, location, *(["--scan"] if method == "scan" else []))
+    run_program(
+        "slotkv", "backup", "--seed", original.get_seed().address, "--dir", backup_directory
+    )
+    primary = restored.shards[0].wait_for_primary()
+    primary.execute("FUNCTION", "LOAD", make_library("seats", "return 0"))
+
+    assert "another version of the function library" in run_failing_import(
+        restored, backup_directory
+    )
+    run_import(restored, backup_directory, "--replace", "--restart")
+
+    assert list_libraries(primary) == {"seats": SEATS_LIBRARY}
+    assert primary.execute("FCALL", "get_owner", 1, "seat") == "sold"
+    source.execute_all([["FUNCTION", "RESTORE", primary.execute("FUNCTION", "DUMP"), "FLUSH"]])
