@@ -63,6 +63,12 @@ class Executor::ScriptCommandRunner final : public ScriptHost {
     return unit_.outcome.is_granted();
   }
 
+  bool await_libraries() override {
+    return is_serving_state(executor_.admission_state_.serving_state)
+               ? await_catalog()
+               : admit_requirements({.is_keyspace_wide = true});
+  }
+
   void defer_request() override { unit_.outcome = {WaitReason::kLog}; }
   bool can_wait_for_change() const override { return !unit_.requirements.is_exec; }
 

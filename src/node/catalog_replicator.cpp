@@ -114,6 +114,11 @@ CatalogReplicator::Round CatalogReplicator::create_round(std::shared_ptr<Catalog
 State CatalogReplicator::advance_round(Round& round) {
   const MonotonicTime now = node_.now.monotonic;
   const std::vector<const ShardRecord*> shards = list_shards();
+  // Until a member serves, its map and its format version may be those of an empty disk.
+  if ((shards.empty() || !is_supported()) && node_.log.get_shard_id() &&
+      !is_serving_state(node_.serving_state)) {
+    return now < round.deadline ? State::kPending : State::kUnknown;
+  }
   if (shards.empty() || !is_supported() || !send_requests(round, shards)) {
     return round.stores_entries ? State::kUnknown : State::kUnsupported;
   }

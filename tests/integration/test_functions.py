@@ -90,6 +90,13 @@ def test_functions_have_the_sandbox_and_limits_of_scripts(shard):
             assert client.execute("EVAL", "return redis.call('EXISTS', 'key')", 0) == 0
 
 
+def test_node_that_does_not_serve_reports_no_libraries(start_cluster):
+    [node] = start_cluster(0).start_spare_nodes(1)
+    with node.connect() as client:
+        for command in (["FUNCTION", "LIST"], ["FUNCTION", "DUMP"], ["FCALL", "sell", 0]):
+            assert get_error_code(client.try_execute(*command)) == "CLUSTERDOWN"
+
+
 def test_catalog_is_bounded(shard):
     padding = "--" + "x" * 1_000_000 + "\n"
     with shard.wait_for_primary().connect() as client:

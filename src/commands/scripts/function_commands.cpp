@@ -20,7 +20,7 @@ template <ScriptAccess kAccess>
 Status execute_fcall(ScriptContext& context, ReplyWriter& reply) {
   const auto* function = context.node.scripts.get_catalog().find_function(context.arguments[1]);
   if (function == nullptr) {
-    return context.host.await_catalog() ? Status(Error{"ERR Function not found"}) : Status{};
+    return context.host.await_libraries() ? Status(Error{"ERR Function not found"}) : Status{};
   }
   SLOTKV_ASSIGN_OR_RETURN(const int64_t key_count,
                           parse_integer(context.arguments[2], "ERR Bad number of keys provided"));
@@ -147,7 +147,7 @@ Result<Entries> plan_restore(ScriptContext& context) {
 template <ChangePlanner plan_change>
 Status execute_change(ScriptContext& context, ReplyWriter& reply) {
   if (!context.session.catalog_change) {
-    if (!context.host.admit_writes(/*grows_memory=*/false) || !context.host.await_catalog()) {
+    if (!context.host.admit_writes(/*grows_memory=*/false) || !context.host.await_libraries()) {
       return {};
     }
     SLOTKV_ASSIGN_OR_RETURN(Entries entries, plan_change(context));
@@ -192,7 +192,7 @@ Status execute_function_list(ScriptContext& context, ReplyWriter& reply) {
       return make_error("ERR Unknown argument {}", sanitize_text(options.consume_argument()));
     }
   }
-  if (!context.host.await_catalog()) {
+  if (!context.host.await_libraries()) {
     return {};
   }
   auto libraries = context.node.scripts.get_catalog().list_libraries();
@@ -219,7 +219,7 @@ Status execute_function_list(ScriptContext& context, ReplyWriter& reply) {
 }
 
 Status execute_function_dump(ScriptContext& context, ReplyWriter& reply) {
-  if (context.host.await_catalog()) {
+  if (context.host.await_libraries()) {
     std::vector<std::string> sources;
     for (const ScriptCatalog::Item* item : context.node.scripts.get_catalog().list_libraries()) {
       sources.push_back(item->entry.source);
@@ -230,7 +230,7 @@ Status execute_function_dump(ScriptContext& context, ReplyWriter& reply) {
 }
 
 Status execute_function_stats(ScriptContext& context, ReplyWriter& reply) {
-  if (!context.host.await_catalog()) {
+  if (!context.host.await_libraries()) {
     return {};
   }
   const auto libraries = context.node.scripts.get_catalog().list_libraries();
