@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <ranges>
+#include <tuple>
 
 #include "storage/slot_key.h"
 
@@ -17,8 +18,9 @@ uint64_t hash_entry(const CatalogEntry& entry) {
 }
 
 void sort_newest_first(std::vector<const ScriptCatalog::Item*>& items) {
-  std::ranges::stable_sort(items, std::greater(),
-                           [](const ScriptCatalog::Item* item) { return item->entry.version; });
+  std::ranges::sort(items, std::greater(), [](const ScriptCatalog::Item* item) {
+    return std::tie(item->entry.version, item->entry.key);
+  });
 }
 
 }  // namespace
