@@ -235,3 +235,18 @@ def test_import_and_backup_carry_libraries(start_cluster, start_reference, tmp_p
     assert list_libraries(primary) == {"seats": SEATS_LIBRARY}
     assert primary.execute("FCALL", "get_owner", 1, "seat") == "sold"
     source.execute_all([["FUNCTION", "RESTORE", primary.execute("FUNCTION", "DUMP"), "FLUSH"]])
+
+
+def test_catalog_survives_the_loss_of_all_processes(start_cluster):
+    cluster = start_cluster(2, {"durability": "fsync"})
+    digest = cluster.shards[0].wait_for_primary().execute("SCRIPT", "LOAD", "return 1")
+    cluster.shards[1].wait_for_primary().execute("FUNCTION", "LOAD", SEATS_LIBRARY)
+    nodes = list_nodes(cluster)
+    for node in nodes:
+        node.kill()
+    for node in nodes:
+        node.start()
+
+    for node in list_nodes(cluster):
+        assert node.execute("EVALSHA", digest, 0) == 1
+        assert list_libraries(node) == {"seats": SEATS_LIBRARY}
