@@ -47,3 +47,8 @@ Each change visits every entry. Valkey's test that loads 10,000 libraries one by
 Of `unit/functions` from Valkey 9.1.5, run against one shard, 81 pass. Eight fail: two on the text for surplus arguments, one on a
 description beyond the memory limit, three on `maxmemory 1`, and two on state that an earlier failed or skipped test leaves. Skipped were those
 that need `DEBUG`, a second server, a running function, lazy freeing or 10,000 libraries, and the one on the load timeout's text.
+
+## Cost
+
+One run of the survey's `families` group on a loaded machine, as an indication only: `FCALL` with one `INCR` took 4.7 and 4.2 µs of CPU time
+in the survey's two tables, and `EVAL` 4.4 and 4.3 µs. redis-py's cluster client loaded a script on six shards in 8 ms, and a library in 6 ms.
