@@ -96,10 +96,13 @@ TEST_F(HealthTest, ReportsASmallerMemoryLimitAsAProblemOnceTheDataApproachesIt) 
   EXPECT_THAT(find_problems(snapshot), ElementsAre(HasSubstr("host:3 has maxmemory=100B")));
 }
 
-TEST_F(HealthTest, ReportsAFailedSharedLogOncePerHost) {
+TEST_F(HealthTest, ReportsTwoMembersOfAShardInOneServer) {
   ClusterSnapshot snapshot = make_snapshot();
-  snapshot.states[{1}]->has_shared_log_failed = snapshot.states[{2}]->has_shared_log_failed = true;
-  EXPECT_THAT(find_problems(snapshot), ElementsAre(HasSubstr("shared log failed")));
+  snapshot.states[{1}]->server_id = "first";
+  snapshot.states[{2}]->server_id = "second";
+  EXPECT_THAT(find_problems(snapshot), ElementsAre());
+  snapshot.states[{2}]->server_id = "first";
+  EXPECT_THAT(find_problems(snapshot), ElementsAre(HasSubstr("host:2 shares its server")));
 }
 
 TEST_F(HealthTest, AcceptsAMapWithoutZonesOnANodeOfVersion1) {
