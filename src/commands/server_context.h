@@ -38,6 +38,7 @@ class NodeControl : public ClientDirectory {
  public:
   virtual ClientTotals get_client_totals() const = 0;
   virtual ProcessUsage read_process_usage() = 0;
+  virtual uint64_t read_heap_bytes() { return 0; }
   // The time for which the present batch has been running.
   virtual Duration read_batch_duration() = 0;
 };

@@ -65,6 +65,7 @@ class ShardReplica final : public ClientReceiver, private NodeControl {
     return clients_.unblock_connection(id, reason);
   }
   ProcessUsage read_process_usage() override { return shared_.io.process.read_process_usage(); }
+  uint64_t read_heap_bytes() override { return shared_.io.process.read_heap_bytes(); }
   Duration read_batch_duration() override {
     return shared_.io.process.read_time() - services_.now.monotonic;
   }

@@ -92,7 +92,7 @@ void execute_info(ProxyServices& proxy, Arguments arguments, ReplyWriter& reply)
   info.add_field("tracking_clients", proxy.clients.get_tracking_table().get_clients().size());
   info.add_field("pubsub_clients", proxy.clients.get_subscriptions().count_subscribers());
   info.begin_section("Memory");
-  info.add_field("used_memory", usage.heap_bytes);
+  info.add_field("used_memory", proxy.process.read_heap_bytes());
   info.add_field("used_memory_rss", usage.resident_bytes);
   info.add_field("mem_clients_normal", proxy.clients.get_totals().buffer_bytes);
   info.begin_section("Persistence");

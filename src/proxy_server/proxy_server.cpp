@@ -147,6 +147,7 @@ class ProxyLoop final : private ProcessMonitor {
     links_.connect_links(now, proxy_.get_link_receiver());
   }
 
+  uint64_t read_heap_bytes() override { return slotkv::read_heap_bytes(); }
   ProcessUsage read_process_usage() override { return slotkv::read_process_usage(); }
   MonotonicTime read_time() override { return read_monotonic_clock(); }
 

@@ -15,17 +15,6 @@ extern "C" [[gnu::weak]] int mallctl(const char* name, void* old_value, size_t* 
 namespace slotkv {
 namespace {
 
-size_t read_heap_bytes() {
-  size_t heap_bytes = 0;
-  if (mallctl != nullptr) {
-    uint64_t epoch = 0;  // Writing it refreshes jemalloc's statistics.
-    size_t value_size = sizeof(heap_bytes);
-    mallctl("epoch", nullptr, nullptr, &epoch, sizeof(epoch));
-    mallctl("stats.allocated", &heap_bytes, &value_size, nullptr, 0);
-  }
-  return heap_bytes;
-}
-
 Duration to_duration(timeval time) {
   return std::chrono::seconds(time.tv_sec) + Duration(time.tv_usec);
 }
@@ -97,6 +86,17 @@ void start_allocator_thread() {
   }
 }
 
+size_t read_heap_bytes() {
+  size_t heap_bytes = 0;
+  if (mallctl != nullptr) {
+    uint64_t epoch = 0;  // Writing it refreshes jemalloc's statistics.
+    size_t value_size = sizeof(heap_bytes);
+    mallctl("epoch", nullptr, nullptr, &epoch, sizeof(epoch));
+    mallctl("stats.allocated", &heap_bytes, &value_size, nullptr, 0);
+  }
+  return heap_bytes;
+}
+
 ProcessUsage read_process_usage() {
   rusage usage = {};
   ::getrusage(RUSAGE_SELF, &usage);
@@ -105,7 +105,6 @@ ProcessUsage read_process_usage() {
   std::ifstream("/proc/self/statm") >> virtual_page_count >> resident_page_count;
   return {.process_id = ::getpid(),
           .resident_bytes = resident_page_count * ::sysconf(_SC_PAGESIZE),
-          .heap_bytes = read_heap_bytes(),
           .user_cpu_time = to_duration(usage.ru_utime),
           .system_cpu_time = to_duration(usage.ru_stime)};
 }

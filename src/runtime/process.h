@@ -38,6 +38,8 @@ std::jthread start_thread_with_blocked_signals(std::function<void(const std::sto
 void start_allocator_thread();
 
 ProcessUsage read_process_usage();
+// Zero without jemalloc.
+size_t read_heap_bytes();
 
 // Replaces the file atomically, so that a reader never finds it empty.
 Status write_pid_file(const std::string& path);

@@ -7,6 +7,7 @@
 #include "launch/local_server.h"
 #include "node/event_loop.h"
 #include "runtime/network/client_transport.h"
+#include "runtime/process.h"
 #include "server/monitoring_endpoint.h"
 #include "server/server_resources.h"
 #include "server/stored_requests.h"
@@ -79,6 +80,7 @@ class ServedNode final : private ProcessMonitor, private ProcessControl {
   Status load_node();
   Status open_ports();
 
+  uint64_t read_heap_bytes() override { return slotkv::read_heap_bytes(); }
   ProcessUsage read_process_usage() override { return io_.host.read_usage_share(get_port()); }
   MonotonicTime read_time() override { return read_monotonic_clock(); }
 

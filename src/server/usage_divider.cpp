@@ -23,7 +23,6 @@ ProcessUsage UsageDivider::compute_share(uint16_t port, ProcessUsage process) {
   process.system_cpu_time = node_times_.at(port).system;
   process.node_count = node_times_.size();
   process.resident_bytes /= process.node_count;
-  process.heap_bytes /= process.node_count;
   return process;
 }
 

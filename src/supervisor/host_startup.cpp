@@ -10,6 +10,7 @@
 
 #include "launch/agent_socket.h"
 #include "placement/shard_planner.h"
+#include "runtime/cpu_control.h"
 #include "runtime/process.h"
 #include "runtime/socket/tcp_socket.h"
 #include "server/server_tls.h"

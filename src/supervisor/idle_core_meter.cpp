@@ -8,18 +8,13 @@
 #include <sstream>
 #include <utility>
 
+#include "runtime/cpu_control.h"
 #include "util/text.h"
 
 namespace slotkv {
 namespace {
 
 constexpr Duration kSampleInterval = 2s;
-
-cpu_set_t read_permitted_cores() {
-  cpu_set_t cores{};
-  ::sched_getaffinity(0, sizeof(cores), &cores);
-  return cores;
-}
 
 // A core's line of /proc/stat begins with its user, nice, system, idle and iowait ticks.
 Duration read_idle_time() {
@@ -39,11 +34,6 @@ Duration read_idle_time() {
 }
 
 }  // namespace
-
-size_t count_permitted_cores() {
-  const cpu_set_t cores = read_permitted_cores();
-  return CPU_COUNT(&cores);
-}
 
 size_t IdleCoreMeter::count_idle_cores() {
   if (const MonotonicTime now = read_monotonic_clock(); now >= sample_time_ + kSampleInterval) {

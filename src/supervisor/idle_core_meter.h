@@ -6,9 +6,6 @@
 
 namespace slotkv {
 
-// The number of cores that this process may use.
-size_t count_permitted_cores();
-
 // Measures the idle time of the cores that this process may use.
 class IdleCoreMeter {
  public:

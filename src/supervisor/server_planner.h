@@ -9,8 +9,9 @@
 
 namespace slotkv {
 
-// One event loop carries this many nodes at the on-sale's load (docs/performance.md).
-inline constexpr size_t kNodesPerServer = 12;
+// At the on-sale's load with direct clients, twice as many save a fifth of the CPU time, but
+// saturate their event loop. See journal/shared-event-loop.md.
+inline constexpr size_t kNodesPerServer = 6;
 
 size_t choose_server_count(size_t node_count, size_t core_count);
 

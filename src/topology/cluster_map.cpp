@@ -94,10 +94,22 @@ std::set<ShardId> ClusterMap::list_planned_additions() const {
   return ids;
 }
 
+const ClusterMap::MemberStatus& ClusterMap::get_member_status(ShardId shard_id,
+                                                              NodeId node_id) const {
+  if (const MemberQuery query{version_, shard_id, node_id}; query != member_status_.query) {
+    const ShardRecord* shard = find_shard(shard_id);
+    const NodeRecord* node = shard != nullptr ? shard->find_node(node_id) : nullptr;
+    member_status_ = {
+        .query = query,
+        .is_shard_removed = is_shard_removed(shard_id),
+        .removal_term = shard != nullptr && node == nullptr ? shard->term : 0,
+        .is_drained = node != nullptr && node->is_withdrawn && node->profile.is_draining};
+  }
+  return member_status_;
+}
+
 bool ClusterMap::is_member_drained(ShardId shard_id, NodeId node_id) const {
-  const ShardRecord* shard = find_shard(shard_id);
-  const NodeRecord* node = shard != nullptr ? shard->find_node(node_id) : nullptr;
-  return node != nullptr && node->is_withdrawn && node->profile.is_draining;
+  return get_member_status(shard_id, node_id).is_drained;
 }
 
 const SpareRecord* ClusterMap::find_spare(SpareId id) const {
@@ -115,9 +127,8 @@ const SpareRecord* ClusterMap::find_spare_at(const NodeAddress& address) const {
 }
 
 bool ClusterMap::is_member_removed(ShardId shard_id, NodeId node_id, uint64_t term) const {
-  const ShardRecord* shard = find_shard(shard_id);
-  return shard == nullptr ? is_shard_removed(shard_id)
-                          : shard->term > term && shard->find_node(node_id) == nullptr;
+  const MemberStatus& status = get_member_status(shard_id, node_id);
+  return status.is_shard_removed || status.removal_term > term;
 }
 
 bool ClusterMap::is_member_discarded(ShardId shard_id, NodeId node_id, uint64_t term) const {

@@ -95,6 +95,21 @@ class ClusterMap {
   MapDelta take_changes();
 
  private:
+  struct MemberQuery {
+    uint64_t map_version = 0;
+    ShardId shard_id;
+    NodeId node_id;
+
+    friend bool operator==(const MemberQuery&, const MemberQuery&) = default;
+  };
+  struct MemberStatus {
+    MemberQuery query;
+    bool is_shard_removed = false;
+    uint64_t removal_term = 0;  // Of a record that lacks the node. Otherwise zero.
+    bool is_drained = false;
+  };
+
+  const MemberStatus& get_member_status(ShardId shard_id, NodeId node_id) const;
   size_t find_run_index(Slot slot) const;
   void split_run_before(Slot slot);
   void coalesce_runs(size_t begin_index, size_t end_index);
@@ -111,6 +126,8 @@ class ClusterMap {
   std::map<SpareId, SpareRecord> spares_;
   std::set<SpareId> removed_spare_ids_;
   MapDigest digest_;
+  // The last result. A node asks for its own status several times in each batch.
+  mutable MemberStatus member_status_;
   SlotSet changed_slots_;
   std::set<ShardId> changed_shard_ids_;
   std::set<SpareId> changed_spare_ids_;

@@ -12,7 +12,6 @@ struct ProcessUsage {
   uint64_t server_id = 0;  // Random. It changes when the process restarts itself.
   size_t node_count = 1;
   uint64_t resident_bytes = 0;
-  uint64_t heap_bytes = 0;   // Allocated with malloc and not yet freed. Zero without jemalloc.
   Duration user_cpu_time{};  // Of all threads.
   Duration system_cpu_time{};
 };
@@ -21,6 +20,8 @@ class ProcessMonitor {
  public:
   virtual ~ProcessMonitor() = default;
   virtual ProcessUsage read_process_usage() = 0;
+  // What the whole process has allocated with malloc and not yet freed. Takes about 200 us.
+  virtual uint64_t read_heap_bytes() { return 0; }
   // For measuring and bounding work within an iteration. No reply depends on it otherwise.
   virtual MonotonicTime read_time() = 0;
 };

@@ -106,7 +106,7 @@ void add_memory_section(const NodeServices& node, InfoText& info) {
   info.add_number("mem_clients_normal", client_bytes);
   info.add_number("mem_cluster_slot_import", usage.staged_bytes);
   info.add_number("mem_retained_slots", usage.retained_bytes);
-  info.add_number("allocator_allocated", process.heap_bytes);
+  info.add_number("allocator_allocated", node.control.read_heap_bytes() / process.node_count);
   info.add_number("allocator_frag_bytes", node.keyspace.get_fragmented_bytes());
   // The resident memory is that of the whole server, so the ratio covers only this node's slabs.
   const uint64_t fragmented_bytes = node.keyspace.get_fragmented_bytes();

@@ -1,7 +1,6 @@
 #include "runtime/network/tls_acceptor.h"
 
 #include <poll.h>
-#include <sched.h>
 #include <sys/eventfd.h>
 
 #include <algorithm>
@@ -9,6 +8,7 @@
 #include <set>
 #include <thread>
 
+#include "runtime/cpu_control.h"
 #include "util/byte_size.h"
 
 namespace slotkv {
@@ -17,12 +17,6 @@ namespace {
 constexpr size_t kMaxWorkerCount = 8;
 constexpr size_t kHandshakesPerWorker = 16;  // More start another worker.
 constexpr size_t kMaxReadBytes = 16 * kKiB;
-
-size_t count_permitted_cores() {
-  cpu_set_t cores{};
-  ::sched_getaffinity(0, sizeof(cores), &cores);
-  return std::max(CPU_COUNT(&cores), 1);
-}
 
 Result<FileDescriptor> open_event(Poller& poller, PollToken token) {
   FileDescriptor event(::eventfd(0, EFD_NONBLOCK | EFD_CLOEXEC));

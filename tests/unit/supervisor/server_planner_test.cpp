@@ -30,8 +30,8 @@ class MovePlannerTest : public testing::Test {
 
 TEST(ServerCountTest, FollowsTheNodesWithinTheCores) {
   EXPECT_EQ(choose_server_count(1, 0), 1);
-  EXPECT_EQ(choose_server_count(12, 8), 1);
-  EXPECT_EQ(choose_server_count(36, 8), 3);
+  EXPECT_EQ(choose_server_count(12, 8), 2);
+  EXPECT_EQ(choose_server_count(36, 8), 6);
   EXPECT_EQ(choose_server_count(120, 6), 6);
 }
 
