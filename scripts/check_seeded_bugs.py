@@ -301,8 +301,8 @@ SEEDED_BUGS = (
     SeededBug(
         "acknowledge-failed-group-commit",
         "src/wal/data_directory.cpp",
-        "status ? directory->update_marker() : status;",
-        "status || directory != writes.front().directory ? directory->update_marker() : status;",
+        "status ? directory->confirm_write() : status;",
+        "status || directory != writes.front().directory ? directory->confirm_write() : status;",
         "fail-common-log,kill-process",
     ),
     SeededBug(

@@ -350,9 +350,20 @@ void DataDirectory::commit_writes(CommonLog& log, std::span<const GroupWrite> wr
       directory->last_index_ = request->entries.back().get_position().index;
       directory->appended_bytes_ += (record++)->header.entry_bytes;
     }
-    completion->status = status ? directory->update_marker() : status;
+    directory->has_failed_write_ |= !status;
+    completion->status = status ? directory->confirm_write() : status;
   }
   writes.front().completion->needs_maintenance = status && log.take_maintenance_request();
+}
+
+// A failed write can be intact in a copy of the log, with the number of the longer write that has
+// replaced it. Only a new state generation lets the marker tell that copy from the current log.
+Status DataDirectory::confirm_write() {
+  if (has_failed_write_) {
+    SLOTKV_RETURN_IF_ERROR(write_state(DirectoryState(get_state())));
+    has_failed_write_ = false;
+  }
+  return update_marker();
 }
 
 LogExport DataDirectory::plan_export() {

@@ -98,6 +98,8 @@ class DataDirectory {
   // Also releases the files and the writes that `state` does not need.
   Status write_state(const DirectoryState& state);
   Status update_marker();
+  // Follows each successful group commit.
+  Status confirm_write();
 
   FileSystem& file_system_;
   const std::string path_;
@@ -121,7 +123,8 @@ class DataDirectory {
   bool is_log_missing_ = false;
   uint64_t partition_tag_ = 0;
   uint64_t write_count_ = 0;
-  LogIndex last_index_;  // At least the checkpoint's index.
+  bool has_failed_write_ = false;  // Since the last confirmed one.
+  LogIndex last_index_;            // At least the checkpoint's index.
   WriteSpans spans_;
   uint64_t activation_count_ = 0;  // Attempts included.
   uint64_t next_entry_file_number_ = 1;
