@@ -9,6 +9,8 @@ namespace {
 constexpr Duration kMinIterationTime = 10us;
 constexpr Duration kMaxWakeupLatency = 200us;
 constexpr size_t kMaxIdleIterations = 2000;
+// As in ClientTransport. The limits on input memory depend on it.
+constexpr size_t kMaxIterationInputBytes = 512 * kKiB;
 
 }  // namespace
 
@@ -164,9 +166,16 @@ void Server::deliver_client_events(MonotonicTime /*now*/) {
   if (world_.get_elapsed() < process_->client_poll_time) {
     return;
   }
-  for (const auto& [id, input] : std::exchange(process_->client_inputs, {})) {
-    if (const auto entry = process_->connections.find(id); entry != process_->connections.end()) {
+  size_t input_bytes = 0;
+  for (auto& [id, input] : std::exchange(process_->client_inputs, {})) {
+    if (input_bytes >= kMaxIterationInputBytes) {
+      process_->client_inputs.emplace_back(id, std::move(input));
+    } else if (const auto entry = process_->connections.find(id);
+               entry != process_->connections.end()) {
+      const std::shared_ptr<Socket> socket = entry->second.socket;
+      const size_t old_unread_bytes = socket->count_unread_bytes();
       input(*entry->second.receiver);
+      input_bytes += old_unread_bytes - socket->count_unread_bytes();
     }
   }
 }

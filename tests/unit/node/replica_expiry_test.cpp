@@ -116,7 +116,9 @@ TEST_F(ReplicaExpiryTest, ReadShortlyBeforeADeadlineNeedsNoLogEntry) {
   ASSERT_EQ(client.run_command({"SET", key, "held", "PX", "2000"}), "OK");
   ASSERT_EQ(replica_client.run_command({"DBSIZE"}), "1");  // The first barrier also takes an entry.
   const ReplicatedLog& log = primary.get_services().log;
-  run_until_primary_time(log.get_state_time() + 1900ms);
+  // The replica's upper bound of the primary's time is 75 to 125 ms ahead, depending on the age of
+  // the last heartbeat.
+  run_until_primary_time(log.get_state_time() + 1940ms);
   const LogIndex last_index = log.get_last_position().index;
   for (int count = 0; count < 5; ++count) {
     EXPECT_EQ(replica_client.run_command({"GET", key}), "held");
