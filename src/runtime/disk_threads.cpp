@@ -45,6 +45,9 @@ Status DiskThreads::attach_poller(Poller& poller) {
   if (!wakeup_event_) {
     return make_system_error("eventfd");
   }
+  for (size_t index = 0; index < kDiskTaskKindCount; ++index) {
+    add_thread(static_cast<DiskTaskKind>(index));
+  }
   return poller.add_descriptor(wakeup_event_, {EventSource::kWakeup}, EPOLLIN | EPOLLET);
 }
 
