@@ -154,8 +154,7 @@ void EventLoop::run_deferred_work(MonotonicTime now) {
     return;
   }
   const MonotonicTime start_time = host_.read_clocks().monotonic;
-  const Duration slice =
-      is_overdue ? std::max(kDeferredSlice, start_time - now) : kDeferredSlice;
+  const Duration slice = is_overdue ? std::max(kDeferredSlice, start_time - now) : kDeferredSlice;
   do {
     HostedNode& node = *deferred_nodes_.front();
     deferred_nodes_.pop_front();

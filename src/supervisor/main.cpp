@@ -29,7 +29,7 @@ void define_flags(CLI::App& app, AgentOptions& options) {
       ->transform(normalize_decimal)
       ->check(CLI::Range(size_t{1}, kMaxNodeCount));
   app.add_option("--servers", options.server_count,
-                 "Number of server processes, each with one event loop (default: one for each 12 "
+                 "Number of server processes, each with one event loop (default: one for each 6 "
                  "nodes, and at most one for each core)")
       ->transform(normalize_decimal)
       ->check(CLI::Range(size_t{1}, kMaxNodeCount));

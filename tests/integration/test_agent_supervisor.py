@@ -153,7 +153,7 @@ def test_sum_over_nodes_counts_the_usage_of_their_server_once(host):
 def test_members_of_a_shard_move_apart_and_stay_apart(tmp_path, reserve_ports, cleanup):
     host = Host(tmp_path, reserve_ports(9), cleanup)
     cleanup.callback(host.kill_processes)
-    agent = host.start_agent()
+    agent = host.start_agent("--servers", 1)
     assert len(set(host.list_process_ids())) == 1
 
     host.create_cluster()
@@ -166,7 +166,7 @@ def test_members_of_a_shard_move_apart_and_stay_apart(tmp_path, reserve_ports, c
     assert len(set(host.list_process_ids())) == 3
     move_count = host.log_path.read_text().count("moving the node")
     stop_agent(agent)
-    host.start_agent()
+    host.start_agent("--servers", 1)
     run_program("slotkv", "cluster", "check", "--seed", host.nodes[0].address, "--timeout", 60)
     assert len(list_placements()) == 9
     assert host.log_path.read_text().count("moving the node") == move_count == 6
