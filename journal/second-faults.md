@@ -66,6 +66,19 @@ Seed 933002108 found a deadlock. A required voter had moved and the witness was 
 for an election without that member. It now asks the other voters whether they have accepted the move. That also makes a rebooted primary which was refused as a copy
 report another member's lost disk, after its 10 s of backoff.
 
+### The witness's zone
+
+The first version took any host that the shard did not use. On six hosts in three zones, the link between two zones was cut, and a second later one of these zones was
+isolated. Over the six orders, 12 of 36 shards then waited for that zone, where 0.3.0 had none: a primary in it had suspended the voter behind the link, with a witness in its own zone.
+
+| Option | Verdict |
+|---|---|
+| Do not suspend a voter that the other replica still hears | Needs a new message field, and does not cover a dead host followed by the loss of a zone |
+| Accept only a witness outside the zones of both required voters | Never waits for a zone where 0.3.0 serves. But three zones would have no suspension beside a lost zone, which is when a reboot is likeliest to be the second fault |
+| Prefer that, then the replica's zone, then the primary's (chosen) | No shard waited in three runs of the six orders. A suspension beside a lost zone takes up to 200 ms longer |
+
+What remains is a zone that is down, the loss of the witness's zone, and the return of the first zone without a reboot. Restarting zone by zone without waiting is that sequence.
+
 ## Waits that stay
 
 **A zone is down, and both other processes crash.** The two cannot tell this from a history in which `recover --fenced` has discarded them

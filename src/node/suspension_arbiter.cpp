@@ -61,18 +61,29 @@ void SuspensionArbiter::handle_message(const Endpoint& sender, const GossipMessa
   }
 }
 
-std::vector<Endpoint> SuspensionArbiter::list_candidates() const {
-  std::vector<Endpoint> candidates;
+// A witness is needed after the loss of a required voter, so it should not be lost with that
+// voter's zone. The primary's zone comes last: the silence may be the start of its isolation.
+SuspensionArbiter::CandidateGroups SuspensionArbiter::group_candidates() const {
+  CandidateGroups groups;
   const ShardRecord* own_shard = map_.find_shard(log_.get_shard_id());
   if (own_shard == nullptr) {
-    return candidates;
+    return groups;
+  }
+  std::map<std::string_view, ZoneRank> ranks;
+  for (const MemberProgress& progress : log_.list_member_progress()) {
+    const NodeRecord* voter = own_shard->find_node(progress.member.id);
+    if (voter != nullptr && progress.member.is_voter && progress.is_serving) {
+      ZoneRank& rank = ranks[voter->get_zone()];
+      rank =
+          std::max(rank, voter->id == log_.get_node_id() ? ZoneRank::kPrimary : ZoneRank::kReplica);
+    }
   }
   const auto add_candidate = [&](const NodeRecord& node) {
     const auto shares_host = [&](const NodeRecord& member) {
       return member.is_voter && member.get_host() == node.get_host();
     };
     if (!node.is_down && std::ranges::none_of(own_shard->nodes, shares_host)) {
-      candidates.push_back(node.address.get_peer_endpoint());
+      groups[ranks[node.get_zone()]].push_back(node.address.get_peer_endpoint());
     }
   };
   for (const auto& [id, shard] : map_.get_shards()) {
@@ -81,19 +92,35 @@ std::vector<Endpoint> SuspensionArbiter::list_candidates() const {
   for (const auto& [id, spare] : map_.get_spares()) {
     add_candidate(spare.node);
   }
-  return candidates;
+  return groups;
 }
 
+// Each round asks the next rank, because groups appear and disappear with the gossip. The map does
+// not show that a spare or a whole shard is down.
 void SuspensionArbiter::find_witness(MonotonicTime now) {
-  const std::vector<Endpoint> candidates = list_candidates();
-  if (candidates.empty() && !settings_.needs_suspension_witness) {
+  const CandidateGroups groups = group_candidates();
+  if (!settings_.needs_suspension_witness &&
+      (groups.empty() || search_.round_count >= kMaxUnansweredCount)) {
     return log_.suspend_voter(std::nullopt);
   }
-  for (size_t count = std::min(candidates.size(), kCandidatesPerQuery); count > 0; --count) {
-    send_body(candidates[(log_.get_shard_id().value + candidate_count_++) % candidates.size()],
+  next_run_time_ = now + kPollInterval;
+  if (groups.empty()) {
+    return;
+  }
+  auto group = groups.upper_bound(search_.last_rank);
+  if (group == groups.end()) {
+    group = groups.begin();
+    ++search_.cycle_count;
+  }
+  const auto& [rank, candidates] = *group;
+  search_.last_rank = rank;
+  ++search_.round_count;
+  const uint64_t first_index =
+      log_.get_shard_id().value + search_.cycle_count * kCandidatesPerQuery;
+  for (size_t offset = 0; offset < std::min(candidates.size(), kCandidatesPerQuery); ++offset) {
+    send_body(candidates[(first_index + offset) % candidates.size()],
               GossipMessage::SurvivorQuery{.shard_id = log_.get_shard_id()});
   }
-  next_run_time_ = now + kPollInterval;
 }
 
 // A primary also polls, to learn of another member's proposal and of the witness's loss.
@@ -131,8 +158,9 @@ void SuspensionArbiter::run_timers() {
     unanswered_count_ = 0;
     log_.suspend_voter(std::move(candidate));
   } else if (log_.has_suspendable_voter()) {
-    find_witness(now);
+    return find_witness(now);
   }
+  search_ = {};
 }
 
 }  // namespace slotkv

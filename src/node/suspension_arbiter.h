@@ -26,9 +26,18 @@ class SuspensionArbiter {
   void run_timers();
 
  private:
+  // The required voter that shares a candidate's zone, in order of preference.
+  enum class ZoneRank : uint8_t { kNone, kReplica, kPrimary };
+  using CandidateGroups = std::map<ZoneRank, std::vector<Endpoint>>;
+  struct WitnessSearch {
+    ZoneRank last_rank = ZoneRank::kPrimary;  // Of the group that the last round has asked.
+    size_t round_count = 0;
+    size_t cycle_count = 0;  // Of passes over all groups.
+  };
+
   void answer_query(const Endpoint& sender, const GossipMessage::SurvivorQuery& query);
   void record_reply(const Endpoint& sender, const GossipMessage::SurvivorReply& reply);
-  std::vector<Endpoint> list_candidates() const;
+  CandidateGroups group_candidates() const;
   void find_witness(MonotonicTime now);
   void query_witness(const Suspension& suspension, const SuspensionWitness& witness,
                      MonotonicTime now);
@@ -43,8 +52,8 @@ class SuspensionArbiter {
   // By shard and suspension. Only a second fault in a shard adds one.
   std::map<std::tuple<ShardId, uint64_t, uint64_t>, NodeId> survivor_ids_;
   std::optional<SuspensionWitness> answering_candidate_;
-  uint64_t candidate_count_ = 0;  // Of those that were asked.
-  int unanswered_count_ = 0;      // Queries since the witness last answered.
+  WitnessSearch search_;
+  int unanswered_count_ = 0;       // Queries since the witness last answered.
   MonotonicTime next_run_time_ = MonotonicTime::min();
   MonotonicTime next_poll_time_ = MonotonicTime::min();
 };

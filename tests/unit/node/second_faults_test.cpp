@@ -34,6 +34,34 @@ class SecondFaultsTest : public ShardTest {
     world.run_for(3s);
     expect_service_after_start(machine, value);
   }
+  // Calls `update(profile, machine)` for each running machine, and waits for the gossip.
+  template <typename Update>
+  void update_profiles(const Update& update) {
+    for (Machine& machine : cluster.get_machines()) {
+      if (machine.is_running()) {
+        update(machine.get_settings().profile, machine);
+        update(machine.get_services().settings.profile, machine);
+      }
+    }
+    world.run_for(2s);
+  }
+  // The founders at one index of both shards form a zone.
+  static size_t get_zone_index(const Machine& machine) { return machine.get_index() % 4; }
+  void assign_zones() {
+    update_profiles([](NodeProfile& profile, const Machine& machine) {
+      profile.zone = format_text("zone{}", get_zone_index(machine));
+    });
+  }
+  void cut_links_between_zones(const Machine& first, const Machine& second) {
+    for (const Shard& first_shard : cluster.get_shards()) {
+      for (const Shard& second_shard : cluster.get_shards()) {
+        const Machine& source = *first_shard.machines[get_zone_index(first)];
+        const Machine& target = *second_shard.machines[get_zone_index(second)];
+        network.cut_link(source, target);
+        network.cut_link(target, source);
+      }
+    }
+  }
   Machine* find_witness() {
     const Suspension* suspension = primary.get_services().log.find_suspension();
     return suspension != nullptr && suspension->witness
@@ -87,14 +115,9 @@ TEST_F(SecondFaultsTest, RestartedWitnessNamesNoSurvivor) {
 }
 
 TEST_F(SecondFaultsTest, ShardWithoutAFourthHostSuspendsOnlyIfTheSettingAllowsIt) {
-  for (Machine& machine : cluster.get_machines()) {
-    if (machine.is_running()) {
-      for (NodeSettings* settings : {&machine.get_settings(), &machine.get_services().settings}) {
-        settings->profile.host_id = format_text("host{}", machine.get_index() % 4);
-      }
-    }
-  }
-  world.run_for(2s);
+  update_profiles([](NodeProfile& profile, const Machine& machine) {
+    profile.host_id = format_text("host{}", get_zone_index(machine));
+  });
   other_replica.lose_power();
   world.run_for(2s);
   ASSERT_EQ(primary.get_services().log.find_suspension(), nullptr);
@@ -102,6 +125,49 @@ TEST_F(SecondFaultsTest, ShardWithoutAFourthHostSuspendsOnlyIfTheSettingAllowsIt
   ASSERT_EQ(client.run_command({"CONFIG", "SET", "require-suspension-witness", "no"}), "OK");
   world.run_for(1s);
   reset_and_expect_service(primary);
+}
+
+TEST_F(SecondFaultsTest, ShardSuspendsWithoutAWitnessIfNoCandidateAnswersAndTheSettingAllowsIt) {
+  ASSERT_EQ(client.run_command({"CONFIG", "SET", "require-suspension-witness", "no"}), "OK");
+  for (size_t index = 0; index < Cluster::kFounderCount; ++index) {
+    cluster.get_shards()[1].machines[index]->lose_power();
+  }
+  other_replica.lose_power();
+  world.run_for(2s);
+  reset_and_expect_service(replica);
+}
+
+TEST_F(SecondFaultsTest, WitnessIsInTheZoneOfTheSuspendedVoter) {
+  assign_zones();
+  for (Machine* machine : {&replica, &other_replica}) {
+    machine->lose_power();
+    world.run_for(1s);
+    ASSERT_NE(find_witness(), nullptr);
+    EXPECT_EQ(get_zone_index(*find_witness()), get_zone_index(*machine));
+    machine->start_process();
+    world.run_for(2s);
+  }
+}
+
+TEST_F(SecondFaultsTest, ShardServesAfterThePrimarysZoneLosesItsLinksOneAfterTheOther) {
+  assign_zones();
+  write_value("sold");
+  for (const auto& [first, second] :
+       {std::pair(&replica, &other_replica), {&other_replica, &replica}}) {
+    cut_links_between_zones(primary, *first);
+    world.run_for(1s);
+    ASSERT_NE(find_witness(), nullptr);
+    EXPECT_EQ(get_zone_index(*find_witness()), get_zone_index(*second));
+    cut_links_between_zones(primary, *second);
+    world.run_for(2s);
+    Machine* successor = Cluster::find_primary(shard);
+    ASSERT_NE(successor, nullptr);
+    EXPECT_EQ(cluster.connect_to(*successor).run_command({"GET", key}), "sold");
+    network.restore_all_links();
+    world.run_for(2s);
+    std::ignore = cluster.connect_to(primary).run_command({"CLUSTER", "FAILOVER"});
+    ASSERT_TRUE(world.run_until([&] { return Cluster::find_primary(shard) == &primary; }, 5s));
+  }
 }
 
 }  // namespace
