@@ -1,5 +1,8 @@
 #include "server/served_node.h"
 
+#include <algorithm>
+#include <filesystem>
+
 #include "launch/agent_socket.h"
 #include "launch/own_command.h"
 #include "runtime/process.h"
@@ -10,6 +13,16 @@
 #include "util/text_file.h"
 
 namespace slotkv {
+namespace {
+
+// Returns the maximum value if the file system of `path` does not report its size.
+uint64_t read_available_bytes(const std::string& path) {
+  std::error_code error;
+  const std::filesystem::space_info space = std::filesystem::space(path, error);
+  return space.capacity == 0 ? UINT64_MAX : space.available;
+}
+
+}  // namespace
 
 ServedNode::ServedNode(NodeSettings settings, NodeResources resources, const ServerIo& io)
     : settings_(std::move(settings)),
@@ -31,6 +44,12 @@ void ServedNode::detach_transports() {
     io_.peers.remove_node(*std::exchange(peer_port_, nullptr));
     io_.peers.flush_messages();
   }
+}
+
+// The server's log can be on another file system than the data directory.
+uint64_t ServedNode::read_free_disk_bytes() const {
+  return std::min(read_available_bytes(settings_.data_directory),
+                  read_available_bytes(io_.log.get_path()));
 }
 
 Status ServedNode::load_data() {

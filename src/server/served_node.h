@@ -84,7 +84,7 @@ class ServedNode final : private ProcessMonitor, private ProcessControl {
   ProcessUsage read_process_usage() override { return io_.host.read_usage_share(get_port()); }
   MonotonicTime read_time() override { return read_monotonic_clock(); }
 
-  uint64_t read_free_disk_bytes() const override { return requests_.read_free_disk_bytes(); }
+  uint64_t read_free_disk_bytes() const override;
   bool is_data_directory_deleted() const override { return requests_.is_data_directory_deleted(); }
   DrainReason get_drain_reason() const override { return requests_.get_drain_reason(); }
   Status store_drain_reason(DrainReason reason) override {

@@ -75,12 +75,6 @@ bool StoredRequests::is_data_directory_deleted() const {
   return is_absent(get_file_path(format_file_name(kStateFile, 0)));
 }
 
-uint64_t StoredRequests::read_free_disk_bytes() const {
-  std::error_code error;
-  const fs::space_info space = fs::space(data_directory_, error);
-  return space.capacity == 0 ? UINT64_MAX : space.available;
-}
-
 // The file is not synced, which would stall the event loop. A power loss can thus end a new drain.
 Status StoredRequests::store_drain_reason(DrainReason reason) {
   if (reason != DrainReason::kNone) {

@@ -14,7 +14,6 @@ class StoredRequests {
   Status load_requests();
 
   bool is_data_directory_deleted() const;
-  uint64_t read_free_disk_bytes() const;  // The maximum value if the file system does not say.
   DrainReason get_drain_reason() const { return drain_reason_; }
   Status store_drain_reason(DrainReason reason);
   // The next load_requests deletes the node's data.

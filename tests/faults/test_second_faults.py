@@ -151,6 +151,27 @@ def test_shards_leave_a_lost_zone_and_return_to_it(cluster, start_load):
     load.finish()
 
 
+def test_low_disks_under_the_servers_logs_refuse_only_writes_that_add_data(start_fault_cluster):
+    cluster = start_fault_cluster(host_count=3, server_count=1, fault_injection=True)
+    shard = cluster.shards[0]
+    key = make_key(shard.get_slots()[0], "seat")
+    assert cluster.execute("SET", key, "held") == "OK"
+
+    for server in cluster.servers:
+        server.set_disk_fault("disk_low")
+
+    def is_write_refused() -> bool:
+        with shard.wait_for_primary().connect() as client:
+            return "min-free-disk-space" in str(client.try_execute("SET", key, "held"))
+
+    wait_until(is_write_refused, "a write that adds data is refused")
+    assert cluster.execute("GET", key) == "held"
+    assert cluster.execute("DEL", key) == 1
+    for server in cluster.servers:
+        server.clear_disk_fault("disk_low")
+    wait_for_write(shard)
+
+
 def test_reads_and_deletions_continue_while_all_disks_of_a_shard_are_low(cluster, start_load):
     def set_low(node: Node, is_low: bool) -> None:
         node.execute("CONFIG", "SET", "min-free-disk-space", "1000000gb" if is_low else "64mb")

@@ -2,6 +2,7 @@
 //
 // - Outgoing connections go to the proxies of network.py, at 127.1.(PORT / 256).(PORT % 256).
 // - While D/PORT/disk_full exists, writes to files under D/PORT/data fail with ENOSPC.
+// - While D/PORT/disk_low exists, statvfs reports one free block for D/PORT and the paths under it.
 // - While D/PORT/disk_stalled exists, those writes and all syncs block.
 // - While D/PORT/disk_slow exists, each of those writes takes 400 ms.
 // - While D/PORT/sync_stalled exists, only syncs block.
@@ -13,6 +14,7 @@
 #include <dlfcn.h>
 #include <fcntl.h>
 #include <netinet/in.h>
+#include <sys/statvfs.h>
 #include <sys/uio.h>
 #include <unistd.h>
 
@@ -163,6 +165,14 @@ int fallocate(int descriptor, int mode, off_t offset, off_t size) {
   return admit_write(descriptor)
              ? find_original<fallocate>("fallocate")(descriptor, mode, offset, size)
              : -1;
+}
+
+int statvfs(const char* path, struct statvfs* status) {
+  const int result = find_original<statvfs>("statvfs")(path, status);
+  if (is_fault_active("disk_low") && std::string_view(path).starts_with(node_directory)) {
+    status->f_bavail = 1;
+  }
+  return result;
 }
 
 int fdatasync(int descriptor) {

@@ -17,7 +17,9 @@ if TYPE_CHECKING:
     from harness.shared_server import SharedServer
 
 # The names of the control files that fault_injection.cpp looks for.
-DiskFault = Literal["disk_full", "disk_slow", "disk_stalled", "sync_stalled", "stderr_stalled"]
+DiskFault = Literal[
+    "disk_full", "disk_low", "disk_slow", "disk_stalled", "sync_stalled", "stderr_stalled"
+]
 
 
 class Node(ServerProcess):
