@@ -183,14 +183,16 @@ Status CommonLog::sync_partitions(const PartitionSource& source) {
   return {};
 }
 
-Result<uint64_t> CommonLog::open_partition(PartitionId id, const std::string& owner_path) {
+Result<uint64_t> CommonLog::open_partition(PartitionId id, const std::string& owner_path,
+                                           DirectoryId owner_id) {
   const std::scoped_lock lock(state_mutex_);
   CommonLogState state = state_store_.get_state();
   const uint64_t tag = ++state.last_tag;
   {
     const std::scoped_lock index_lock(index_mutex_);
-    partitions_[tag] = {.descriptor = {id, tag, make_relative_path(path_, owner_path)},
-                        .is_owner_running = true};
+    partitions_[tag] = {
+        .descriptor = {id, tag, make_relative_path(path_, owner_path), std::nullopt, owner_id},
+        .is_owner_running = true};
   }
   if (const Status status = write_state(std::move(state)); !status) {
     const std::scoped_lock index_lock(index_mutex_);
@@ -204,7 +206,10 @@ void CommonLog::retain_writes(const std::string& owner_path, const DirectoryStat
   const std::string relative_path = make_relative_path(path_, owner_path);
   const std::scoped_lock lock(index_mutex_);
   for (auto& [tag, partition] : partitions_) {
-    if (has_partition_id(state.partitions, partition.descriptor.id)) {
+    // A copy of a running node's directory names that node's partitions.
+    const bool has_other_owner =
+        partition.is_owner_running && partition.descriptor.owner_path != relative_path;
+    if (!has_other_owner && has_partition_id(state.partitions, partition.descriptor.id)) {
       partition.descriptor.owner_path = relative_path;  // The directory may have moved.
       partition.is_owner_running = true;
       partition.release_writes_before(state.first_write);
@@ -212,7 +217,7 @@ void CommonLog::retain_writes(const std::string& owner_path, const DirectoryStat
   }
   std::erase_if(partitions_, [&](const auto& entry) {
     const PartitionDescriptor& descriptor = entry.second.descriptor;
-    return descriptor.owner_path == relative_path &&
+    return descriptor.owner_path == relative_path && descriptor.owner_id == state.directory_id &&
            !has_partition_id(state.partitions, descriptor.id);
   });
 }

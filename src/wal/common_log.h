@@ -62,9 +62,11 @@ class CommonLog {
   // Makes the records of `source` durable, which Durability::kReplicated does only at a start.
   Status sync_partitions(const PartitionSource& source);
   // Durably adds an empty partition, and returns its tag.
-  Result<uint64_t> open_partition(PartitionId id, const std::string& owner_path);
+  Result<uint64_t> open_partition(PartitionId id, const std::string& owner_path,
+                                  DirectoryId owner_id);
   // Reports that the durable state of the node at `owner_path` is `state`. All its other partitions
-  // and writes are released.
+  // and writes are released. Those of a directory that was at this path before remain until it is
+  // evicted, because it may only be unmounted or renamed.
   void retain_writes(const std::string& owner_path, const DirectoryState& state);
   // Returns the partitions of a node that this server does not run.
   std::vector<PartitionId> list_orphan_ids(const std::string& owner_path);

@@ -235,7 +235,10 @@ Status DataDirectory::begin_run(StoredLog stored, DiskTrust trust,
 
 Status DataDirectory::add_partition(DirectoryState& state) {
   const PartitionId id{random_() | 1};
-  SLOTKV_ASSIGN_OR_RETURN(partition_tag_, log_.open_partition(id, path_));
+  if (!state.directory_id) {
+    state.directory_id = DirectoryId{id.value};
+  }
+  SLOTKV_ASSIGN_OR_RETURN(partition_tag_, log_.open_partition(id, path_, state.directory_id));
   state.log_path = make_relative_path(path_, log_.get_path());
   state.partitions.push_back({id});
   return {};

@@ -16,6 +16,8 @@ namespace slotkv {
 
 // Names the writes of one run of one node in a common log. Drawn at random.
 using PartitionId = Identifier<struct PartitionIdTag>;
+// Tells a data directory from an earlier or later one at the same path.
+using DirectoryId = Identifier<struct DirectoryIdTag>;
 
 // A node numbers its log writes from 0, across all its runs.
 struct PartitionReference {
@@ -58,7 +60,8 @@ struct DirectoryState {
   std::vector<EntryFile> entry_files;
   uint64_t first_write = 0;
   std::vector<PartitionReference> partitions;  // Each continues where its predecessor ends.
-  std::string log_path;  // Of the common log that has them, relative to this directory.
+  std::string log_path;      // Of the common log that has them, relative to this directory.
+  DirectoryId directory_id;  // The ID of its first partition.
 };
 
 struct PartitionDescriptor {
@@ -67,6 +70,7 @@ struct PartitionDescriptor {
   std::string owner_path;  // Of the node's data directory, relative to the log's.
   // No later batch has a record of it. Absent while the node may write.
   std::optional<uint64_t> end_batch_count;
+  DirectoryId owner_id;
 };
 
 // The root of a common log.

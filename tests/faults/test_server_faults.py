@@ -307,6 +307,26 @@ def test_start_with_every_log_unmounted_destroys_no_write(cluster):
     assert shard.wait_for_primary().execute("GET", key) == "sold"
 
 
+def test_start_with_every_data_directory_unmounted_destroys_no_write(cluster):
+    key = make_key(0, "seat")
+    cluster.execute("SET", key, "sold")
+    for server in cluster.servers:
+        server.kill()
+    for node in cluster.nodes:
+        node.save_disk()
+        node.wipe_disk()
+    for server in cluster.servers:
+        server.start()
+        server.terminate()
+
+    for node in cluster.nodes:
+        node.restore_disk()
+    for server in cluster.servers:
+        server.start()
+
+    assert cluster.execute("GET", key) == "sold"
+
+
 @pytest.mark.parametrize("is_empty", [False, True], ids=["old", "empty"])
 def test_nodes_recover_from_peers_with_lost_directories_beside_a_current_log(
     cluster, load, is_empty

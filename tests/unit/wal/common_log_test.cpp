@@ -266,6 +266,46 @@ TEST_F(CommonLogTest, EmptiedDirectoryGetsNoEntriesFromTheLog) {
   expect_complete_node(kFirst);
 }
 
+TEST_F(CommonLogTest, DirectoryThatWasOnlyUnmountedKeepsItsEntries) {
+  const MemoryFileSystem complete_directory = get_directory(kSecond);
+  restore_directory(kSecond, MemoryFileSystem(1));
+  for (int start_count = 0; start_count < 2; ++start_count) {
+    EXPECT_EQ(load_node(kSecond).trust, DiskTrust::kEmpty);
+    server_->remove_node(kSecond);
+    server_->run_until_idle();
+  }
+  restore_directory(kSecond, complete_directory);
+  expect_complete_node(kSecond, DiskTrust::kUnverified);
+}
+
+TEST_F(CommonLogTest, SwappedDirectoriesKeepTheirEntries) {
+  server_.reset();
+  lose_power();
+  std::swap(get_directory(kFirst), get_directory(kSecond));
+  restart_server();
+  expect_complete_node(kFirst, DiskTrust::kUnverified);
+  expect_complete_node(kSecond, DiskTrust::kUnverified);
+}
+
+TEST_F(CommonLogTest, ReplacedDirectoryDoesNotPinTheLog) {
+  restore_directory(kSecond, MemoryFileSystem(1));
+  load_node(kFirst);
+  load_node(kSecond);
+  write_many_segments();
+  expect_short_log();
+}
+
+TEST_F(CommonLogTest, CopyOfARunningNodeReleasesNoneOfItsWrites) {
+  constexpr const char* kCopy = "/host/copy";
+  get_directory(kCopy) = MemoryFileSystem(get_directory(kSecond));
+  load_node(kCopy);
+  server_->remove_node(kCopy);
+  server_->run_until_idle();
+  write_entries(kSecond, 3, 3);
+  restart_server();
+  EXPECT_THAT(load_node(kSecond).contents.payloads, ElementsAre("1", "2", "3"));
+}
+
 TEST_F(CommonLogTest, MissingLogDamagesEveryNodeEvenAfterAReboot) {
   server_.reset();
   directories.erase(kLogPath);
