@@ -9,6 +9,7 @@
 
 #include "supervisor/server_planner.h"
 #include "util/log.h"
+#include "util/text_file.h"
 
 namespace slotkv {
 
@@ -40,6 +41,7 @@ void HostSupervisor::run_until_readable(const FileDescriptor& descriptor,
   for (pollfd interest{.fd = descriptor.get(), .events = POLLIN}; interest.revents == 0;
        ::poll(&interest, 1, static_cast<int>(kSupervisionInterval / 1ms))) {
     supervise_servers();
+    retire_stale_pid_files();
     move_nodes();
     // Reaps the children that exited while the agent was restarting itself.
     while (::waitpid(-1, nullptr, WNOHANG) > 0) {
@@ -64,7 +66,23 @@ void HostSupervisor::supervise_servers() {
                (is_dedicated ? !is_data_directory_locked(data_directories_.at(port))
                              : std::ranges::count(assignment_.servers_by_port | std::views::values,
                                                   index) > 0)) {
+      // A shared server cannot start without the file, which something may have changed.
+      if (const Status status = is_dedicated ? Status() : write_assignment(files_, assignment_);
+          !status) {
+        warnings_.write_warning(read_monotonic_clock(), status.get_error().message);
+      }
       server.process.start_process();
+    }
+  }
+}
+
+// An operator waits for the PID file of a disabled node to vanish, but a killed server leaves it.
+void HostSupervisor::retire_stale_pid_files() const {
+  for (const auto& [port, data_directory] : data_directories_) {
+    if (const LocalNode node{files_.cluster_directory, port};
+        node.is_disabled() && !is_absent(node.get_pid_path()) &&
+        !is_data_directory_locked(data_directory)) {
+      retire_process_file(node.get_pid_path());
     }
   }
 }

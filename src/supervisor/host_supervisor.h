@@ -31,6 +31,7 @@ class HostSupervisor {
 
   ServerEntry& get_server(uint16_t port, ServerIndex index);
   void supervise_servers();
+  void retire_stale_pid_files() const;
   void move_nodes();
 
   LocalAgent files_;

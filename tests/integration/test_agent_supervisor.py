@@ -226,6 +226,40 @@ def test_disabled_node_stays_down_until_it_is_enabled(host, server_count):
     assert list(map(get_run_id, others)) == run_ids[1:]
 
 
+@pytest.mark.parametrize("server_count", [1, 3])
+def test_node_that_is_disabled_after_a_crash_has_no_pid_file(host, server_count):
+    agent = host.start_agent("--servers", server_count)
+    node = host.nodes[0]
+    process_id = wait_for_process_id(node)
+    agent.kill()
+    agent.wait()
+    os.kill(process_id, signal.SIGKILL)
+    (node.directory / "disabled").touch()
+    assert node.pid_path.exists()
+
+    host.start_agent("--servers", server_count)
+
+    wait_until(lambda: not node.pid_path.exists(), f"{node} has no PID file")
+
+
+@pytest.mark.parametrize("is_emptied", [False, True], ids=["deleted", "emptied"])
+def test_agent_restores_the_assignment_for_a_restarting_server(host, is_emptied):
+    host.start_agent()
+    process_id = host.list_process_ids()[0]
+    path = host.directory / "agent" / "assignment"
+    text = path.read_text()
+
+    if is_emptied:
+        path.write_text("")  # The server exits, because it has no node.
+    else:
+        path.unlink()
+        os.kill(process_id, signal.SIGKILL)
+
+    for node in host.nodes:
+        wait_for_process_id(node, process_id)
+    assert path.read_text() == text
+
+
 @pytest.mark.sanitize
 def test_node_restarts_within_its_server(host):
     host.start_agent()
