@@ -47,8 +47,9 @@ struct LinkCircuit {
 struct WriteTicket {
   uint64_t write_id = 0;  // Zero if its reply is not logged.
   uint64_t series_id = 0;
-  uint64_t term = 0;      // The last in which it can run.
-  ReadPosition position;  // It precedes the write's entry.
+  uint64_t term = 0;                // The last in which it can run.
+  ReadPosition position;            // It precedes the write's entry.
+  bool has_awaited_window = false;  // So it may have been sent under a view of a later term.
 };
 
 // Changes whenever the ProxyView of a shard does.
@@ -114,10 +115,14 @@ class NodeLink {
   LinkCircuit& open_circuit(CircuitReceiver& owner);
   // `header` has the client's state and position.
   void send_data(LinkCircuit& circuit, FrameHeader header, std::string_view bytes);
-  // For the write that the circuit's last data has completed.
+  // For the write that the circuit's last data has completed. If its end is never sent, a later
+  // write may get the same ID.
   WriteTicket make_write_ticket(const LinkCircuit& circuit) const {
-    return {logs_replies_ && circuit.unsent.empty() ? circuit.next_write_id : 0, series_id_,
-            std::max<uint64_t>(view_version_.term, 1), position_};
+    return {.write_id = logs_replies_ ? circuit.next_write_id + circuit.unsent.size() : 0,
+            .series_id = series_id_,
+            .term = std::max<uint64_t>(view_version_.term, 1),
+            .position = position_,
+            .has_awaited_window = !circuit.unsent.empty()};
   }
   // See kHangupCredit. The circuit must not be released afterwards.
   void send_hangup(const LinkCircuit& circuit);

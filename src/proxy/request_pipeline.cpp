@@ -391,7 +391,7 @@ void RequestPipeline::abandon_circuit(ShardCircuit& circuit, bool is_clean) {
       proxy_.clients.abort_connection(connection_.session.id);
     }
     if (request->route.may_write && !is_clean && !request->is_refused &&
-        request->state != State::kBlocked) {
+        request->state != State::kBlocked && circuit.may_have_sent(request->ticket)) {
       handle_lost_reply(*request, kLostReplyError);
     } else if (is_clean && !request->refusing_link_id && !request->last_error.empty()) {
       fail_request(*request, request->last_error);  // The node has closed it within a transaction.

@@ -22,6 +22,9 @@ void RequestPipeline::handle_lost_reply(PendingRequest& request, std::string_vie
   if (request.ticket.write_id == 0 || request.has_partial_reply) {
     return fail_as_unknown(request, unknown_reply);
   }
+  if (WriteTicket& ticket = request.ticket; ticket.has_awaited_window) {
+    ticket.term = std::max(ticket.term, request.circuit->link.get_view_version().term);
+  }
   request.state = State::kInDoubt;
   request.circuit = nullptr;
   request.queue_time = proxy_.now;

@@ -54,7 +54,7 @@ void ShardCircuit::handle_circuit_data(LinkCircuit& /*circuit*/, std::string_vie
 }
 
 void ShardCircuit::handle_circuit_closed(bool is_clean) {
-  circuit_ = nullptr;
+  final_write_id_ = std::exchange(circuit_, nullptr)->next_write_id;
   pipeline.abandon_circuit(*this, is_clean);
 }
 

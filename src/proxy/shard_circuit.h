@@ -24,6 +24,10 @@ class ShardCircuit final : public AutoUnlinkHook, private CircuitReceiver {
     link.send_data(*circuit_, header, bytes);
   }
   WriteTicket make_write_ticket() const { return link.make_write_ticket(*circuit_); }
+  // False if the end of the write is beyond the window, so that the node cannot have run it.
+  bool may_have_sent(const WriteTicket& ticket) const {
+    return ticket.write_id <= (circuit_ != nullptr ? circuit_->next_write_id : final_write_id_);
+  }
   void send_hangup() {
     has_hung_up_ = true;
     link.send_hangup(*circuit_);
@@ -57,7 +61,8 @@ class ShardCircuit final : public AutoUnlinkHook, private CircuitReceiver {
                            ReadPosition position) override;
   void handle_circuit_closed(bool is_clean) override;
 
-  LinkCircuit* circuit_;  // Null once the node has closed it.
+  LinkCircuit* circuit_;         // Null once the node has closed it.
+  uint64_t final_write_id_ = 0;  // Its `next_write_id` at that time.
   PendingRequest* first_request_ = nullptr;
   PendingRequest* last_request_ = nullptr;
   ReplyScanner scanner_;

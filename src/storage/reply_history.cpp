@@ -9,8 +9,7 @@ namespace slotkv {
 namespace {
 
 constexpr size_t kBlockBytes = 16 * kKiB;
-// Beyond these sizes of an entry's records, a reply is omitted.
-constexpr size_t kMaxOpenBytes = 256 * kKiB;
+// Beyond this size of an entry's records, a write that has changed nothing gets none.
 constexpr size_t kMaxOpenUnchangingBytes = 16 * kKiB;
 // Denied holds and failed assertions are below it. A read-only transaction is rarely worth more.
 constexpr size_t kMaxUnchangingReplyBytes = 192;
@@ -26,7 +25,7 @@ void ReplyHistory::begin_term(uint64_t term) {
 
 void ReplyHistory::add_write(uint64_t term, uint64_t write_id, std::string_view reply) {
   begin_term(term);
-  const bool is_stored = reply.size() <= kMaxReplyBytes && open_records_.size() < kMaxOpenBytes;
+  const bool is_stored = reply.size() <= kMaxReplyBytes && open_records_.size() < kMaxBytes;
   append_fixed(open_records_, write_id);
   append_sized_bytes(open_records_, is_stored ? reply : std::string_view());
 }

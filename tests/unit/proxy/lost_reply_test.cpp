@@ -67,6 +67,68 @@ TEST_F(LostReplyTest, FormerOwnerReturnsTheReplyAfterAMigration) {
   EXPECT_EQ(application.run_command({"GET", key}), "1");
 }
 
+TEST_F(LostReplyTest, WatchedScriptGetsItsReply) {
+  application.run_command({"WATCH", key});
+  run_without_replies(
+      {{"MULTI"}, {"EVAL", "return redis.call('INCR', KEYS[1])", "1", key}, {"EXEC"}});
+  replace_primary();
+  for (const char* expected : {"OK", "QUEUED", "[1]"}) {
+    EXPECT_EQ(application.receive_text(), expected);
+  }
+  EXPECT_EQ(application.run_command({"GET", key}), "1");
+}
+
+TEST_F(LostReplyTest, PublishingWritesGetTheirRepliesAndPublishOnce) {
+  run_without_replies({{"MULTI"},
+                       {"INCR", key},
+                       {"SPUBLISH", key, "first"},
+                       {"EXEC"},
+                       {"SPUBLISH", key, "second"}});
+  proxy.reset_link(primary);
+  for (const char* expected : {"OK", "QUEUED", "QUEUED", "[1, 0]", "0"}) {
+    EXPECT_EQ(application.receive_text(), expected);
+  }
+  EXPECT_EQ(count_calls(primary, "spublish"), 2);
+}
+
+TEST_F(LostReplyTest, PipelineBeyondTheWindowRunsOnce) {
+  constexpr size_t kWriteCount = 2 * kCircuitWindowBytes / kKiB;
+  run_without_replies(std::vector<Command>(kWriteCount, {"RPUSH", key, std::string(kKiB, 'x')}));
+  replace_primary();
+  for (size_t length = 1; length <= kWriteCount; ++length) {
+    ASSERT_EQ(application.receive_text(), std::to_string(length));
+  }
+  EXPECT_EQ(application.run_command({"LLEN", key}), std::to_string(kWriteCount));
+}
+
+TEST_F(LostReplyTest, WriteLargerThanTheWindowGetsItsReply) {
+  network.isolate_machine(primary);
+  application.send_command({"RPUSH", key, std::string(2 * kCircuitWindowBytes, 'x')});
+  world.run_for(50ms);
+  proxy.set_link_reading(primary, false);
+  network.restore_all_links();
+  world.run_for(100ms);
+  ASSERT_EQ(client.run_command({"LLEN", key}), "1");
+  replace_primary();
+  EXPECT_EQ(application.receive_text(), "1");
+  EXPECT_EQ(application.run_command({"LLEN", key}), "1");
+}
+
+TEST_F(LostReplyTest, BatchWithManyRepliesKeepsAll) {
+  constexpr size_t kElementCount = 200;
+  const std::string element(3000, 'x');
+  Command push(kElementCount + 3, element);
+  push[0] = "RPUSH";
+  push[1] = key;
+  client.run_command(push);
+  run_without_replies(std::vector<Command>(kElementCount, {"LPOP", key}));
+  replace_primary();
+  for (size_t index = 0; index < kElementCount; ++index) {
+    ASSERT_EQ(application.receive_text(), element) << index;
+  }
+  EXPECT_EQ(application.run_command({"LLEN", key}), "1");
+}
+
 TEST_F(LostReplyTest, LargeReplyStaysUnknownAndItsWriteIsNotRepeated) {
   client.run_command({"RPUSH", key, std::string(5000, 'x'), "second"});
   run_without_replies({{"LPOP", key}});
