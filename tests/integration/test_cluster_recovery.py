@@ -107,6 +107,21 @@ def test_interrupted_command_can_be_repeated(start_cluster, stage):
     assert_healthy(cluster)
 
 
+def test_command_repeats_its_request_to_a_restarted_survivor(start_cluster):
+    cluster = start_cluster(1, host_count=0)
+    [key] = write_keys(cluster)
+    survivor, _ = stop_survivor(cluster.shards[0])
+    lose_two_disks(cluster.shards[0], survivor)
+
+    with ThreadPoolExecutor() as executor:
+        command = executor.submit(run_recover, survivor, "--fenced", "--timeout", 30)
+        wait_until(lambda: "recovery was forced" in survivor.read_log(), "the survivor is forced")
+        survivor.restart()
+        command.result()
+
+    assert cluster.execute("GET", key) == "sold"
+
+
 def test_restart_of_everything_without_one_host_loses_nothing(start_cluster):
     cluster = start_cluster(4, host_count=4)
     keys = write_keys(cluster)

@@ -1,6 +1,7 @@
 #include "cli/cluster/forced_quorum.h"
 
 #include <algorithm>
+#include <utility>
 
 #include "cli/retry.h"
 #include "util/features.h"
@@ -71,9 +72,12 @@ bool discards_members(const ShardState& shard) {
 
 Status force_quorum(ClusterClient& cluster, ShardState& shard, NodeId survivor_id, bool is_fenced) {
   bool is_requested = false;
+  std::string server_id;
   return retry_until_success(cluster.get_timeout(), [&]() -> Status {
     const std::vector<NodeState>& members = shard.members.running_members;
     const NodeState survivor = *std::ranges::find(members, survivor_id, &NodeState::id);
+    // The request does not outlast the survivor's process.
+    is_requested &= std::exchange(server_id, survivor.server_id) == survivor.server_id;
     // A survivor that has a primary takes the command as the confirmation of its membership.
     if (survivor.has_primary ? !survivor.is_serving() : !is_requested) {
       const Result<client::Reply> reply = cluster.get_connections().run_command(
