@@ -97,7 +97,7 @@ Status ReplicationSpooler::handle_command(Arguments arguments) {
       (name == "swapdb" && std::ranges::count(arguments, imported_database_) == 1)) {
     return make_error("the source ran {}, which --follow cannot apply", to_upper_case(name));
   }
-  if (changes_function_libraries(name, arguments)) {
+  if (changes_function_libraries(name, arguments, context_.libraries.has_libraries())) {
     return context_.report_unsupported("the source",
                                        "a change of a function library during the import");
   }

@@ -100,13 +100,18 @@ std::vector<std::string> list_omitted_key_candidates(std::string_view name, Argu
   return keys;
 }
 
-bool changes_function_libraries(std::string_view name, Arguments arguments) {
+bool changes_function_libraries(std::string_view name, Arguments arguments, bool has_libraries) {
   // A slot migration of Redis logs FUNCTION RESTORE even if there is no library.
   constexpr size_t kEmptyPayloadBytes = 10;
-  return name == "function" &&
-         (arguments.size() <= 2 || !equals_ignoring_case(arguments[1], "restore") ||
-          arguments[2].size() > kEmptyPayloadBytes ||
-          equals_ignoring_case(arguments.back(), "flush"));
+  if (name != "function" || arguments.size() < 2) {
+    return false;
+  }
+  if (equals_ignoring_case(arguments[1], "flush")) {
+    return has_libraries;
+  }
+  return arguments.size() == 2 || !equals_ignoring_case(arguments[1], "restore") ||
+         arguments[2].size() > kEmptyPayloadBytes ||
+         (has_libraries && equals_ignoring_case(arguments.back(), "flush"));
 }
 
 bool deletes_fields(std::string_view name) { return is_one_of(name, {"hdel", "hgetdel"}); }

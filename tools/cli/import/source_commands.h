@@ -33,7 +33,7 @@ std::optional<std::array<std::string_view, 4>> make_claim_reset(Arguments argume
 // Valkey 9 omits the key of an HSETEX that it rewrites if the key is named like a condition.
 // Returns the keys that the command may then have written, or none if it certainly has its key.
 std::vector<std::string> list_omitted_key_candidates(std::string_view name, Arguments arguments);
-bool changes_function_libraries(std::string_view name, Arguments arguments);
+bool changes_function_libraries(std::string_view name, Arguments arguments, bool has_libraries);
 
 bool deletes_fields(std::string_view name);
 bool sets_field_values(std::string_view name);

@@ -21,6 +21,11 @@ Status SourceLibraries::add_library(std::string_view source, ImportContext& cont
   return {};
 }
 
+bool SourceLibraries::has_libraries() {
+  const std::scoped_lock lock(mutex_);
+  return !sources_.empty();
+}
+
 Status SourceLibraries::load_libraries(ImportContext& context, TargetCluster& target) {
   const std::scoped_lock lock(mutex_);
   if (sources_.empty()) {

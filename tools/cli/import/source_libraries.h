@@ -17,6 +17,7 @@ class SourceLibraries {
   Status add_library(std::string_view source, ImportContext& context);
   // Loads those that the target lacks. One that differs there needs --replace or --merge.
   Status load_libraries(ImportContext& context, TargetCluster& target);
+  bool has_libraries();
 
  private:
   std::mutex mutex_;
