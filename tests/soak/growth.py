@@ -51,7 +51,10 @@ GROWTH_LIMITS = (
     GrowthLimit("heap_bytes", compute_settled_median, 2 * MIB, covers_restarted_nodes=False),
     GrowthLimit("lua_bytes", compute_peak, 4 * MIB, covers_restarted_nodes=False),
     GrowthLimit("dataset_bytes", compute_settled_median, 256 * KIB),
-    GrowthLimit("descriptor_count", compute_settled_median, 3),
+    # A restarted node opens the links of a channel at their first use.
+    GrowthLimit("socket_count", compute_settled_median, 3),
+    # The log has one or two segments open.
+    GrowthLimit("file_descriptor_count", compute_settled_median, 1),
     GrowthLimit("thread_count", compute_settled_median, 0),
     # A slow checkpoint adds log segments of 32 MiB, which are then kept for reuse.
     GrowthLimit("data_directory_bytes", compute_median, 100 * MIB),

@@ -64,18 +64,29 @@ def _read_resource_usage(node: Node) -> dict[str, int]:
     lua_bytes = memory["used_memory_lua"]
     process_directory = Path(f"/proc/{node.pid}")
     file_sizes = _list_file_sizes(node.data_directory)
+    descriptor_targets = _list_descriptor_targets(process_directory)
+    socket_count = sum(target.startswith("socket:") for target in descriptor_targets)
     return {
         "rss_bytes": memory["used_memory_rss"],
         "used_memory_bytes": memory["used_memory"] - lua_bytes,
         "heap_bytes": memory["allocator_allocated"] - lua_bytes,
         "lua_bytes": lua_bytes,
         "dataset_bytes": memory["used_memory_dataset"],
-        "descriptor_count": len(os.listdir(process_directory / "fd")),
+        "socket_count": socket_count,
+        "file_descriptor_count": len(descriptor_targets) - socket_count,
         "thread_count": len(os.listdir(process_directory / "task")),
         "data_directory_bytes": sum(file_sizes),
         "data_file_count": len(file_sizes),
         "log_file_bytes": node.log_path.stat().st_size,
     }
+
+
+def _list_descriptor_targets(process_directory: Path) -> list[str]:
+    targets = []
+    for path in (process_directory / "fd").iterdir():
+        with contextlib.suppress(FileNotFoundError):
+            targets.append(os.readlink(path))
+    return targets
 
 
 def _list_file_sizes(directory: Path) -> list[int]:

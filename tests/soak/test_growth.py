@@ -14,7 +14,8 @@ LEAKS_PER_ROUND = {
     "heap_bytes": 128 * KIB,
     "lua_bytes": 256 * KIB,
     "dataset_bytes": 16 * KIB,
-    "descriptor_count": 0.25,
+    "socket_count": 0.25,
+    "file_descriptor_count": 0.125,
     "thread_count": 0.1,
     "data_directory_bytes": 6 * MIB,
     "data_file_count": 0.25,
@@ -99,7 +100,7 @@ def test_keys_connections_and_files_that_accumulate_on_a_real_node_are_detected(
         "rss_bytes",
         "used_memory_bytes",
         "dataset_bytes",
-        "descriptor_count",
+        "socket_count",
         "data_directory_bytes",
         "data_file_count",
     }

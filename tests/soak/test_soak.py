@@ -23,7 +23,7 @@ SHORT_OPTIONS = SoakOptions(
     flapping_connection_count=10,
 )
 # The other metrics need minutes to reach their steady state.
-SHORT_METRICS = ("dataset_bytes", "descriptor_count", "thread_count")
+SHORT_METRICS = ("dataset_bytes", "socket_count", "file_descriptor_count", "thread_count")
 REQUIRED_TOTALS = (
     "orders_confirmed",
     "expired_hold_checks",
