@@ -65,6 +65,20 @@ Result<FileDescriptor> lock_agent_directory(const LocalAgent& files) {
   return directory;
 }
 
+// The shared servers of another agent-dir would keep their own assignment, and compete for the
+// nodes.
+Status check_no_foreign_servers(const LocalAgent& files) {
+  SLOTKV_ASSIGN_OR_RETURN(const auto own_directory, resolve_directory(files.directory));
+  for (const LocalAgent& other : list_local_agents(files.cluster_directory)) {
+    if (const std::vector<ServerProcess> servers = find_shared_servers(other);
+        other.directory != own_directory && !servers.empty()) {
+      return make_error("a server still runs with agent-dir={}: pid={}; stop it first",
+                        other.directory.native(), servers.front().get_id());
+    }
+  }
+  return {};
+}
+
 HostSupervisor make_supervisor(const AgentOptions& options, const LocalAgent& files,
                                Assignment assignment,
                                std::map<uint16_t, std::string> data_directories) {
@@ -106,6 +120,7 @@ class HostLauncher {
                         others.front().get_id());
     }
     const LocalAgent files{directory_, nodes_.front().settings.agent_directory};
+    SLOTKV_RETURN_IF_ERROR(is_managing_nodes() ? check_no_foreign_servers(files) : Status());
     const bool has_running_servers =
         !find_shared_servers(files).empty() || std::ranges::any_of(nodes_, is_node_running);
     // Otherwise a node whose port is busy is left to its server, which retries.

@@ -490,6 +490,22 @@ def test_second_agent_in_a_directory_changes_nothing(host, reserve_ports, tmp_pa
     assert host.nodes[0].config_path.read_text() == config_text
 
 
+def test_new_agent_directory_is_refused_while_shared_servers_run(host, tmp_path):
+    agent = host.start_agent()
+    [process_id] = set(host.list_process_ids())
+    agent.kill()
+    agent.wait()
+
+    flags = ["--agent-dir", tmp_path / "other"]
+    result = run_program("slotkv-agent", *host.flags, *flags, check=False)
+
+    assert result.returncode == 1
+    assert f"agent-dir={host.directory / 'agent'}: pid={process_id};" in result.stderr
+    stop_agent(host.start_agent())
+    host.start_agent(*flags)
+    assert process_id not in host.list_process_ids()
+
+
 def test_cluster_restart_moves_the_nodes_of_the_previous_agent_into_shared_servers(
     tmp_path, reserve_ports, cleanup
 ):
