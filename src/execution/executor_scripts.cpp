@@ -44,7 +44,20 @@ class Executor::ScriptCommandRunner final : public ScriptHost {
     return unit_.outcome.is_granted();
   }
 
-  bool await_catalog() override {
+  bool await_catalog() override { return admit_catalog_read(/*allows_stale_state=*/true); }
+
+  bool await_libraries() override {
+    return is_serving_state(executor_.admission_state_.serving_state)
+               ? admit_catalog_read(/*allows_stale_state=*/false)
+               : admit_requirements({.is_keyspace_wide = true});
+  }
+
+  void defer_request() override { unit_.outcome = {WaitReason::kLog}; }
+  bool can_wait_for_change() const override { return !unit_.requirements.is_exec; }
+
+ private:
+  // With `allows_stale_state`, a replica without a primary answers from its own state.
+  bool admit_catalog_read(bool allows_stale_state) {
     const AdmissionState& state = executor_.admission_state_;
     unit_.reads_replicated_state = true;
     if (is_serving_state(state.serving_state) &&
@@ -55,24 +68,13 @@ class Executor::ScriptCommandRunner final : public ScriptHost {
               : Admission{.refusal = Error{"CLUSTERDOWN The new shard lacks the loaded scripts",
                                            ErrorCode::kUnavailable}};
     } else if (state.serving_state == ServingState::kReplica) {
-      // Without a primary, the replica answers from its own state.
-      unit_.outcome.wait_reason =
-          admit_after_barrier(BarrierKind::kReadIndex, state, unit_.requirements, attempt_.progress)
-              .wait_reason;
+      Admission admission = admit_after_barrier(BarrierKind::kReadIndex, state, unit_.requirements,
+                                                attempt_.progress);
+      unit_.outcome = allows_stale_state ? Admission{admission.wait_reason} : std::move(admission);
     }
     return unit_.outcome.is_granted();
   }
 
-  bool await_libraries() override {
-    return is_serving_state(executor_.admission_state_.serving_state)
-               ? await_catalog()
-               : admit_requirements({.is_keyspace_wide = true});
-  }
-
-  void defer_request() override { unit_.outcome = {WaitReason::kLog}; }
-  bool can_wait_for_change() const override { return !unit_.requirements.is_exec; }
-
- private:
   // Whether a proxy has chosen this shard among several, unknown to its client.
   bool runs_on_arbitrary_shard() const {
     const std::span<const SlotKey> keys = unit_.requirements.keys;

@@ -95,9 +95,11 @@ void CatalogReplicator::advance_work(bool is_primary, bool can_propose) {
         message.second);
   }
   if (now >= next_repair_time_) {
-    next_repair_time_ = !is_complete()                 ? now + kPullInterval
-                        : catalog_.get_items().empty() ? MonotonicTime::max()
-                                                       : now + kAnnouncementInterval;
+    probe_silent_shards();
+    const bool is_idle = catalog_.get_items().empty() && silent_shard_ids_.empty();
+    next_repair_time_ = !is_complete() ? now + kPullInterval
+                        : is_idle      ? MonotonicTime::max()
+                                       : now + kAnnouncementInterval;
     if (is_primary && can_propose) {
       repair_catalog();
     }
@@ -136,6 +138,7 @@ State CatalogReplicator::advance_round(Round& round) {
     }
     if (!confirmation && is_late) {
       silent_shard_ids_.insert(shard->id);
+      next_repair_time_ = std::min(next_repair_time_, now + kAnnouncementInterval);
     }
     has_confirmation |= confirmation.has_value();
     is_missing_shard |= !confirmation && !(may_skip && silent_shard_ids_.contains(shard->id));
@@ -199,6 +202,16 @@ State CatalogReplicator::finish_round(Round& round) {
   }
   round = create_round(round.change, /*stores_entries=*/true);
   return advance_round(round);
+}
+
+// The confirmation of a shard that has returned makes later changes wait for it again.
+void CatalogReplicator::probe_silent_shards() {
+  std::erase_if(silent_shard_ids_,
+                [this](ShardId id) { return node_.cluster_map.find_shard(id) == nullptr; });
+  for (const ShardId id : silent_shard_ids_) {
+    send_body(get_primary_endpoint(*node_.cluster_map.find_shard(id)),
+              CatalogMessage::StoreRequest{next_round_id_++, {}});
+  }
 }
 
 void CatalogReplicator::record_confirmation(const CatalogMessage::Confirmation& confirmation) {

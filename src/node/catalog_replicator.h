@@ -97,6 +97,7 @@ class CatalogReplicator {
   CatalogChange::State advance_round(Round& round);
   bool send_requests(Round& round, const std::vector<const ShardRecord*>& shards);
   CatalogChange::State finish_round(Round& round);
+  void probe_silent_shards();
   void record_confirmation(const CatalogMessage::Confirmation& confirmation);
 
   // The part of each primary.

@@ -1,5 +1,6 @@
 """Loaded scripts and function libraries are state of the whole cluster."""
 
+import time
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
@@ -250,3 +251,64 @@ def test_catalog_survives_the_loss_of_all_processes(start_cluster):
     for node in list_nodes(cluster):
         assert node.execute("EVALSHA", digest, 0) == 1
         assert list_libraries(node) == {"seats": SEATS_LIBRARY}
+
+
+def test_concurrent_libraries_with_one_function_name_stay_restorable(start_cluster, tmp_path):
+    cluster = start_cluster(2, fault_injection=True)
+    primaries = [shard.wait_for_primary() for shard in cluster.shards]
+    libraries = [make_library(f"library{index}", f"return {index}", "sell") for index in range(2)]
+    cluster.network.delay_links(primaries[:1], primaries[1:], 0.2)
+    cluster.network.delay_links(primaries[1:], primaries[:1], 0.2)
+    with ThreadPoolExecutor() as executor:
+        names = executor.map(
+            lambda node, source: node.execute("FUNCTION", "LOAD", source), primaries, libraries
+        )
+        assert list(names) == ["library0", "library1"]
+    cluster.network.delay_links(primaries[:1], primaries[1:], 0)
+    cluster.network.delay_links(primaries[1:], primaries[:1], 0)
+    later_index = primaries[0].execute("FCALL", "sell", 0)
+
+    primaries[0].execute("FUNCTION", "LOAD", make_library("unrelated", "return 0"))
+    primaries[1].execute("FUNCTION", "RESTORE", primaries[0].execute("FUNCTION", "DUMP"), "REPLACE")
+    run_program("slotkv", "backup", "--seed", primaries[0].address, "--dir", tmp_path / "backup")
+    restored = start_cluster(1)
+    run_import(restored, tmp_path / "backup")
+
+    for node in [*primaries, restored.shards[0].wait_for_primary()]:
+        assert list(list_libraries(node)) == [f"library{later_index}", "unrelated"]
+        assert node.execute("FCALL", "sell", 0) == later_index
+
+
+def test_deposed_primary_runs_no_replaced_function(start_cluster):
+    cluster = start_cluster(1, fault_injection=True)
+    [shard] = cluster.shards
+    former_primary = shard.wait_for_primary()
+    former_primary.execute("FUNCTION", "LOAD", make_library("price", "return 1"))
+    shard.wait_until_replicated()
+    with former_primary.connect() as client:
+        assert client.execute("FCALL", "price", 0) == 1
+        former_primary.pause()
+        cluster.network.isolate_nodes(former_primary)
+        primary = shard.wait_for_primary(excluded=former_primary)
+        primary.execute("FUNCTION", "LOAD", "REPLACE", make_library("price", "return 2"))
+        former_primary.resume()
+
+        assert client.try_execute("FCALL", "price", 0) != 1
+
+
+def test_script_load_waits_for_a_shard_that_has_returned(start_cluster):
+    cluster = start_cluster(2, {"durability": "fsync"}, fault_injection=True)
+    list_nodes(cluster)
+    coordinator, restarted_shard = cluster.shards[0].wait_for_primary(), cluster.shards[1]
+    for node in restarted_shard.nodes:
+        node.kill()
+    digest = coordinator.execute("SCRIPT", "LOAD", "return 1")
+    for node in restarted_shard.nodes:
+        node.start()
+    restarted_shard.wait_until_replicated()
+    primary = restarted_shard.wait_for_primary()
+    wait_until(lambda: primary.execute("SCRIPT", "EXISTS", digest) == [1], "the shard's repair")
+    time.sleep(2)  # Several probe intervals. Any catalog change would also end the silence.
+    cluster.network.delay_links([coordinator], [primary], 0.1)
+
+    assert primary.execute("EVALSHA", coordinator.execute("SCRIPT", "LOAD", "return 2"), 0) == 2

@@ -25,6 +25,10 @@ Status execute_fcall(ScriptContext& context, ReplyWriter& reply) {
   SLOTKV_ASSIGN_OR_RETURN(const int64_t key_count,
                           parse_integer(context.arguments[2], "ERR Bad number of keys provided"));
   SLOTKV_ASSIGN_OR_RETURN(const auto parameters, split_parameters(context.arguments, key_count));
+  // Without a key, admission has not established that this node's catalog is current.
+  if (key_count == 0 && !context.host.await_libraries()) {
+    return {};
+  }
   const ScriptFlags flags = function->spec.flags;
   return run_flagged_call({function->library, parameters.first, parameters.second,
                            kAccess == ScriptAccess::kReadOnly, function->spec.name},
@@ -47,26 +51,33 @@ bool conflicts_with_library(const CatalogEntry& entry, const ScriptContext& cont
 
 // Checks the function names and the size of the libraries that the catalog would have.
 Status check_resulting_libraries(const Entries& entries, const ScriptCatalog& catalog) {
+  std::map<std::string_view, size_t> bytes_by_key;
   std::map<std::string_view, const CatalogEntry*> libraries;
   if (std::ranges::none_of(entries, &CatalogEntry::is_flush)) {
     for (const auto& [key, item] : catalog.get_items()) {
       if (key.starts_with(kLibraryKeyPrefix)) {
-        libraries[key] = &item.entry;
+        bytes_by_key[key] = item.entry.get_charged_bytes();
       }
+    }
+    for (const ScriptCatalog::Item* item : catalog.list_libraries()) {
+      libraries[item->entry.key] = &item->entry;
     }
   }
   for (const CatalogEntry& entry : entries) {
+    bytes_by_key[entry.key] = entry.get_charged_bytes();
     libraries[entry.key] = &entry;
   }
   std::set<std::string> names;
-  size_t total_bytes = 0;
   for (const auto& [key, entry] : libraries) {
-    total_bytes += entry->get_charged_bytes();
     for (const FunctionSpec& function : entry->functions) {
       if (!names.insert(to_lower_case(function.name)).second) {
         return make_error("ERR Function {} already exists", function.name);
       }
     }
+  }
+  size_t total_bytes = 0;
+  for (const auto& [key, byte_count] : bytes_by_key) {
+    total_bytes += byte_count;
   }
   if (total_bytes > kMaxCatalogBytes) {
     return make_error(

@@ -2,7 +2,6 @@
 
 #include <algorithm>
 #include <ranges>
-#include <tuple>
 
 #include "storage/slot_key.h"
 
@@ -17,10 +16,9 @@ uint64_t hash_entry(const CatalogEntry& entry) {
   return KeyHasher(entry.version.content_hash + entry.version.sequence).hash_bytes(entry.key);
 }
 
-void sort_newest_first(std::vector<const ScriptCatalog::Item*>& items) {
-  std::ranges::sort(items, std::greater(), [](const ScriptCatalog::Item* item) {
-    return std::tie(item->entry.version, item->entry.key);
-  });
+size_t get_script_bytes(const CatalogEntry& entry) {
+  return entry.get_prefix() == kScriptKeyPrefix && !entry.is_flush() ? entry.get_charged_bytes()
+                                                                     : 0;
 }
 
 }  // namespace
@@ -46,6 +44,8 @@ void ScriptCatalog::set_entry(CatalogEntry entry, uint64_t library_id) {
   }
   erase_entry(entry.key);
   digest_ ^= hash_entry(entry);
+  keys_by_version_.emplace(entry.version, entry.key);
+  script_bytes_ += get_script_bytes(entry);
   memory_bytes_ += entry.get_charged_bytes() + item.library.source.size();
   const std::string key = entry.key;
   item.entry = std::move(entry);
@@ -53,10 +53,14 @@ void ScriptCatalog::set_entry(CatalogEntry entry, uint64_t library_id) {
 }
 
 void ScriptCatalog::erase_entry(std::string_view key) {
-  functions_.reset();
+  if (key.starts_with(kLibraryKeyPrefix)) {
+    functions_.reset();
+  }
   if (const auto position = items_.find(key); position != items_.end()) {
     const Item& item = position->second;
     digest_ ^= hash_entry(item.entry);
+    keys_by_version_.erase({item.entry.version, item.entry.key});
+    script_bytes_ -= get_script_bytes(item.entry);
     memory_bytes_ -= item.entry.get_charged_bytes() + item.library.source.size();
     items_.erase(position);
   }
@@ -76,20 +80,31 @@ const ScriptCatalog::Item* ScriptCatalog::find_item(std::string_view prefix,
 
 std::vector<const ScriptCatalog::Item*> ScriptCatalog::list_libraries() const {
   std::vector<const Item*> libraries;
-  for (const Item& item : std::views::values(items_)) {
-    if (!item.entry.functions.empty()) {
+  std::set<std::string> defined_names;
+  for (const auto& [version, key] : keys_by_version_ | std::views::reverse) {
+    if (!key.starts_with(kLibraryKeyPrefix)) {
+      continue;
+    }
+    const Item& item = items_.at(key);
+    std::set<std::string> names;
+    for (const FunctionSpec& function : item.entry.functions) {
+      names.insert(to_lower_case(function.name));
+    }
+    if (!names.empty() && std::ranges::none_of(names, [&](const std::string& name) {
+          return defined_names.contains(name);
+        })) {
+      defined_names.merge(names);
       libraries.push_back(&item);
     }
   }
+  std::ranges::sort(libraries, {}, [](const Item* item) { return item->entry.get_name(); });
   return libraries;
 }
 
 const ScriptCatalog::Function* ScriptCatalog::find_function(std::string_view name) const {
   if (!functions_) [[unlikely]] {
-    std::vector<const Item*> libraries = list_libraries();
-    sort_newest_first(libraries);
     functions_.emplace();
-    for (const Item* item : libraries) {
+    for (const Item* item : list_libraries()) {
       for (const FunctionSpec& spec : item->entry.functions) {
         functions_->emplace(spec.name, Function{item->library, spec});
       }
@@ -115,20 +130,20 @@ bool ScriptCatalog::has_content(const CatalogEntry& entry) const {
 }
 
 std::vector<std::string> ScriptCatalog::list_obsolete_keys() const {
-  std::vector<const Item*> items;
-  for (const Item& item : std::views::values(items_)) {
-    items.push_back(&item);
-  }
-  sort_newest_first(items);
   std::vector<std::string> keys;
-  size_t script_bytes = 0;
-  for (const Item* item : items) {
-    const CatalogEntry& entry = item->entry;
-    const bool is_script = entry.get_prefix() == kScriptKeyPrefix && !entry.is_flush();
-    script_bytes += is_script ? entry.get_charged_bytes() : 0;
-    if (entry.version < get_flush_version(entry.get_prefix()) ||
-        (is_script && script_bytes > kMaxCatalogBytes)) {
-      keys.push_back(entry.key);
+  size_t script_bytes = script_bytes_;
+  const CatalogVersion script_flush_version = get_flush_version(kScriptKeyPrefix);
+  const CatalogVersion library_flush_version = get_flush_version(kLibraryKeyPrefix);
+  for (const auto& [version, key] : keys_by_version_) {
+    const bool has_excess = script_bytes > kMaxCatalogBytes;
+    if (!has_excess && version >= std::max(script_flush_version, library_flush_version)) {
+      break;
+    }
+    const bool is_script = key.starts_with(kScriptKeyPrefix);
+    if (version < (is_script ? script_flush_version : library_flush_version) ||
+        (has_excess && is_script && key != kScriptKeyPrefix)) {
+      script_bytes -= get_script_bytes(items_.at(key).entry);
+      keys.push_back(key);
     }
   }
   return keys;
@@ -140,11 +155,7 @@ CatalogVersion ScriptCatalog::get_flush_version(std::string_view prefix) const {
 }
 
 uint64_t ScriptCatalog::find_max_sequence() const {
-  uint64_t sequence = 0;
-  for (const Item& item : std::views::values(items_)) {
-    sequence = std::max(sequence, item.entry.version.sequence);
-  }
-  return sequence;
+  return keys_by_version_.empty() ? 0 : keys_by_version_.rbegin()->first.sequence;
 }
 
 }  // namespace slotkv

@@ -3,6 +3,7 @@
 #include <map>
 #include <memory>
 #include <optional>
+#include <set>
 #include <vector>
 
 #include "commands/scripts/script.h"
@@ -78,9 +79,10 @@ class ScriptCatalog {
 
   const ItemMap& get_items() const { return items_; }
   const Item* find_item(std::string_view prefix, std::string_view name) const;
-  // Omits the deleted ones.
+  // Sorted by name. Omits the deleted ones, and each that shares a function name with a later
+  // listed one, which only concurrent changes cause. So the result can always be loaded again.
   std::vector<const Item*> list_libraries() const;
-  // If concurrently loaded libraries define `name`, the later one wins.
+  // Searches the libraries of list_libraries.
   const Function* find_function(std::string_view name) const;
 
   // Whether merging `entry` would change the catalog.
@@ -97,6 +99,8 @@ class ScriptCatalog {
 
  private:
   ItemMap items_;
+  std::set<std::pair<CatalogVersion, std::string>> keys_by_version_;
+  size_t script_bytes_ = 0;  // Charged for the scripts, without their flush.
   uint64_t digest_ = 0;
   size_t memory_bytes_ = 0;
   mutable std::optional<std::map<std::string_view, Function>> functions_;  // Built on demand.
