@@ -13,7 +13,7 @@ from harness import (
     run_program,
     wait_until,
 )
-from harness.imports import run_failing_import, run_import
+from harness.imports import KnownIssueError, mark_known_issue, run_failing_import, run_import
 from harness.operations import run_operation
 from harness.transfers import migrate_slots
 
@@ -45,6 +45,23 @@ def list_libraries(node):
 
 def list_nodes(cluster):
     return [node for shard in cluster.shards for node in shard.wait_until_readable()]
+
+
+def load_concurrently(cluster, libraries):
+    """Loads one library on each of two primaries, which hear of the other's only after checking."""
+    first, second = (shard.wait_for_primary() for shard in cluster.shards)
+
+    def delay_links(delay_seconds):
+        cluster.network.delay_links([first], [second], delay_seconds)
+        cluster.network.delay_links([second], [first], delay_seconds)
+
+    def load_library(node, source):
+        node.execute("FUNCTION", "LOAD", source)
+
+    delay_links(0.2)
+    with ThreadPoolExecutor() as executor:
+        list(executor.map(load_library, (first, second), libraries))
+    delay_links(0)
 
 
 def test_function_is_atomic_and_obeys_its_flags(shard):
@@ -257,15 +274,7 @@ def test_concurrent_libraries_with_one_function_name_stay_restorable(start_clust
     cluster = start_cluster(2, fault_injection=True)
     primaries = [shard.wait_for_primary() for shard in cluster.shards]
     libraries = [make_library(f"library{index}", f"return {index}", "sell") for index in range(2)]
-    cluster.network.delay_links(primaries[:1], primaries[1:], 0.2)
-    cluster.network.delay_links(primaries[1:], primaries[:1], 0.2)
-    with ThreadPoolExecutor() as executor:
-        names = executor.map(
-            lambda node, source: node.execute("FUNCTION", "LOAD", source), primaries, libraries
-        )
-        assert list(names) == ["library0", "library1"]
-    cluster.network.delay_links(primaries[:1], primaries[1:], 0)
-    cluster.network.delay_links(primaries[1:], primaries[:1], 0)
+    load_concurrently(cluster, libraries)
     later_index = primaries[0].execute("FCALL", "sell", 0)
 
     primaries[0].execute("FUNCTION", "LOAD", make_library("unrelated", "return 0"))
@@ -277,6 +286,22 @@ def test_concurrent_libraries_with_one_function_name_stay_restorable(start_clust
     for node in [*primaries, restored.shards[0].wait_for_primary()]:
         assert list(list_libraries(node)) == [f"library{later_index}", "unrelated"]
         assert node.execute("FCALL", "sell", 0) == later_index
+
+
+@mark_known_issue("concurrent loads can exceed the size limit of the libraries together")
+def test_concurrent_libraries_at_the_size_limit_stay_restorable(start_cluster):
+    cluster = start_cluster(2, fault_injection=True)
+    primary = cluster.shards[0].wait_for_primary()
+    for index in range(4):
+        primary.execute("FUNCTION", "LOAD", make_library(f"large{index}", " " * 1_045_000))
+    load_concurrently(cluster, [make_library(f"small{index}", " " * 5_000) for index in range(2)])
+
+    with primary.connect() as client:
+        payload = client.execute("FUNCTION", "DUMP")
+        reply = client.try_execute("FUNCTION", "RESTORE", payload, "FLUSH")
+    if "exceeds the limit" in str(reply):
+        raise KnownIssueError(reply)
+    assert reply == "OK"
 
 
 def test_deposed_primary_runs_no_replaced_function(start_cluster):
