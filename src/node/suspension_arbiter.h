@@ -53,7 +53,7 @@ class SuspensionArbiter {
   std::map<std::tuple<ShardId, uint64_t, uint64_t>, NodeId> survivor_ids_;
   std::optional<SuspensionWitness> answering_candidate_;
   WitnessSearch search_;
-  int unanswered_count_ = 0;       // Queries since the witness last answered.
+  int unanswered_count_ = 0;  // Queries since the witness last answered.
   MonotonicTime next_run_time_ = MonotonicTime::min();
   MonotonicTime next_poll_time_ = MonotonicTime::min();
 };
