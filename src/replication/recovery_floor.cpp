@@ -67,6 +67,29 @@ VoterSummary summarize_voters(const std::vector<Member>& members,
   return summary;
 }
 
+// The newest committed membership, and every later one that may be or become committed.
+std::vector<const Membership*> list_possible_memberships(std::span<const RecoveryReport> reports) {
+  const ProbeReply& newest = find_newest_commit(reports);
+  std::vector<const Membership*> memberships{&newest.committed_membership};
+  for (const RecoveryReport& report : reports) {
+    if (report.reply.latest_membership.position > newest.commit) {
+      memberships.push_back(&report.reply.latest_membership);
+    }
+  }
+  return memberships;
+}
+
+// One member of such a majority would hold any later membership.
+bool has_confirmed_majority(std::span<const RecoveryReport> reports) {
+  const auto is_confirmed = [&](NodeId id) {
+    const auto report = std::ranges::find(reports, id, &RecoveryReport::node_id);
+    return report != reports.end() && !report->reply.is_recovering && !report->reply.is_unconfirmed;
+  };
+  return std::ranges::all_of(list_possible_memberships(reports), [&](const Membership* membership) {
+    return compute_majority_value(*membership, is_confirmed);
+  });
+}
+
 // An empty node accepts any identity, so its report does not show that a membership is current.
 Status check_membership_current(std::span<const RecoveryReport> reports, const VoterSummary& voters,
                                 LogPosition floor_position) {
@@ -84,25 +107,14 @@ Status check_membership_current(std::span<const RecoveryReport> reports, const V
         "only one voter has a log, and it may be an old copy; if the shard has no other members, "
         "run `slotkv shard recover`");
   }
-  if (voters.unbounded_count > 0 && (voters.recovering_count > 1 || voters.unconfirmed_count > 0)) {
+  if (voters.unbounded_count > 0 && (voters.recovering_count > 1 || voters.unconfirmed_count > 0) &&
+      !has_confirmed_majority(reports)) {
     return make_error(
         "{} lost data while other voters restarted, so all of them may be former members; if the "
         "shard has no other members, run `slotkv shard recover` on a node that has its data",
         voters.damaged_addresses);
   }
   return {};
-}
-
-// The newest committed membership, and every later one that may be or become committed.
-std::vector<const Membership*> list_possible_memberships(std::span<const RecoveryReport> reports) {
-  const ProbeReply& newest = find_newest_commit(reports);
-  std::vector<const Membership*> memberships{&newest.committed_membership};
-  for (const RecoveryReport& report : reports) {
-    if (report.reply.latest_membership.position > newest.commit) {
-      memberships.push_back(&report.reply.latest_membership);
-    }
-  }
-  return memberships;
 }
 
 Survivor find_survivor(std::span<const RecoveryReport> reports, const Membership& membership) {

@@ -208,6 +208,31 @@ TEST_F(FiveVotersTest, FourRunningVotersRecoverAfterAllHaveRebooted) {
   EXPECT_TRUE(shard.wait_until_converged(kMaxResumeDelay)) << shard.describe_nodes();
 }
 
+TEST_F(FiveVotersTest, EmptyAndRebootedVotersRecoverFromAServingMajority) {
+  shard.commit_writes(3);
+  shard.get_node(3).lose_power();
+  shard.get_node(4).lose_power();
+  shard.get_node(4).wipe_disk();
+  shard.get_node(3).start_process();
+  shard.get_node(4).start_process();
+  EXPECT_TRUE(shard.wait_until_converged(kMaxResumeDelay)) << shard.describe_nodes();
+}
+
+TEST_F(FiveVotersTest, EmptyVoterWaitsWithoutAMajorityOfVerifiedDisks) {
+  shard.commit_writes(3);
+  for (size_t index = 2; index < 5; ++index) {
+    shard.get_node(index).lose_power();
+  }
+  shard.get_node(4).wipe_disk();
+  shard.get_node(4).start_process();
+  shard.run_for(1s);
+  shard.get_node(2).start_process();
+  shard.get_node(3).start_process();
+  shard.run_for(5s);
+  EXPECT_THAT(shard.get_node(4).get_log().describe_unavailability(),
+              HasSubstr("may be former members"));
+}
+
 TEST_F(FiveVotersTest, RebootedVoterWaitsBesideTwoSilentOnes) {
   for (size_t index = 2; index < 5; ++index) {
     shard.get_node(index).lose_power();
