@@ -9,7 +9,9 @@ HostedNode::HostedNode(Node& node, LoopHost& host)
     : node_(node),
       host_(host),
       services_(node.get_services()),
-      port_(services_.settings.address.client_port) {}
+      port_(services_.settings.address.client_port) {
+  begin_input();  // The deadlines of the first connections need the time.
+}
 
 Node& HostedNode::modify_node() {
   has_urgent_input_ = true;
