@@ -368,7 +368,7 @@ class ZoneRepairTest : public RepairTest {
           std::string zones;
           for (const NodeRecord& node :
                shard.machines[1]->get_services().cluster_map.find_shard(id)->nodes) {
-            zones += node.get_zone().back();
+            zones += node.get_zone().empty() ? '?' : node.get_zone().back();
           }
           std::ranges::sort(zones);
           return zones == expected;
