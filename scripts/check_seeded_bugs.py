@@ -301,8 +301,8 @@ SEEDED_BUGS = (
     SeededBug(
         "acknowledge-failed-group-commit",
         "src/wal/data_directory.cpp",
-        "status ? directory->confirm_write() : status;",
-        "status || directory != writes.front().directory ? directory->confirm_write() : status;",
+        "status ? directory->update_marker() : status;",
+        "status || directory != writes.front().directory ? directory->update_marker() : status;",
         "fail-common-log,kill-process",
     ),
     SeededBug(
@@ -322,6 +322,24 @@ SEEDED_BUGS = (
         "accept-repeated-feed-response",
         "src/pubsub/feed_reader.cpp",
         "header.cursor == cursor_ &&",
+        "",
+    ),
+    SeededBug(
+        "ignore-missing-legacy-partition",
+        "src/wal/data_directory.cpp",
+        "DiskTrust::kUnverified) : DiskTrust::kDamaged;",
+        "DiskTrust::kUnverified) : trust;",
+    ),
+    SeededBug(
+        "trust-old-shared-log",
+        "src/wal/shared_log.cpp",
+        " || (has_marker && marker->batch_count > contents.sequence)",
+        "",
+    ),
+    SeededBug(
+        "trust-shared-log-without-marker",
+        "src/wal/shared_log.cpp",
+        "contents.partitions.mark_unverified();",
         "",
     ),
     SeededBug(

@@ -334,6 +334,24 @@ DiskCompletion DataDirectory::prepare_write(const WriteLog& request) {
 }
 
 void DataDirectory::commit_writes(CommonLog& log, std::span<const GroupWrite> writes) {
+  Status status = append_writes(log, writes);
+  // A failed write can be intact in a copy of the log, with the number of the longer write that has
+  // replaced it. Appending the retry twice raises the marker's write count above that copy's.
+  if (status && std::ranges::any_of(writes, [](const GroupWrite& write) {
+        return write.directory->has_failed_write_ && !write.request->entries.empty();
+      })) {
+    status = append_writes(log, writes);
+  }
+  for (const auto& [directory, request, completion] : writes) {
+    if (!request->entries.empty()) {
+      directory->has_failed_write_ = !status;
+    }
+    completion->status = status ? directory->update_marker() : status;
+  }
+  writes.front().completion->needs_maintenance = status && log.take_maintenance_request();
+}
+
+Status DataDirectory::append_writes(CommonLog& log, std::span<const GroupWrite> writes) {
   static thread_local std::vector<PartitionWrite> records;
   records.clear();
   bool requires_sync = false;
@@ -345,28 +363,16 @@ void DataDirectory::commit_writes(CommonLog& log, std::span<const GroupWrite> wr
            request->entries});
     }
   }
-  const Status status = log.append_batch(records, requires_sync);
+  SLOTKV_RETURN_IF_ERROR(log.append_batch(records, requires_sync));
   auto record = records.begin();
   for (const auto& [directory, request, completion] : writes) {
-    if (status && !request->entries.empty()) {
+    if (!request->entries.empty()) {
       directory->spans_.add_write(directory->write_count_++, request->entries);
       directory->last_index_ = request->entries.back().get_position().index;
       directory->appended_bytes_ += (record++)->header.entry_bytes;
     }
-    directory->has_failed_write_ |= !status;
-    completion->status = status ? directory->confirm_write() : status;
   }
-  writes.front().completion->needs_maintenance = status && log.take_maintenance_request();
-}
-
-// A failed write can be intact in a copy of the log, with the number of the longer write that has
-// replaced it. Only a new state generation lets the marker tell that copy from the current log.
-Status DataDirectory::confirm_write() {
-  if (has_failed_write_) {
-    SLOTKV_RETURN_IF_ERROR(write_state(DirectoryState(get_state())));
-    has_failed_write_ = false;
-  }
-  return update_marker();
+  return {};
 }
 
 LogExport DataDirectory::plan_export() {

@@ -98,8 +98,8 @@ class DataDirectory {
   // Also releases the files and the writes that `state` does not need.
   Status write_state(const DirectoryState& state);
   Status update_marker();
-  // Follows each successful group commit.
-  Status confirm_write();
+  // Appends one batch, and advances the write counts if that succeeds.
+  static Status append_writes(CommonLog& log, std::span<const GroupWrite> writes);
 
   FileSystem& file_system_;
   const std::string path_;
@@ -123,7 +123,7 @@ class DataDirectory {
   bool is_log_missing_ = false;
   uint64_t partition_tag_ = 0;
   uint64_t write_count_ = 0;
-  bool has_failed_write_ = false;  // Since the last confirmed one.
+  bool has_failed_write_ = false;  // Of the last write with entries.
   LogIndex last_index_;            // At least the checkpoint's index.
   WriteSpans spans_;
   uint64_t activation_count_ = 0;  // Attempts included.

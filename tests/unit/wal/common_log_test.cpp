@@ -1,4 +1,5 @@
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "support/test_host.h"
@@ -166,6 +167,13 @@ TEST_F(CommonLogTest, SlowNodeDoesNotPinTheLogAndMergesItsEntryFiles) {
   EXPECT_THAT(get_directory(kSecond).list_paths(), Not(Contains(StartsWith("entries"))));
 }
 
+// Expected to fail: see docs/known-issues.md.
+TEST_F(CommonLogTest, IdleNodeThatCannotExportDoesNotPinTheLog) {
+  get_directory(kSecond).get_faults().is_full = true;
+  write_many_segments();
+  EXPECT_NONFATAL_FAILURE(expect_short_log(), "count_used_bytes");
+}
+
 TEST_F(CommonLogTest, SnapshotCancelsAnExportInProgress) {
   DataDirectory& directory = server_->find_node(kSecond)->directory;
   LogExport log_export = directory.plan_export();
@@ -236,6 +244,53 @@ TEST_F(CommonLogTest, OldLogDamagesExactlyTheNodesThatWroteSince) {
   write_entries(kFirst, 3, 10);  // The log is longer again than the lost one.
   expect_complete_node(kSecond, DiskTrust::kDamaged);
 }
+
+// The parameter is the number of failed attempts of one write.
+class FailedWriteTest : public CommonLogTest, public testing::WithParamInterface<int> {
+ protected:
+  // Copies the disks while the last failed attempt is intact in the log, and then retries the write
+  // with one more entry.
+  void SetUp() override {
+    CommonLogTest::SetUp();
+    DiskFaults& faults = get_directory(kLogPath).get_faults();
+    for (int attempt = 0; attempt < GetParam(); ++attempt) {
+      faults.remaining_operation_count = 1;  // The write succeeds, and its sync fails.
+      ASSERT_FALSE(server_->run_request(kSecond, make_write(3, {"3"})));
+    }
+    faults = {};
+    old_directories_ = directories;
+    ASSERT_TRUE(server_->run_request(kSecond, make_write(3, {"3", "4"})));
+  }
+
+  void expect_detected_loss() {
+    const RecordingLoader& loaded = load_node(kSecond);
+    EXPECT_THAT(loaded.contents.payloads, ElementsAre("1", "2", "3"));
+    EXPECT_EQ(loaded.trust, DiskTrust::kDamaged);
+    expect_complete_node(kFirst);
+  }
+
+  std::map<std::string, MemoryFileSystem> old_directories_;
+};
+
+TEST_P(FailedWriteTest, CurrentDiskIsVerifiedAndHasTheRetry) {
+  restart_server();
+  const RecordingLoader& loaded = load_node(kSecond);
+  EXPECT_THAT(loaded.contents.payloads, ElementsAre("1", "2", "3", "4"));
+  EXPECT_EQ(loaded.trust, DiskTrust::kVerified);
+}
+
+TEST_P(FailedWriteTest, OldCopyOfTheLogAndTheDirectoryIsDamaged) {
+  restore_directory(kSecond, old_directories_.at(kSecond));
+  restore_directory(kLogPath, old_directories_.at(kLogPath));
+  expect_detected_loss();
+}
+
+TEST_P(FailedWriteTest, OldCopyOfOnlyTheLogIsDamaged) {
+  restore_directory(kLogPath, old_directories_.at(kLogPath));
+  expect_detected_loss();
+}
+
+INSTANTIATE_TEST_SUITE_P(FailureCounts, FailedWriteTest, testing::Values(1, 2));
 
 TEST_F(CommonLogTest, OldDirectoryNeverJoinsTheWritesOfALaterState) {
   const MemoryFileSystem old_directory = get_directory(kSecond);

@@ -4,6 +4,7 @@
 
 #include "support/legacy_log_files.h"
 #include "support/test_disk.h"
+#include "util/serialization.h"
 
 namespace slotkv {
 namespace {
@@ -61,6 +62,71 @@ TEST(SharedLogTest, AbsorbsAPartitionDespiteACrashAtAnyStep) {
         << "seed=" << seed;
     EXPECT_EQ(disk.loaded.trust, loses_power ? DiskTrust::kUnverified : DiskTrust::kVerified)
         << "seed=" << seed;
+  }
+}
+
+// The node's directory has entry 1, and batch 2 of the shared log's 3 batches has entry 2.
+class LegacyPartitionTest : public testing::Test {
+ protected:
+  static constexpr uint64_t kLogId = 7;
+  static constexpr SharedPartitionId kPartitionId{1};
+
+  LegacyPartitionTest() {
+    ByteBuffer write;
+    append_write(write, 1, {{1, 2}});
+    append_batch({PartitionOperation::kOpen, kPartitionId});
+    append_batch({PartitionOperation::kAppend, kPartitionId, 0, write.get_view()});
+    append_batch({PartitionOperation::kOpen, SharedPartitionId{2}});
+  }
+
+  void append_batch(const PartitionRecord& record) {
+    ByteBuffer records;
+    append_value(records, record, kFormatVersion2);
+    log_bytes_ += encode_shared_batch(kLogId, ++batch_count_, records.get_view());
+  }
+
+  static RecordingLoader load_node(const std::string& log_bytes,
+                                   const std::optional<Marker>& marker) {
+    MemoryFileSystem agent_directory(/*random_seed=*/1);
+    agent_directory.set_contents(format_shared_log_name(0), log_bytes);
+    TestDisk disk;
+    write_legacy_directory(disk, make_write(1, {"1"}).entries, kPartitionId);
+    EXPECT_TRUE(
+        disk.restart_process([&](SharedPartitionId id) -> Result<std::optional<SharedPartition>> {
+          return load_shared_log(agent_directory, marker)->partitions.take_partition(id);
+        }));
+    return disk.loaded;
+  }
+
+  const Marker marker_{.run_id = kLogId, .batch_count = 3};
+  std::string log_bytes_;
+  uint64_t batch_count_ = 0;
+};
+
+TEST_F(LegacyPartitionTest, IsVerifiedOnlyWithTheMarkerOfItsLog) {
+  const RecordingLoader loaded = load_node(log_bytes_, marker_);
+  EXPECT_EQ(loaded.contents.get_last_index(), 2);
+  EXPECT_EQ(loaded.trust, DiskTrust::kVerified);
+  EXPECT_EQ(load_node(log_bytes_, std::nullopt).trust, DiskTrust::kUnverified);
+  EXPECT_EQ(load_node(log_bytes_, Marker{.run_id = kLogId + 1}).trust, DiskTrust::kUnverified);
+}
+
+TEST_F(LegacyPartitionTest, MissingOrOldLogDamagesTheNode) {
+  EXPECT_EQ(load_node("", marker_).trust, DiskTrust::kDamaged);
+  EXPECT_EQ(load_node("", std::nullopt).trust, DiskTrust::kDamaged);
+  EXPECT_EQ(load_node(log_bytes_.substr(0, kMinSharedBlockBytes), marker_).trust,
+            DiskTrust::kDamaged);
+}
+
+TEST_F(LegacyPartitionTest, EveryCorruptByteThatLosesAnEntryDamagesTheNode) {
+  for (size_t offset = 0; offset < log_bytes_.size(); ++offset) {
+    std::string corrupt_bytes = log_bytes_;
+    corrupt_bytes[offset] ^= 1;
+    for (const std::optional<Marker>& marker : {std::optional(marker_), std::optional<Marker>()}) {
+      const RecordingLoader loaded = load_node(corrupt_bytes, marker);
+      ASSERT_TRUE(loaded.contents.get_last_index() == 2 || loaded.trust == DiskTrust::kDamaged)
+          << "offset=" << offset << " has_marker=" << marker.has_value();
+    }
   }
 }
 
