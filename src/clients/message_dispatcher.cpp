@@ -7,8 +7,8 @@
 namespace slotkv {
 namespace {
 
-// About a millisecond. Only short iterations confirm the shard time, which writes may await.
-constexpr size_t kMaxSliceWorkBytes = kMiB;
+// About 250 us. Only short iterations confirm the shard time, which writes may await.
+constexpr size_t kMaxSliceWorkBytes = 256 * kKiB;
 constexpr size_t kMaxQueuedMessageBytes = 32 * kMiB;
 
 // By SubscriptionKind.

@@ -206,7 +206,8 @@ def test_deferred_waiter_precedes_other_deferred_writes(shard, start_waiter, cle
 def test_migration_and_failover_redirect_only_direct_waiters(cluster, start_proxy, start_waiter):
     slot = compute_slot("jobs")
     target, source = sorted(cluster.shards, key=lambda shard: slot in shard.get_slots())
-    proxied = start_waiter(start_proxy(cluster), ["BLPOP", "jobs", 0])
+    proxy = start_proxy(cluster)
+    proxied = start_waiter(proxy, ["BLPOP", "jobs", 0])
     direct = start_waiter(source.wait_for_primary(), ["BLPOP", "jobs", 0])
 
     migrate_slots(source, target, [slot])
@@ -219,6 +220,10 @@ def test_migration_and_failover_redirect_only_direct_waiters(cluster, start_prox
     successor.execute("CLUSTER", "FAILOVER")
     assert direct.read_reply() == make_redirect("jobs", successor)
     wait_for_waiters(successor, 1)
+    # Until the proxy hears that the request has blocked, a failure leaves its outcome unknown.
+    # This reply follows that notice on the same link.
+    with proxy.connect() as client:
+        assert client.execute("SET", "{jobs}:marker", 1) == "OK"
 
     successor.kill()
     wait_for_waiters(target.wait_for_primary(excluded=successor), 1)

@@ -256,8 +256,13 @@ def test_publish_is_refused_if_matching_its_channel_would_block(
     cluster = start_cluster(1)
     for server in start_proxy(cluster), cluster.shards[0].wait_for_primary():
         subscribe_to_unindexed_patterns(subscribe(server, "PING"))
-        with server.connect() as client, pytest.raises(ReplyError, match="channel_bytes=5000"):
-            client.execute("PUBLISH", "x" * 5000, "message")
+        with server.connect() as client:
+            # The primary's counts of a proxy's patterns lag after one of its responses was late.
+            wait_until(
+                lambda: client.execute("PUBSUB", "NUMPAT") == 20_000, "all patterns are counted"
+            )
+            with pytest.raises(ReplyError, match="channel_bytes=5000"):
+                client.execute("PUBLISH", "x" * 5000, "message")
 
 
 def test_node_serves_while_one_long_channel_is_matched(start_cluster, subscribe):
