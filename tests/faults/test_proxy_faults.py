@@ -6,6 +6,7 @@ import time
 from collections import Counter
 
 from faults.node_faults import NODE_FAULTS, FaultTarget, wait_for_write
+from harness import wait_until
 
 
 def reset_proxy_links(node):
@@ -38,10 +39,20 @@ def test_history_through_failing_proxies_has_no_violation(
         time.sleep(0.4)
 
     # A write in flight on a closed link still commits, so resending it would apply it twice.
-    for shard in cluster.shards * choose_size(short=25, full=200):
-        reset_proxy_links(shard.wait_for_primary())
-        time.sleep(0.04)
-    assert sum(proxy.get_info()["proxy_recovered_replies"] for proxy in proxies) > 0
+    def reset_links_and_count_recovered_replies() -> int:
+        for shard in cluster.shards:
+            reset_proxy_links(shard.wait_for_primary())
+            time.sleep(0.04)
+        return sum(proxy.get_info()["proxy_recovered_replies"] for proxy in proxies)
+
+    for _ in range(choose_size(short=25, full=200)):
+        reset_links_and_count_recovered_replies()
+    # Only about one reset in ten hits a write, so a fixed number of resets can miss them all.
+    wait_until(
+        lambda: reset_links_and_count_recovered_replies() >= 5,
+        "the proxies have recovered five replies",
+        timeout=120,
+    )
 
     coverage = load.finish(additional_errors=frozenset({"TRYAGAIN"})).history.coverage
     for name in ("proxy_writes", "proxy_replica_reads", "proxy_unknown", "watched_writes"):
