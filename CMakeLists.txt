@@ -14,7 +14,7 @@ include(cmake/precompiled_headers.cmake)
 include(cmake/targets.cmake)
 
 # Each layer depends only on the layers before it.
-foreach(layer util protocol storage rdb wal health replication topology placement transfer pubsub
+foreach(layer util protocol storage rdb wal health replication topology placement transaction transfer pubsub
               config metrics commands scripting execution clients node proxy runtime server proxy_server
               launch supervisor)
   add_subdirectory(src/${layer})

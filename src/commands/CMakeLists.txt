@@ -1,1 +1,1 @@
-slotkv_add_library(commands slotkv_config slotkv_metrics slotkv_protocol slotkv_rdb)
+slotkv_add_library(commands slotkv_config slotkv_metrics slotkv_protocol slotkv_rdb slotkv_transaction)

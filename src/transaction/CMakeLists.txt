@@ -1,0 +1,1 @@
+slotkv_add_library(transaction slotkv_protocol slotkv_storage slotkv_topology)

@@ -1,0 +1,87 @@
+#pragma once
+
+// What a proxy sends to one shard of a cross-shard transaction: `TXN <PartHeader> <commands>`, as
+// an ordinary request on the client's circuit to the shard's primary. Other connections cannot use
+// the command. It observes the circuit's watches and leaves them in place.
+//
+// The reply to kPrepare, kDecide and kRead is one of:
+//   an array      the reply of each command, and then one bulk string: the opaque *vote*
+//   a null array  a watched key has changed, or the user may not write without a guard
+//   an error      one with a code below, or any that EXEC can get, including a marked refusal
+// Unless it is an array or UNKNOWN, the part has changed and locked nothing, and never will.
+
+#include <span>
+#include <string_view>
+#include <vector>
+
+#include "util/byte_buffer.h"
+#include "util/byte_size.h"
+#include "util/clock.h"
+#include "util/identifiers.h"
+#include "util/transaction_id.h"
+
+namespace slotkv {
+
+enum class PartKind : uint8_t {
+  // Runs the commands, locks their keys, the watched and the exported ones, and logs the effects
+  // without applying them. Its reply is not logged, so it must never be sent again with its ID.
+  kPrepare,
+  // Runs the commands on this shard's keys and on those that `votes` export. An array means that
+  // the whole transaction has committed. Its reply is logged like that of any write.
+  kDecide,
+  // Drops a prepare, if it exists, and replies OK. Valid only if the kDecide of `id` has not been
+  // sent or is known not to have committed. Without it, the locks last until `timeout`.
+  kRelease,
+  // Like kPrepare and kDecide for commands that do not write. It locks and logs nothing.
+  kRead,
+  // Replies OK if the keys of the kRead with `id` have been unchanged and free of write locks since
+  // then, a null array if a watched key has changed, and otherwise kConflictCode.
+  kValidate,
+};
+
+// "TXFAILED <index> <error>": the part's command at the zero-based `index` has failed.
+inline constexpr std::string_view kFailedCommandCode = "TXFAILED";
+// "TXCONFLICT <slot>": another transaction holds or has changed a key of that slot. Retry.
+inline constexpr std::string_view kConflictCode = "TXCONFLICT";
+// A vote is no longer valid: its timeout or a key's deadline has passed, or a shard is unknown or
+// has been recovered. Retry with a longer `timeout`.
+inline constexpr std::string_view kStaleVoteCode = "TXSTALE";
+// The exported values exceed kMaxExportBytes. Retry with this shard as the decider.
+inline constexpr std::string_view kExportLimitCode = "TXEXPORT";
+
+inline constexpr size_t kMaxExportBytes = kMiB;  // Of one part.
+inline constexpr std::chrono::milliseconds kDefaultPrepareTimeout{250};
+inline constexpr std::chrono::milliseconds kMaxPrepareTimeout{8000};
+
+// A key whose value travels in the vote. No command of its own part may use it. Transactions with
+// the same decider share the lock of a writable export, so it also serves a second hot key.
+struct ExportedKey {
+  std::string_view name;
+  bool is_writable = false;
+};
+
+struct PartHeader {
+  PartKind kind = PartKind::kPrepare;
+  TransactionId id;
+  ShardId decider_id;  // For kPrepare.
+  // The time of the first attempt, in microseconds. A part waits only for the locks of later ones.
+  uint64_t start_time_us = 0;
+  // After this long, the participant asks the decider to abort.
+  std::chrono::milliseconds timeout = kDefaultPrepareTimeout;
+  bool holds_no_locks = false;    // No other part is prepared or sent, so it may wait for any lock.
+  bool is_guarded = true;         // False for a MULTI without any WATCH or ASSERT.
+  bool needs_validation = false;  // For kRead: a kValidate follows within `timeout`.
+  std::vector<ExportedKey> exports;
+  std::vector<std::string_view> votes;  // Of all other parts.
+
+  bool is_valid() const {
+    return kind <= PartKind::kValidate && timeout.count() > 0 && timeout <= kMaxPrepareTimeout;
+  }
+};
+
+// Appends one command to the `commands` of a part.
+void append_part_command(ByteBuffer& commands, std::span<const std::string_view> arguments);
+// Appends the whole RESP request.
+void append_part_request(ByteBuffer& output, const PartHeader& header, std::string_view commands);
+
+}  // namespace slotkv
