@@ -170,6 +170,68 @@ void add_hold_options(CLI::App& command, WorkloadConfig& workload) {
       "Allowed drift between shard time and this machine's\nclock over the lifetime of a hold");
 }
 
+void add_opening_options(CLI::App& command, OnsaleConfig& config) {
+  OptionGroup group(command, "The opening minute");
+  WorkloadConfig& workload = config.workload;
+  LoadConfig& load = config.load;
+  group.add_flag("--opening-minute", config.is_opening_minute,
+                 "Changes the defaults to --hot-slots 0-2 --seat-map-share 0.1\n"
+                 "--ramp 1 --overload-factor 4 --accept-shedding\n"
+                 "--burst-factor 1, and ends 5 s after the overload");
+  group.add_parsed("--hot-slots", "RANGES", workload.hot_slots, parse_slot_set,
+                   "Slots of the hash tags that stay hot for the whole run");
+  group.add_share("--hot-slot-share", workload.hot_slot_share, "Traffic for those slots");
+  group.add_number("--seats", workload.seats_per_hot_slot, 1, 100'000,
+                   "Seats of each hot slot, which the excess competes for");
+  group.add_share("--seat-map-share", workload.seat_map_share,
+                  "Operations that read one seat map of 7.5 KB");
+  group.add_duration("--ramp", load.ramp_duration, 1s, 0s,
+                     "Warm up at 1% of --rate, and then reach it in this time");
+  group.add_number("--overload-factor", load.overload_factor, 1, 1000,
+                   "Multiple of --rate during the overload. The excess\nis reads and denied holds");
+  group.add_duration("--overload-start", load.overload_start, 1s, 0s, "After the warm-up");
+  group.add_duration("--overload-duration", load.overload_duration, 1s, 0s, "Its length");
+  group.add_flag("--accept-shedding", config.client.accepts_shedding,
+                 "Send CLIENT CAPA overload, and drop shed reads and claims");
+}
+
+void apply_opening_defaults(const CLI::App& command, OnsaleConfig& config) {
+  const auto set_unless_given = [&](const std::string& name, auto& target, const auto& value) {
+    if (command.count(name) == 0) {
+      target = value;
+    }
+  };
+  LoadConfig& load = config.load;
+  set_unless_given("--hot-slots", config.workload.hot_slots, *parse_slot_set("0-2"));
+  set_unless_given("--seat-map-share", config.workload.seat_map_share, 0.1);
+  set_unless_given("--ramp", load.ramp_duration, 1s);
+  set_unless_given("--overload-factor", load.overload_factor, 4);
+  set_unless_given("--accept-shedding", config.client.accepts_shedding, true);
+  set_unless_given("--burst-factor", load.burst_factor, 1);
+  set_unless_given("--duration", load.duration, load.overload_start + load.overload_duration + 5s);
+}
+
+Status validate_opening_options(const OnsaleConfig& config) {
+  const WorkloadConfig& workload = config.workload;
+  for (const Slot slot : workload.hot_slots.list_slots()) {
+    if (!workload.slots.contains(slot)) {
+      return make_error("--hot-slots has slot {}, which --slots lacks", slot.value);
+    }
+  }
+  if (!workload.hot_slots.is_empty() && workload.partition_count > 1) {
+    return Error{"--hot-slots cannot be used with --partitions"};
+  }
+  const bool has_overload = config.load.overload_factor > 1;
+  if (has_overload && workload.hot_slots.is_empty()) {
+    return Error{"--overload-factor needs --hot-slots"};
+  }
+  if ((has_overload || config.load.ramp_duration > Duration{}) &&
+      config.load.operations_per_second == 0) {
+    return Error{"--opening-minute, --ramp and --overload-factor need --rate"};
+  }
+  return {};
+}
+
 void add_transfer_options(CLI::App& command, TransferConfig& transfers) {
   OptionGroup group(command, "Migration and import (totals of all processes)");
   group.add_number("--migrate-slots", transfers.moving_slot_count, 0, kSlotCount,
@@ -279,6 +341,7 @@ Result<CommandLine> parse_command_line(std::vector<std::string> arguments) {
   add_client_options(onsale, config);
   add_workload_options(onsale, config);
   add_hold_options(onsale, config.workload);
+  add_opening_options(onsale, config);
   add_transfer_options(onsale, config.transfers);
   add_process_options(onsale, config);
 
@@ -301,7 +364,11 @@ Result<CommandLine> parse_command_line(std::vector<std::string> arguments) {
     return make_error("{} (see --help)", error.what());
   }
   if (onsale.parsed()) {
+    if (config.is_opening_minute) {
+      apply_opening_defaults(onsale, config);
+    }
     SLOTKV_RETURN_IF_ERROR(validate_config(config));
+    SLOTKV_RETURN_IF_ERROR(validate_opening_options(config));
     SLOTKV_ASSIGN_OR_RETURN(config.client.credentials,
                             client::load_credentials(credential_options));
     apply_peer_settings(onsale, config);

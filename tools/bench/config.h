@@ -40,6 +40,11 @@ struct WorkloadConfig {
   uint32_t max_value_bytes = 256;
   double zipf_exponent = 0.9;
   Duration hot_spot_period = 2s;
+  SlotSet hot_slots;
+  double hot_slot_share = 0.8;
+  uint32_t seats_per_hot_slot = 50'000;
+  bool has_claims = false;  // Of those seats. Only the excess of an overload has them.
+  double seat_map_share = 0;
   double replica_read_share = 0.7;
   double replica_write_share = 0;
   double scan_share = 0.05;
@@ -70,6 +75,7 @@ struct ClientConfig {
   WaitMode wait_mode = WaitMode::kNone;
   size_t connections_per_node = 0;
   bool is_pool_lifo = false;
+  bool accepts_shedding = false;
   // Lets a packet-limited network carry more load, but delays requests, so it is off. Use it to
   // model clients without TCP_NODELAY. See journal/congestion.md.
   bool uses_nagle = false;
@@ -83,6 +89,10 @@ struct ClientConfig {
 struct LoadConfig {
   double operations_per_second = 0;  // Of all processes together. Zero selects the closed loop.
   double burst_factor = 1.5;
+  Duration ramp_duration{};
+  double overload_factor = 1;
+  Duration overload_start = 5s;  // After the warm-up.
+  Duration overload_duration = 60s;
   size_t concurrency = 0;
   Duration warmup = 1s;
   Duration duration = 10s;
@@ -115,6 +125,7 @@ struct OnsaleConfig {
   bool is_preload_only = false;
   bool skips_server_cpu = false;
   bool is_quiet = false;
+  bool is_opening_minute = false;
   WorkloadConfig workload;
   ClientConfig client;
   LoadConfig load;

@@ -65,6 +65,11 @@ Status complete_config(OnsaleConfig& config, const client::SlotMap& map) {
       config.start_time ? Random(to_unix_ms(*config.start_time))() : std::random_device()();
 
   ClientConfig& client = config.client;
+  workload.has_claims = config.load.overload_factor > 1;
+  if (workload.has_claims) {
+    // The excess must reach the servers, and not wait in this process.
+    client.max_pipeline_depth = kOpenLoopConcurrency;
+  }
   const bool is_pooled = config.profile == ClientProfile::kPooled;
   if (client.proxy) {
     node_count = 1;

@@ -26,8 +26,12 @@ enum class OperationKind : uint8_t {
   kIncrementCounter,
   kCheckout,
   // The remaining kinds are not part of the mix.
+  kClaimSeat,
+  kWriteSeatMap,
   kWriteCatalog,
   kReadImported,
+  kReadSeat,
+  kReadSeatMap,
 };
 
 inline constexpr auto kMixNames = std::to_array<std::string_view>(
@@ -80,6 +84,8 @@ struct alignas(64) Operation : QueueHook {
   bool is_idempotent() const {
     return !is_write() || kind == OperationKind::kCheckout || kind == OperationKind::kWriteCatalog;
   }
+  // Whether OVERLOADED ends it. A checkout depends on the other writes, so those are retried.
+  bool is_droppable() const { return !is_write() || kind == OperationKind::kClaimSeat; }
   // Whether a successful reply must reflect every write acknowledged before the attempt.
   bool is_linearizable() const { return route == Route::kPrimary || is_write(); }
 };
@@ -110,8 +116,9 @@ struct Response {
 
 enum class ReplyAction : uint8_t { kComplete, kSendNextRequest, kFail };
 
-// kFailed guarantees that the last request was not applied. kUnknown does not.
-enum class Outcome : uint8_t { kCompleted, kFailed, kUnknown };
+// kFailed guarantees that the last request was not applied. kUnknown does not. kShed is a
+// failure with OVERLOADED, which only an operation that is_droppable can have.
+enum class Outcome : uint8_t { kCompleted, kFailed, kUnknown, kShed };
 
 // Gives operations their meaning. ClusterClient handles routing and retries.
 class OperationHandler {

@@ -31,6 +31,7 @@ uint64_t Worker::run_bulk_phase(
     const std::function<std::optional<Operation>()>& prepare_operation) {
   ClientConfig client_config = config_.client;
   client_config.proxy.reset();
+  client_config.accepts_shedding = false;
   client_config.connections_per_node = 1;
   client_config.max_pipeline_depth = kBulkConcurrency;
   client_config.tick_interval = kBulkTickInterval;
@@ -91,8 +92,10 @@ void Worker::run_open_loop(ClusterClient& client) {
     // At the concurrency limit arrivals are sent late, but keep their scheduled times.
     while (get_next_arrival() < due_time &&
            client.count_active_operations() < config_.load.concurrency) {
-      client.submit_operation(workload_.prepare_load_operation(get_next_arrival()));
-      arrivals.advance_arrival(workload_.get_rate_factor());
+      const double load_factor =
+          compute_load_factor(config_.load, get_next_arrival() - schedule_->measurement_start);
+      client.submit_operation(workload_.prepare_load_operation(get_next_arrival(), load_factor));
+      arrivals.advance_arrival(load_factor * workload_.get_rate_factor());
     }
   }
   const Duration backlog = std::max(due_time - get_next_arrival(), Duration::zero());
@@ -120,6 +123,9 @@ ReplyAction Worker::handle_response(Operation& operation, const Response& respon
 void Worker::finish_operation(const Operation& operation, Outcome outcome, MonotonicTime now) {
   workload_.finish_operation(operation, outcome);
   const bool is_load = schedule_ != nullptr;
+  if (is_load && outcome == Outcome::kShed) {
+    return;
+  }
   if (outcome != Outcome::kCompleted) {
     const bool is_unknown = is_load && outcome == Outcome::kUnknown;
     ++statistics_[is_unknown ? Metric::kUnknownOperations : failure_metric_];
@@ -169,6 +175,7 @@ void Worker::publish_interval() {
   };
   interval_.redirect_count =
       take_increase(statistics_[Metric::kRedirects], published_redirect_count_);
+  interval_.shed_count = take_increase(statistics_[Metric::kShedRequests], published_shed_count_);
   interval_.violation_count =
       take_increase(statistics_.count_violations(), published_violation_count_);
   timeline_->add_interval(interval_index_, std::exchange(interval_, {}));

@@ -54,6 +54,7 @@ class Worker final : private OperationHandler {
   size_t interval_index_ = 0;
   MonotonicTime interval_end_;
   uint64_t published_redirect_count_ = 0;
+  uint64_t published_shed_count_ = 0;
   uint64_t published_violation_count_ = 0;
 };
 

@@ -216,6 +216,9 @@ void ClusterClient::handle_attempt(const PipelinedConnection::FinishedAttempt& a
   if (operation.route == Route::kProbe) {
     return handle_probe_reply(attempt.response.reply, node);
   }
+  if (attempt.response.reply.is_error() && attempt.error.starts_with("OVERLOADED ")) {
+    return handle_shed_operation(operation);
+  }
   if (attempt.response.reply.is_error() && handle_routing_error(operation, attempt.error, node)) {
     // Without the slot, repeated redirects make one example.
     last_retry_cause_ = client::parse_redirect(attempt.error)

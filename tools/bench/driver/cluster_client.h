@@ -83,6 +83,7 @@ class ClusterClient {
   bool handle_routing_error(Operation& operation, std::string_view error, NodeIndex node);
   void report_stale_map(NodeIndex node);
   void follow_redirect(const client::Redirect& redirect);
+  void handle_shed_operation(Operation& operation);
   void retry_operation(Operation& operation);
   void abandon_operation(Operation& operation);
   void redispatch_operations(OperationQueue& queue);

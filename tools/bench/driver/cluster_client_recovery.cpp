@@ -85,6 +85,16 @@ void ClusterClient::follow_redirect(const client::Redirect& redirect) {
   }
 }
 
+void ClusterClient::handle_shed_operation(Operation& operation) {
+  ++statistics_[Metric::kShedRequests];
+  if (operation.is_droppable() && config_.accepts_shedding) {
+    return finish_operation(operation, Outcome::kShed);
+  }
+  last_retry_cause_ = "OVERLOADED";
+  operation.retry_count = std::max(operation.retry_count, kMaxImmediateRetries);
+  retry_operation(operation);
+}
+
 void ClusterClient::retry_operation(Operation& operation) {
   if (operation.may_have_applied && !operation.is_idempotent()) {
     return abandon_operation(operation);

@@ -22,6 +22,9 @@ void PipelinedConnection::attach_socket(SocketStream socket, uint32_t connection
   } else if (!config_.credentials.password.empty()) {
     append_handshake_command({"AUTH", config_.credentials.password});
   }
+  if (config_.accepts_shedding && route_ != Route::kProbe) {
+    append_handshake_command({"CLIENT", "CAPA", "overload"});
+  }
   if (route_ == Route::kReplica) {
     append_handshake_command({"READONLY"});
   }

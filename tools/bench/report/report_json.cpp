@@ -57,6 +57,7 @@ Json encode_interval(const RunDescription& run, size_t index, const Interval& in
   Json object = encode_summary(interval, compute_interval_rate(run, index, interval));
   object["end_seconds"] = compute_interval_end(run, index);
   object["redirects"] = interval.redirect_count;
+  object["shed_requests"] = interval.shed_count;
   object["violation_count"] = interval.violation_count;
   object["longest_checkout"] = interval.longest_checkout;
   object["operation_histogram_us"] = interval.operation_latency.list_buckets();
@@ -70,7 +71,8 @@ Interval decode_interval(const Json& object) {
           .violation_count = object.at("violation_count"),
           .operation_latency = decode_histogram(object.at("operation_histogram_us")),
           .checkout_latency = decode_histogram(object.at("checkout_histogram_us")),
-          .longest_checkout = object.value("longest_checkout", "")};
+          .longest_checkout = object.value("longest_checkout", ""),
+          .shed_count = object.at("shed_requests")};
 }
 
 Report decode_report(const Json& object) {

@@ -153,12 +153,13 @@ std::string format_progress_line(const RunDescription& run, size_t index,
                                  const Interval& interval) {
   return format_text(
       "{:6.{}f} s {:>10} operations/s  checkout p99 {:6.2f} ms  max {:6.1f} ms  {:>5} redirects  "
-      "{} violations",
+      "{} violations{}",
       compute_interval_end(run, index), run.interval_seconds < 1 ? 2 : 1,
       format_rate(compute_interval_rate(run, index, interval)),
       to_milliseconds(interval.checkout_latency.compute_percentile(99)),
       to_milliseconds(interval.checkout_latency.get_maximum()), interval.redirect_count,
-      interval.violation_count);
+      interval.violation_count,
+      interval.shed_count > 0 ? format_text("  {} shed", format_count(interval.shed_count)) : "");
 }
 
 }  // namespace slotkv::bench

@@ -20,6 +20,7 @@ struct Interval {
   LatencyHistogram operation_latency;
   LatencyHistogram checkout_latency;
   std::string longest_checkout;  // Its destination and its attempts.
+  uint64_t shed_count = 0;
 
   void merge_from(const Interval& other) {
     if (other.checkout_latency.get_maximum() > checkout_latency.get_maximum()) {
@@ -27,6 +28,7 @@ struct Interval {
     }
     operation_count += other.operation_count;
     redirect_count += other.redirect_count;
+    shed_count += other.shed_count;
     violation_count += other.violation_count;
     operation_latency.merge_from(other.operation_latency);
     checkout_latency.merge_from(other.checkout_latency);

@@ -16,17 +16,26 @@ std::optional<Operation> OnsaleWorkload::prepare_preload_operation() {
   return catalog_.prepare_preload(operation) ? std::optional(operation) : std::nullopt;
 }
 
-Operation OnsaleWorkload::prepare_load_operation(MonotonicTime scheduled_at) {
+Operation OnsaleWorkload::prepare_load_operation(MonotonicTime scheduled_at, double load_factor) {
+  constexpr double kExcessClaimShare = 0.25;
+  const WorkloadConfig& config = context_.config;
   context_.sections.set_elapsed_time(scheduled_at - context_.start_time);
   Operation operation;
   operation.scheduled_at = scheduled_at;
   operation.kind = static_cast<OperationKind>(mix_(context_.random));
-  if (!prepare_kind(operation)) {
+  const bool is_excess = load_factor > 1 && !context_.random.draw_boolean(1 / load_factor);
+  if (config.seat_map_share > 0 && context_.random.draw_boolean(config.seat_map_share)) {
+    crowd_.prepare_seat_map_access(operation);
+  } else if (is_excess && context_.random.draw_boolean(kExcessClaimShare)) {
+    crowd_.prepare_claim(operation);
+  } else if (is_excess) {
+    operation.kind = kReadCatalog;
+    catalog_.prepare_read(operation);
+  } else if (!prepare_kind(operation)) {
     // These two kinds are always possible, and keep the ratio of reads to writes.
     operation.kind = operation.is_write() ? kPlaceHold : kReadCatalog;
     prepare_kind(operation);
   }
-  const WorkloadConfig& config = context_.config;
   const double replica_share =
       operation.is_write() ? config.replica_write_share : config.replica_read_share;
   operation.route = context_.random.draw_boolean(replica_share) ? Route::kReplica : Route::kPrimary;
@@ -85,11 +94,15 @@ std::optional<Operation> OnsaleWorkload::prepare_audit_operation() {
   };
   const bool has_operation = prepare_from(counters_) || prepare_from(carts_) ||
                              prepare_from(holds_) || prepare_from(catalog_) ||
-                             prepare_from(imports_) || prepare_from(orders_);
+                             prepare_from(imports_) || prepare_from(orders_) ||
+                             prepare_from(crowd_);
   return has_operation ? std::optional(operation) : std::nullopt;
 }
 
 size_t OnsaleWorkload::encode_request(Operation& operation, ByteBuffer& output) {
+  if (CrowdModel::handles_kind(operation.kind)) {
+    return crowd_.encode_request(operation, output);
+  }
   switch (operation.kind) {
     case kReadCatalog:
     case kWriteCatalog:
@@ -116,6 +129,10 @@ size_t OnsaleWorkload::encode_request(Operation& operation, ByteBuffer& output) 
 ReplyAction OnsaleWorkload::handle_response(Operation& operation, const Response& response) {
   if (response.reply.is_error() && operation.kind != kCheckout) {
     return ReplyAction::kFail;
+  }
+  if (CrowdModel::handles_kind(operation.kind)) {
+    crowd_.check_response(operation, response);
+    return ReplyAction::kComplete;
   }
   switch (operation.kind) {
     case kReadCatalog:
@@ -159,7 +176,7 @@ void OnsaleWorkload::finish_operation(const Operation& operation, Outcome outcom
     case kCheckout:
       return checkouts_.finish_checkout(operation, outcome);
     default:
-      return;
+      return crowd_.finish_operation(operation, outcome);
   }
 }
 

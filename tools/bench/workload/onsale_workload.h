@@ -8,6 +8,7 @@
 #include "bench/workload/cart_model.h"
 #include "bench/workload/catalog_model.h"
 #include "bench/workload/checkout_model.h"
+#include "bench/workload/crowd_model.h"
 #include "bench/workload/import_model.h"
 
 namespace slotkv::bench {
@@ -21,7 +22,8 @@ class OnsaleWorkload {
 
   // The three sources of operations, in the order of their use.
   std::optional<Operation> prepare_preload_operation();
-  Operation prepare_load_operation(MonotonicTime scheduled_at);
+  // The part of `load_factor` above 1 consists of reads and claims.
+  Operation prepare_load_operation(MonotonicTime scheduled_at, double load_factor = 1);
   // Reads back every key of this worker from primaries. Requires that the load has ended.
   std::optional<Operation> prepare_audit_operation();
 
@@ -49,6 +51,7 @@ class OnsaleWorkload {
   KeySampler sampler_{context_, holds_};
   OrderModel orders_{context_, holds_};
   CheckoutModel checkouts_{context_, holds_, orders_, counters_, sampler_};
+  CrowdModel crowd_{context_};
   ImportModel imports_;
   size_t audit_position_ = 0;
 };

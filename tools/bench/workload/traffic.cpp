@@ -35,7 +35,9 @@ std::vector<size_t> shuffle_indexes(size_t index_count, uint64_t random_seed) {
 }  // namespace
 
 SectionSampler::SectionSampler(const WorkloadConfig& config)
-    : hot_spot_period_(config.hot_spot_period), weights_(compute_weights(config)) {
+    : hot_spot_period_(config.hot_spot_period),
+      hot_section_share_(config.hot_slot_share),
+      weights_(compute_weights(config)) {
   const std::vector<Slot> all_slots = config.slots.list_slots();
   // Rounds as `slotkv cluster create` does, so that partitions can consist of whole shards.
   const auto get_first_index = [&](size_t partition_index) {
@@ -45,6 +47,9 @@ SectionSampler::SectionSampler(const WorkloadConfig& config)
   const size_t begin_index = get_first_index(config.get_partition_index());
   const size_t end_index = get_first_index(config.get_partition_index() + 1);
   slots_.assign(all_slots.data() + begin_index, all_slots.data() + end_index);
+  for (const Slot slot : config.hot_slots.list_slots()) {
+    hot_sections_.push_back(std::ranges::find(slots_, slot) - slots_.begin());
+  }
 
   const std::vector<size_t> cycle = shuffle_indexes(all_slots.size(), config.random_seed);
   for (size_t position = 0; position < cycle.size(); ++position) {
@@ -77,6 +82,16 @@ void SectionSampler::begin_period(int64_t period_index) {
   }
   ranks_ = decltype(ranks_)(weights.begin(), weights.end());
   rate_factor_ = std::accumulate(weights.begin(), weights.end(), 0.0);
+}
+
+double compute_load_factor(const LoadConfig& load, Duration elapsed) {
+  constexpr double kInitialFactor = 0.01;
+  if (load.ramp_duration > Duration{} && elapsed < load.ramp_duration) {
+    return std::max(to_seconds(elapsed) / to_seconds(load.ramp_duration), kInitialFactor);
+  }
+  const bool is_overload =
+      elapsed >= load.overload_start && elapsed < load.overload_start + load.overload_duration;
+  return is_overload ? load.overload_factor : 1;
 }
 
 ArrivalSchedule::ArrivalSchedule(double mean_rate, double burst_factor, uint64_t random_seed)

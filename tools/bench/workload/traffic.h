@@ -29,7 +29,11 @@ class SectionSampler {
   void set_elapsed_time(Duration elapsed);
   // Returns the partition's present traffic, divided by the mean of all partitions.
   double get_rate_factor() const { return rate_factor_; }
-  SectionIndex draw_section(Random& random) const { return get_ranked_section(ranks_(random)); }
+  SectionIndex draw_section(Random& random) const {
+    return !hot_sections_.empty() && random.draw_boolean(hot_section_share_)
+               ? hot_sections_[random.draw_below(hot_sections_.size())]
+               : get_ranked_section(ranks_(random));
+  }
   // Rank 0 is the partition's busiest section. Requires rank < count_sections().
   SectionIndex get_ranked_section(size_t rank) const {
     const size_t index = rank + rank_offset_;
@@ -40,6 +44,8 @@ class SectionSampler {
   void begin_period(int64_t period_index);
 
   const Duration hot_spot_period_;
+  const double hot_section_share_;
+  std::vector<SectionIndex> hot_sections_;  // Those of WorkloadConfig::hot_slots.
   std::vector<double> weights_;  // By rank among all sections. Their sum is the partition count.
   std::vector<Slot> slots_;
   // All sections form a cycle, and each period ranks them from another starting position. These
@@ -58,6 +64,10 @@ inline size_t scatter_index(size_t index, size_t count) {
   constexpr __uint128_t kPrime = 1'000'000'000'039;  // Larger than any `count`.
   return static_cast<size_t>(index * kPrime % count);
 }
+
+// Returns the offered load as a multiple of LoadConfig::operations_per_second. `elapsed` counts
+// from the start of the measurement, and is negative during the warm-up.
+double compute_load_factor(const LoadConfig& load, Duration elapsed);
 
 // Poisson arrivals. For a tenth of each second the rate is `burst_factor` times that of the rest.
 class ArrivalSchedule {
