@@ -103,7 +103,7 @@ class NodeLink {
   // The Script::id of each script that the node is known to have.
   boost::unordered_flat_set<uint64_t>& get_loaded_scripts() { return loaded_scripts_; }
 
-  // The running migrations from the node's shard.
+  // The imminent handoffs from the node's shard.
   const std::vector<SlotDeparture>& get_departures() const { return departures_; }
   // Whether the node may not know yet that `shard_id` is removed.
   bool may_lack_removal(ShardId shard_id) const { return !removed_shard_ids_.contains(shard_id); }

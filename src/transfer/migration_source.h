@@ -37,6 +37,9 @@ class MigrationSource {
   SlotSet list_throttled_slots() const;
   // See TransferConfig::paused_handoff_slots.
   bool is_handoff_paused(const OutgoingMigration& job) const;
+  // Whether proxies must expect the handoff of the undecided `job`. That delays their pipelines, so
+  // it is false during a long copy. See journal/proxy-latency.md.
+  bool is_handoff_imminent(const OutgoingMigration& job) const;
 
   // Forgets all volatile state, when the node's role or term changes.
   void reset_sessions() { sessions_.clear(); }
@@ -54,6 +57,9 @@ class MigrationSource {
   // The volatile state of one attempt, or of the delivery of a decision.
   struct Session {
     MonotonicTime last_contact_time;
+    MonotonicTime start_time = last_contact_time;
+    // Set once all keys are copied. By then, proxies have learned that the handoff is imminent.
+    std::optional<MonotonicTime> earliest_seal_time;
     TransferRetryTimer retry_timer;
     bool is_accepted = false;         // The target has reserved its budget.
     bool is_target_prepared = false;  // It has acknowledged the latest seal.

@@ -21,6 +21,8 @@ constexpr unsigned kMaxFreezeTimeoutDoublings = 6;
 constexpr unsigned kFreezeTimeoutsUntilThrottling = 2;
 // A slow target then acknowledges often enough for the BacklogMonitor.
 constexpr size_t kMinChunksPerWindow = 8;
+// For an announcement to reach the proxies, and for their earlier requests to run.
+constexpr Duration kAnnouncementDuration = 20ms;
 
 // Each handoff can carry all of the shard's import fingerprints, so many of those allow few at
 // once.
@@ -89,6 +91,13 @@ uint64_t MigrationSource::get_pending_bytes(const OutgoingMigration& job) const 
   }
   const Session& session = position->second;
   return session.window.get_unacknowledged_bytes() + session.copier->get_backlog_bytes();
+}
+
+bool MigrationSource::is_handoff_imminent(const OutgoingMigration& job) const {
+  const auto position = sessions_.find(job.number);
+  return job.state != SourceState::kCopying || position == sessions_.end() ||
+         position->second.earliest_seal_time ||
+         context_.environment.now < position->second.start_time + kAnnouncementDuration;
 }
 
 SlotSet MigrationSource::list_throttled_slots() const {
@@ -204,7 +213,12 @@ bool MigrationSource::send_next_chunk(const OutgoingMigration& job, Session& ses
     if (!session.catch_up_chunk_count) {
       session.catch_up_chunk_count = window.get_sent_count();
     }
-    if (may_seal && window.get_acknowledged_count() >= *session.catch_up_chunk_count) {
+    if (!session.earliest_seal_time) {
+      session.earliest_seal_time = context_.environment.now +
+                                   (is_handoff_imminent(job) ? Duration{} : kAnnouncementDuration);
+    }
+    if (may_seal && window.get_acknowledged_count() >= *session.catch_up_chunk_count &&
+        context_.poll_deadline(*session.earliest_seal_time)) {
       session.copier->delete_aliases(effects);
       sealed_key_count = sum_slot_counters(context_.keyspace, job.slots).key_count;
     }

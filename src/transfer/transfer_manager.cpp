@@ -283,7 +283,7 @@ std::vector<SlotDeparture> TransferManager::list_departures() const {
   const TransferContext& context = components_->context;
   std::vector<SlotDeparture> departures;
   for (const OutgoingMigration& job : context.jobs.outgoing.get_records()) {
-    if (!job.is_decided() ||
+    if ((!job.is_decided() && components_->source.is_handoff_imminent(job)) ||
         (job.decision.outcome == MigrationOutcome::kSuccess &&
          context.cluster_map.get_assignment(job.slots.ranges.front().first).epoch < job.epoch)) {
       departures.push_back({job.slots, job.peer_shard_id});

@@ -83,11 +83,17 @@ TEST_F(ProxyOrderTest, RequestIsNotRetriedWhereALaterOneHasRun) {
   EXPECT_EQ(application.run_command({"GET", foreign_key}), "sold");
 }
 
-TEST_F(ProxyOrderTest, AnnouncedMigrationFailsNoRequestAndKeepsTheOrder) {
+// The parameter delays the copy.
+class ProxyAnnouncementTest : public ProxyTest, public testing::WithParamInterface<Duration> {};
+INSTANTIATE_TEST_SUITE_P(CopyDelays, ProxyAnnouncementTest, testing::Values(0ms, 50ms));
+
+TEST_P(ProxyAnnouncementTest, MigrationFailsNoRequestAndKeepsTheOrder) {
   constexpr int kPairCount = 1000;
   // On the target, DBSIZE counts the keys of both slots.
   const std::string source = "redis.call('SET', KEYS[1], 1) return redis.call('DBSIZE')";
+  foreign_primary.pause_process(GetParam());
   start_migration(1);
+  world.run_for(GetParam());
   for (int index = 0; index < kPairCount; ++index) {
     application.send_command({"EVAL", source, "1", key + std::to_string(index)});
     application.send_command({"SET", foreign_key + std::to_string(index), "1"});
@@ -99,6 +105,19 @@ TEST_F(ProxyOrderTest, AnnouncedMigrationFailsNoRequestAndKeepsTheOrder) {
                 testing::AnyOf(std::to_string(index + 1), std::to_string(2 * index + 1)));
     ASSERT_EQ(application.receive_text(), "OK");
   }
+}
+
+TEST_F(ProxyOrderTest, LongCopyHoldsNoRequestForItsTarget) {
+  for (Machine* machine : cluster.get_shards()[1].machines) {
+    network.cut_link(primary, *machine);
+  }
+  start_migration(1);
+  world.run_for(50ms);
+  proxy.hold_link(primary);
+  application.send_command({"SET", key, "1"});
+  application.send_command({"SET", foreign_key, "1"});
+  world.run_for(10ms);
+  EXPECT_EQ(count_calls(foreign_primary, "set"), 1);
 }
 
 TEST_F(ProxyOrderTest, MessageWaitsForARedirectedWrite) {
