@@ -7,6 +7,7 @@ from checker.report import CheckOptions, check_history
 
 REPLICA = {"replica_session": "first"}
 PROXY = REPLICA | {"is_proxied": True}
+CROSS_SHARD = {"is_proxied": True, "is_cross_shard": True}
 OTHER_REPLICA = {"replica_session": "second"}
 
 
@@ -53,6 +54,10 @@ VALID_HISTORIES = {
         make_operation("b", 2, make_write("y"), **PROXY),
         make_operation("c", 4, OLD_X, **PROXY),
     ],
+    "cross_shard_listing_omits_a_hold_of_another_shard": [
+        CREATE_HOLD,
+        make_operation("b", 2, OLD_Y, HELD_X, is_listing_complete=True, **CROSS_SHARD),
+    ],
     "unknown_write_never_applied": [UNKNOWN_WRITE_XY, make_operation("b", 2, OLD_X, OLD_Y)],
     "unknown_write_applied_late": [
         UNKNOWN_WRITE_XY,
@@ -92,6 +97,32 @@ INVALID_HISTORIES = {
     "fractured_read": (
         "order_cycle",
         [SLOW_WRITE_XY, make_operation("b", 2, NEW_X, OLD_Y, **REPLICA)],
+    ),
+    "fractured_cross_shard_read_after_readonly": (
+        "order_cycle",
+        [SLOW_WRITE_XY, make_operation("b", 2, NEW_X, OLD_Y, **CROSS_SHARD, **REPLICA)],
+    ),
+    "cross_shard_write_applied_on_one_shard": (
+        "order_cycle",
+        [
+            make_operation("a", 0, make_write("x"), make_write("y"), **CROSS_SHARD),
+            make_operation("b", 2, NEW_X),
+            make_operation("c", 4, OLD_Y),
+        ],
+    ),
+    "cross_shard_write_applied_twice_on_one_shard": (
+        "duplicate_write",
+        [
+            make_operation("a", 0, make_write("x"), make_write("y"), **CROSS_SHARD),
+            make_operation("b", 2, NEW_X, make_read("y", 2, "a"), **CROSS_SHARD),
+        ],
+    ),
+    "cross_shard_listing_omits_a_hold_of_the_first_shard": (
+        "listing_mismatch",
+        [
+            CREATE_HOLD,
+            make_operation("b", 2, HELD_X, OLD_Y, is_listing_complete=True, **CROSS_SHARD),
+        ],
     ),
     "write_skew": (
         "order_cycle",

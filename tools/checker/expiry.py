@@ -56,9 +56,11 @@ class ExpiryChecker:
             yield Violation("hold_revived", message, [reader, operation])
 
     def _check_listing(self, operation: Operation) -> Iterator[Violation]:
-        for access in operation.accesses:
+        for index, access in enumerate(operation.accesses):
             is_listed = access.register in operation.listed_registers
-            if is_listed != access.has_hold and (is_listed or operation.is_listing_complete):
+            # Through a proxy, only the first register is certain to be on the listed shard.
+            is_covered = operation.is_listing_complete and (index == 0 or not operation.is_proxied)
+            if is_listed != access.has_hold and (is_listed or is_covered):
                 message = f"{access.register} has is_listed={is_listed}, has_hold={access.has_hold}"
                 yield Violation("listing_mismatch", message, [operation])
         for register in operation.listed_registers:

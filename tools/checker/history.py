@@ -58,6 +58,9 @@ class Operation:
     is_script: bool = False
     # A proxy does not name the shard, and orders a connection's reads only within each shard.
     is_proxied: bool = False
+    # Whether the registers were on several shards in the recorder's slot map. Only for coverage.
+    is_cross_shard: bool = False
+    has_dependent_writes: bool = False
 
 
 @dataclass

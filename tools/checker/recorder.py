@@ -1,5 +1,6 @@
 """Runs the workers of one recorder process."""
 
+import itertools
 import random
 import threading
 import uuid
@@ -8,6 +9,7 @@ from concurrent.futures import FIRST_COMPLETED, ThreadPoolExecutor, wait
 from dataclasses import dataclass
 
 from checker.history import HistoryWriter
+from checker.registers import Request
 from checker.request_worker import RequestWorker
 from checker.routing import Credentials, Router
 from checker.transfer_worker import TransferWorker
@@ -74,6 +76,8 @@ def record_history(
     for future in futures:
         future.result()
     for register in workload.registers:
-        final_reader.read_final_state([register])
+        final_reader.read_final_state(Request([register]))
     for registers in workload.import_register_groups:
-        final_reader.read_final_state(registers)
+        final_reader.read_final_state(Request(registers))
+    for register in itertools.chain(*workload.mset_register_groups):
+        final_reader.read_final_state(Request([register], is_transaction=False))

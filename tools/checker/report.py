@@ -57,6 +57,14 @@ def check_history(history: History, options: CheckOptions) -> Report:
     coverage = Counter(map(_classify_operation, operations))
     coverage.update(f"script_{_classify_operation(op)}" for op in operations if op.is_script)
     coverage.update(f"proxy_{_classify_operation(op)}" for op in operations if op.is_proxied)
+    for operation in operations:
+        if operation.is_cross_shard and operation.is_proxied:
+            name = _classify_operation(operation)
+            coverage[f"cross_shard_{name}"] += 1
+            if operation.is_script or operation.has_dependent_writes:
+                coverage[
+                    f"cross_shard_{'script' if operation.is_script else 'dependent'}_{name}"
+                ] += 1
     coverage.update(
         f"watched_{_classify_operation(op)}"
         for op in operations

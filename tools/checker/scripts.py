@@ -4,7 +4,7 @@ import json
 import random
 from dataclasses import dataclass
 
-from checker.resp import Command
+from checker.resp import Argument, Command
 
 ROLLBACK_ERROR_CODE = "ROLLBACK"
 # The name under which reports count the ERR reply of a script that exceeded its time limit.
@@ -42,10 +42,10 @@ def generate_script_form(generator: random.Random, *, has_writes: bool) -> Scrip
     return ScriptForm(command_name, shebang, declares_keys=generator.random() < 0.5)
 
 
-def build_script_command(form: ScriptForm, commands: list[Command], rolls_back: bool) -> Command:
-    """Declares the keys of the MGETs in `commands`, which must cover every slot that is used."""
-    read_keys = [key for command in commands if command[0] == "MGET" for key in command[1:]]
-    keys = read_keys if form.declares_keys else []
+def build_script_command(
+    form: ScriptForm, used_keys: list[Argument], commands: list[Command], rolls_back: bool
+) -> Command:
+    keys = used_keys if form.declares_keys else []
     commands_json = json.dumps([list(map(str, command)) for command in commands])
     source = form.shebang + SCRIPT_BODY
     return [form.command_name, source, len(keys), *keys, commands_json, int(rolls_back)]
