@@ -135,6 +135,11 @@ void add_workload_options(CLI::App& command, OnsaleConfig& config) {
                    "Slots that get traffic, such as 0-299,512 (default: all)");
   group.add_flag("--same-slot", workload.is_same_slot,
                  "Keep each transaction in one slot, as --peer does");
+  group.add_flag("--cross-shard", workload.is_cross_shard,
+                 "Put the order, the seats and the counter of a checkout\n"
+                 "on three shards. Needs --proxy");
+  group.add_number("--hot-keys", workload.hot_key_count, 0, 2,
+                   "With --cross-shard: counters that all checkouts share");
   group.add_number("--keys", workload.catalog_key_count, 1, UINT32_MAX,
                    "Preloaded keys (default: 500000 per shard)");
   group.add_flag("--skip-preload", config.skips_preload,
@@ -278,6 +283,16 @@ Status validate_config(const OnsaleConfig& config) {
   const WorkloadConfig& workload = config.workload;
   if (workload.slots.is_empty()) {
     return Error{"--slots names no slot"};
+  }
+  if (workload.is_cross_shard &&
+      (workload.is_same_slot || workload.server_kind != ServerKind::kSlotkv)) {
+    return Error{"--cross-shard cannot be used with --same-slot or --peer"};
+  }
+  if (workload.is_cross_shard && !config.client.proxy && !config.is_preload_only) {
+    return Error{"--cross-shard needs --proxy"};
+  }
+  if (workload.hot_key_count > 0 && !workload.is_cross_shard) {
+    return Error{"--hot-keys needs --cross-shard"};
   }
   if (workload.min_value_bytes > workload.max_value_bytes) {
     return make_error("--min-value-bytes {} exceeds --max-value-bytes {}", workload.min_value_bytes,

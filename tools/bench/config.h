@@ -32,6 +32,8 @@ struct WorkloadConfig {
   OperationMix mix = {80, 60, 45, 30, 10, 0, 38, 3, 1, 15, 8, 10};
   ServerKind server_kind = ServerKind::kSlotkv;
   bool is_same_slot = false;
+  bool is_cross_shard = false;
+  uint32_t hot_key_count = 0;
   uint64_t random_seed = 1;
   SlotSet slots = {{{make_slot(0), make_slot(kSlotCount - 1)}}};
   uint64_t catalog_key_count = 0;

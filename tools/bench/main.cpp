@@ -42,6 +42,9 @@ Result<Report> merge_reports(const std::vector<std::string>& paths) {
   // The keys of a missing process were not audited.
   merged->statistics[Metric::kAuditFailures] +=
       merged->run.process_count - merged->process_indexes.size();
+  if (merged->run.process_count > 1) {
+    merged->statistics.audit_hot_counters();
+  }
   return *merged;
 }
 

@@ -239,6 +239,9 @@ class OnsaleRun {
     for (const Worker& worker : workers_) {
       report_.statistics.merge_from(worker.get_statistics());
     }
+    if (config_.workload.process_count == 1) {
+      report_.statistics.audit_hot_counters();
+    }
     report_.timeline = timeline_.list_intervals();
   }
 

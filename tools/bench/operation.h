@@ -32,6 +32,7 @@ enum class OperationKind : uint8_t {
   kReadImported,
   kReadSeat,
   kReadSeatMap,
+  kReadHotCounters,
 };
 
 inline constexpr auto kMixNames = std::to_array<std::string_view>(

@@ -30,7 +30,10 @@ void Worker::run_audit(std::span<const ImportedKeys> import_jobs) {
 uint64_t Worker::run_bulk_phase(
     const std::function<std::optional<Operation>()>& prepare_operation) {
   ClientConfig client_config = config_.client;
-  client_config.proxy.reset();
+  // No node can read an order together with its seats on another shard.
+  if (!config_.workload.is_cross_shard || failure_metric_ != Metric::kAuditFailures) {
+    client_config.proxy.reset();
+  }
   client_config.accepts_shedding = false;
   client_config.connections_per_node = 1;
   client_config.max_pipeline_depth = kBulkConcurrency;

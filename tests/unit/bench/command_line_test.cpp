@@ -41,6 +41,8 @@ TEST(CommandLineTest, NamesTheCauseOfEachRejection) {
   EXPECT_THAT(get_error("--threads=-1"), HasSubstr("--threads: '-1' is not a number"));
   EXPECT_THAT(get_error("--mix=buy=1"), HasSubstr("'buy=1' is not NAME=WEIGHT"));
   EXPECT_THAT(get_error("--profile=x"), HasSubstr("'x' is not one of multiplexed|pooled"));
+  EXPECT_EQ(get_error("--cross-shard"), "--cross-shard needs --proxy");
+  EXPECT_EQ(get_error("--hot-keys=1"), "--hot-keys needs --cross-shard");
   EXPECT_EQ(get_error("--process-count=2"), "--process-count needs --start-at");
   EXPECT_EQ(get_error("--partitions=2"), "--process-count 1 is not a multiple of --partitions 2");
   EXPECT_EQ(get_error("--min-value-bytes=300"),

@@ -32,16 +32,54 @@ TEST(OnsaleWorkloadTest, ReportsNothingForACorrectStoreOnAnUnreliableNetwork) {
   }
 }
 
+TEST(OnsaleWorkloadTest, ReportsNothingForCorrectCrossShardCheckouts) {
+  for (uint64_t seed = 1; seed <= 15; ++seed) {
+    const uint32_t hot_key_count = seed % 3;
+    SimulatedOnsale onsale({}, seed, hot_key_count);
+    onsale.run_load(kOperationCount);
+    onsale.run_audit();
+    const Statistics& totals = onsale.get_statistics();
+    ASSERT_THAT(totals.violation_examples, testing::IsEmpty()) << "seed " << seed;
+    EXPECT_GT(totals[Metric::kOrdersConfirmed], 0);
+    EXPECT_EQ(totals[Metric::kCheckoutsRegrouped], 0);
+    EXPECT_EQ(totals[Metric::kHotCounterIncrements],
+              hot_key_count == 0 ? 0 : totals[Metric::kOrdersConfirmed]);
+  }
+}
+
+TEST(OnsaleWorkloadTest, AuditComparesTheHotCountersOfAllProcesses) {
+  // Two processes have confirmed two checkouts each, and the first has received 1 and 2.
+  const auto list_violations = [](uint64_t final_value, uint64_t second_reply_sum) {
+    Statistics first;
+    first[Metric::kHotCounterIncrements] = first[Metric::kHotCounterReplies] = 2;
+    Statistics second = first;
+    first[Metric::kHotCounterValue] = 2;
+    first[Metric::kHotCounterReplySum] = 3;
+    second[Metric::kHotCounterValue] = final_value;
+    second[Metric::kHotCounterReplySum] = second_reply_sum;
+    first.merge_from(second);
+    first.audit_hot_counters();
+    return first.violation_examples;
+  };
+  using testing::ElementsAre;
+  using testing::StartsWith;
+  EXPECT_THAT(list_violations(4, 3 + 4), testing::IsEmpty());
+  EXPECT_THAT(list_violations(3, 2 + 3), ElementsAre(StartsWith("lost_write")));
+  EXPECT_THAT(list_violations(5, 3 + 5), ElementsAre(StartsWith("phantom_write")));
+  EXPECT_THAT(list_violations(4, 2 + 4), ElementsAre(StartsWith("wrong_reply")));
+}
+
 struct BugCase {
   std::string name;
   InjectedBug bug;
   Violation expected_violation;
+  std::optional<uint32_t> hot_key_count = {};
 };
 
 class BugDetectionTest : public testing::TestWithParam<BugCase> {};
 
 TEST_P(BugDetectionTest, ReportsTheViolation) {
-  SimulatedOnsale onsale(GetParam().bug, kSeed);
+  SimulatedOnsale onsale(GetParam().bug, kSeed, GetParam().hot_key_count);
   onsale.run_load(kOperationCount);
   onsale.run_audit();
   EXPECT_GT(count_violations(onsale, GetParam().expected_violation), 0) << "seed " << kSeed;
@@ -60,6 +98,10 @@ INSTANTIATE_TEST_SUITE_P(
         {"LosesCheckout", {kLosesTransaction, "order:"}, kLostWrite},
         {"OmitsSoldKey", {kLosesWrite, "sold:"}, kPartialTransaction},
         {"OmitsOrderKey", {kLosesWrite, "order:"}, kPartialTransaction},
+        {"OmitsOrderKeyOnAnotherShard", {kLosesWrite, "order:"}, kPartialTransaction, 0},
+        {"LosesSalesCountOnAnotherShard", {kLosesWrite, "sales:"}, kLostWrite, 0},
+        {"LosesHotIncrement", {kLosesWrite, "hot:"}, kLostWrite, 1},
+        {"IncrementsOneOfTwoHotCounters", {kLosesWrite, "hot:"}, kPartialTransaction, 2},
         {"AppliesRefusedIncrement", {kAppliesRefusedRequest, "views:"}, kPhantomWrite},
         {"AppliesRefusedCart", {kAppliesRefusedRequest, "cart:"}, kPhantomWrite},
         {"AppliesRefusedHold", {kAppliesRefusedRequest, "\nNX"}, kPhantomWrite},

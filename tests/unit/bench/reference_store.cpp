@@ -67,15 +67,18 @@ std::string ReferenceStore::execute_request(std::string_view request) {
   if (commands.size() == 1) {
     return execute_command(commands.front());
   }
-  // Assertions precede the writes, so a failed one leaves nothing to roll back.
-  std::string replies = format_text("*{}\r\n", commands.size() - 2);
+  // Assertions precede the writes of their keys, so checking them first needs no rollback.
   for (size_t number = 1; number + 1 < commands.size(); ++number) {
-    const std::string reply = execute_command(commands[number]);
+    const std::string reply =
+        commands[number][0] == "ASSERT" ? execute_command(commands[number]) : "";
     if (reply.starts_with('-')) {
       return format_text("-EXECABORT Transaction rolled back: command {} (ASSERT): {}", number,
                          reply.substr(1));
     }
-    replies += reply;
+  }
+  std::string replies = format_text("*{}\r\n", commands.size() - 2);
+  for (size_t number = 1; number + 1 < commands.size(); ++number) {
+    replies += execute_command(commands[number]);
   }
   return replies;
 }
@@ -84,6 +87,13 @@ std::string ReferenceStore::execute_command(const client::Command& command) {
   const std::string& name = command[0];
   if (name == "RANDOMKEY" || name == "SCAN") {
     return (name == "SCAN" ? "*2\r\n$1\r\n0\r\n*1\r\n" : "") + encode_bulk(draw_live_key());
+  }
+  if (name == "MGET") {
+    std::string reply = format_text("*{}\r\n", command.size() - 1);
+    for (size_t index = 1; index < command.size(); ++index) {
+      reply += execute_command({"GET", command[index]});
+    }
+    return reply;
   }
   const Values values = read_values(command[1]);
   if (name == "GET") {

@@ -37,11 +37,14 @@ Element take_front(std::deque<Element>& queue) {
 
 }  // namespace
 
-SimulatedOnsale::SimulatedOnsale(const InjectedBug& bug, uint64_t random_seed)
+SimulatedOnsale::SimulatedOnsale(const InjectedBug& bug, uint64_t random_seed,
+                                 std::optional<uint32_t> hot_key_count)
     : random_(random_seed), store_(bug, random_()), routing_(make_slot_map({{0, 16383, {1}}})) {
   for (uint32_t index = 0; index < kProcessCount; ++index) {
     Process& process = processes_.emplace_back();
     process.config = make_config(index, random_seed);
+    process.config.is_cross_shard = hot_key_count.has_value();
+    process.config.hot_key_count = hot_key_count.value_or(0);
     OnsaleWorkload& workload = process.workload.emplace(process.config, 0, routing_, statistics_);
     for (const Route route : {Route::kPrimary, Route::kPrimary, Route::kReplica}) {
       links_.push_back({&workload, route, {++connection_count_}});
@@ -75,6 +78,7 @@ void SimulatedOnsale::run_audit(std::span<const ImportedKeys> import_jobs) {
     }
   }
   drain_links();
+  statistics_.audit_hot_counters();
 }
 
 SimulatedOnsale::Link& SimulatedOnsale::select_link(const OnsaleWorkload& workload, Route route) {
@@ -97,6 +101,8 @@ void SimulatedOnsale::send_operation(OnsaleWorkload& workload, Operation operati
 void SimulatedOnsale::retry_operation(OnsaleWorkload& workload, const Operation& operation) {
   const bool has_timed_out = random_.draw_boolean(0.1);
   if (has_timed_out || (operation.may_have_applied && !operation.is_idempotent())) {
+    statistics_[Metric::kUnknownOperations] +=
+        operation.may_have_applied && operation.kind == OperationKind::kCheckout ? 1 : 0;
     return workload.finish_operation(
         operation, operation.may_have_applied ? Outcome::kUnknown : Outcome::kFailed);
   }

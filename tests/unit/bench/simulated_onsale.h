@@ -15,7 +15,9 @@ namespace slotkv::bench {
 // of a closed connection much later, lets the replica lag, and moves slots between shards.
 class SimulatedOnsale {
  public:
-  SimulatedOnsale(const InjectedBug& bug, uint64_t random_seed);
+  // With a `hot_key_count`, the checkouts are those of --cross-shard.
+  SimulatedOnsale(const InjectedBug& bug, uint64_t random_seed,
+                  std::optional<uint32_t> hot_key_count = {});
 
   ReferenceStore& get_store() { return store_; }
   const Statistics& get_statistics() const { return statistics_; }

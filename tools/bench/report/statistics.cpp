@@ -36,7 +36,10 @@ uint64_t Statistics::count_violations() const {
 }
 
 void Statistics::merge_from(const Statistics& other) {
+  const uint64_t hot_counter_value =
+      std::max((*this)[Metric::kHotCounterValue], other[Metric::kHotCounterValue]);
   std::ranges::transform(metrics, other.metrics, metrics.begin(), std::plus());
+  (*this)[Metric::kHotCounterValue] = hot_counter_value;
   std::ranges::transform(violation_counts, other.violation_counts, violation_counts.begin(),
                          std::plus());
   for (const std::string& example : other.violation_examples) {
@@ -44,6 +47,28 @@ void Statistics::merge_from(const Statistics& other) {
   }
   for (const std::string& example : other.error_examples) {
     add_example(error_examples, example);
+  }
+}
+
+void Statistics::audit_hot_counters() {
+  const Statistics& totals = *this;
+  if (totals[Metric::kAuditFailures] > 0) {
+    return;  // The final value may be missing.
+  }
+  const uint64_t value = totals[Metric::kHotCounterValue];
+  const uint64_t increment_count = totals[Metric::kHotCounterIncrements];
+  const uint64_t unknown_count = totals[Metric::kUnknownOperations];
+  const uint64_t reply_sum = totals[Metric::kHotCounterReplySum];
+  const std::string description =
+      format_text("the hot counter is {} after {} increments and {} unknown operations", value,
+                  increment_count, unknown_count);
+  if (value < increment_count) {
+    record_violation(Violation::kLostWrite, description);
+  } else if (value > increment_count + unknown_count) {
+    record_violation(Violation::kPhantomWrite, description);
+  } else if (totals[Metric::kHotCounterReplies] == value && reply_sum != value * (value + 1) / 2) {
+    record_violation(Violation::kWrongReply,
+                     format_text("{}, but its replies add up to {}", description, reply_sum));
   }
 }
 

@@ -35,6 +35,10 @@ enum class Metric : uint8_t {
   kOrdersRecovered,
   kCheckoutsRegrouped,
   kSeatsSold,
+  kHotCounterIncrements,
+  kHotCounterReplies,
+  kHotCounterReplySum,
+  kHotCounterValue,  // The maximum of all threads and processes, instead of their sum.
   kMigrations,
   kMigratedSlots,
   kMigratedKeys,
@@ -76,6 +80,10 @@ inline constexpr auto kMetricNames = std::to_array<std::string_view>({
     "orders_recovered",
     "checkouts_regrouped",
     "seats_sold",
+    "hot_counter_increments",
+    "hot_counter_replies",
+    "hot_counter_reply_sum",
+    "hot_counter_value",
     "migrations",
     "migrated_slots",
     "migrated_keys",
@@ -126,6 +134,9 @@ struct Statistics {
   void record_error(std::string_view message);
   uint64_t count_violations() const;
   void merge_from(const Statistics& other);
+  // Compares the final value of the hot counters with the confirmed checkouts and their replies.
+  // Requires the statistics of all threads and processes.
+  void audit_hot_counters();
 
   friend bool operator==(const Statistics&, const Statistics&) = default;
 };

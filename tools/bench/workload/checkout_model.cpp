@@ -1,5 +1,7 @@
 #include "bench/workload/checkout_model.h"
 
+#include <boost/container/flat_set.hpp>
+
 #include "bench/workload/checkout_script.h"
 #include "util/sha1.h"
 
@@ -8,6 +10,8 @@ namespace {
 
 using client::append_argument;
 using client::append_command_header;
+
+constexpr int kMaxSectionDrawCount = 32;
 
 // Returns the index, from zero, of the ASSERT that rolled a transaction back.
 std::optional<size_t> parse_failed_assertion(std::string_view error) {
@@ -23,23 +27,30 @@ std::optional<size_t> parse_failed_assertion(std::string_view error) {
 }  // namespace
 
 CheckoutModel::CheckoutModel(WorkloadContext& context, HoldModel& holds, OrderModel& orders,
-                             CounterModel& counters, KeySampler& sampler)
+                             CounterModel& counters, HotCounterModel& hot_counters,
+                             KeySampler& sampler)
     : context_(context),
       holds_(holds),
       orders_(orders),
       counters_(counters),
+      hot_counters_(hot_counters),
       sampler_(sampler),
       script_digest_(compute_sha1(kCheckoutScript)) {}
 
-uint32_t CheckoutModel::get_sales_counter(HoldIndex hold) const {
-  return CounterModel::get_sales_counter(holds_.get_section(hold));
+uint32_t CheckoutModel::get_sales_counter(const Order& order, HoldIndex hold) const {
+  return CounterModel::get_sales_counter(context_.config.is_cross_shard ? order.counter_section
+                                                                        : holds_.get_section(hold));
 }
 
-CheckoutModel::SalesIncrements CheckoutModel::list_increments(const HoldList& holds) const {
+CheckoutModel::SalesIncrements CheckoutModel::list_increments(const Order& order,
+                                                              const HoldList& holds) const {
   SalesIncrements increments;
+  if (!uses_sales_counters()) {
+    return increments;
+  }
   for (const HoldIndex hold : holds) {
-    if (increments.empty() || increments.back().counter != get_sales_counter(hold)) {
-      increments.push_back({get_sales_counter(hold)});
+    if (increments.empty() || increments.back().counter != get_sales_counter(order, hold)) {
+      increments.push_back({get_sales_counter(order, hold)});
     }
     ++increments.back().amount;
   }
@@ -52,7 +63,6 @@ bool CheckoutModel::prepare_checkout(Operation& operation) {
     const HoldIndex hold = party.first_hold + seat;
     if (HoldLifetime& lifetime = holds_.get_lifetime(hold); lifetime.is_writable()) {
       lifetime.set_pending_write(HoldLifetime::Write::kRemove);
-      counters_.begin_increment(get_sales_counter(hold));
       operation.remaining_seats |= 1U << seat;
     }
   }
@@ -63,15 +73,55 @@ bool CheckoutModel::prepare_checkout(Operation& operation) {
     operation.sample_kind = sampler_.draw_sample_kind();
   }
   start_order(operation, party.first_hold);
+  if (uses_sales_counters()) {
+    const Order& order = orders_.get_order(operation.index);
+    for (const HoldIndex hold : order.list_holds(operation.remaining_seats)) {
+      counters_.begin_increment(get_sales_counter(order, hold));
+    }
+  }
   return true;
 }
 
 void CheckoutModel::start_order(Operation& operation, HoldIndex first_hold) {
   operation.index = orders_.add_order(first_hold, operation.remaining_seats);
+  if (context_.config.is_cross_shard) {
+    spread_order(orders_.get_order(operation.index));
+  }
   operation.slot = orders_.get_order_slot(operation.index);
   operation.attempt_seats = orders_.get_order(operation.index).attempted_seats;
   operation.may_have_applied = false;
   operation.is_resolving = false;
+}
+
+// Draws sections uniformly, so that only --hot-keys makes a key hot.
+void CheckoutModel::spread_order(Order& order) {
+  const SectionSampler& sections = context_.sections;
+  boost::container::flat_set<ShardIndex, std::less<>,
+                             boost::container::static_vector<ShardIndex, 3>>
+      shards;
+  const auto add_shard = [&](Slot slot) {
+    return shards.insert(context_.routing.get_slot_shard(slot)).second;
+  };
+  const auto draw_section = [&] {
+    SectionIndex section = 0;
+    for (int draw = 0; draw < kMaxSectionDrawCount; ++draw) {
+      section = context_.random.draw_below(sections.count_sections());
+      if (add_shard(sections.get_slot(section))) {
+        break;
+      }
+    }
+    return section;
+  };
+  add_shard(order.slot);
+  for (size_t index = 0; index < hot_counters_.count_counters(); ++index) {
+    add_shard(hot_counters_.get_counter_slot(index));
+  }
+  if (uses_sales_counters()) {
+    order.counter_section = draw_section();
+  }
+  if (shards.size() < shards.capacity()) {
+    order.slot = sections.get_slot(draw_section());
+  }
 }
 
 size_t CheckoutModel::encode_request(Operation& operation, ByteBuffer& output) {
@@ -89,11 +139,12 @@ std::string_view CheckoutModel::encode_order_value(const Operation& operation) {
   return context_.values.encode_value(operation.slot, operation.index, operation.attempt_seats);
 }
 
-size_t CheckoutModel::encode_transaction(const Operation& operation, const HoldList& holds,
+size_t CheckoutModel::encode_transaction(Operation& operation, const HoldList& holds,
                                          ByteBuffer& output) {
   const InlineText order_key = orders_.make_order_key(operation.index);
   const InlineText order_token = make_token(context_.scope, operation.index);
   size_t command_count = encode_command(output, {"MULTI"});
+  command_count += hot_counters_.encode_increments(operation, output);
   command_count += encode_command(output, {"ASSERT", order_key, "ABSENT"});
   for (const HoldIndex hold : holds) {
     const InlineText token = make_token(context_.scope, hold);
@@ -118,7 +169,7 @@ size_t CheckoutModel::encode_transaction(const Operation& operation, const HoldL
   }
   command_count += 2;
 
-  for (const auto& [counter, amount] : list_increments(holds)) {
+  for (const auto& [counter, amount] : list_increments(orders_.get_order(operation.index), holds)) {
     const InlineText key = counters_.make_counter_key(counter);
     command_count += encode_command(output, {"INCRBY", key, std::to_string(amount)});
   }
@@ -141,7 +192,8 @@ size_t CheckoutModel::encode_script_call(const Operation& operation, const HoldL
   for (const HoldIndex hold : holds) {
     append_argument(output, holds_.make_sold_key(hold));
   }
-  append_argument(output, counters_.make_counter_key(get_sales_counter(holds.front())));
+  append_argument(output, counters_.make_counter_key(get_sales_counter(
+                              orders_.get_order(operation.index), holds.front())));
   for (const HoldIndex hold : holds) {
     append_argument(output, make_token(context_.scope, hold));
   }
@@ -157,7 +209,10 @@ size_t CheckoutModel::encode_script_call(const Operation& operation, const HoldL
 ReplyAction CheckoutModel::check_response(Operation& operation, const Response& response) {
   if (response.reply.is_error()) {
     const std::optional<size_t> index = parse_failed_assertion(response.reply.get_text());
-    return index ? handle_failed_assertion(operation, response, *index) : ReplyAction::kFail;
+    const size_t first_index = hot_counters_.count_counters();
+    return index && *index >= first_index
+               ? handle_failed_assertion(operation, response, *index - first_index)
+               : ReplyAction::kFail;
   }
   if (operation.is_resolving) {
     return handle_stored_order(operation, response);
@@ -167,9 +222,11 @@ ReplyAction CheckoutModel::check_response(Operation& operation, const Response& 
 }
 
 void CheckoutModel::check_confirmation(const Operation& operation, const Response& response) {
-  const HoldList holds = orders_.get_order(operation.index).list_holds(operation.attempt_seats);
+  const Order& order = orders_.get_order(operation.index);
+  const HoldList holds = order.list_holds(operation.attempt_seats);
+  hot_counters_.check_increments(operation, response);
   // The script omits the replies before that of DEL.
-  size_t element_index = uses_script() ? 0 : 2 + 2 * holds.size();
+  size_t element_index = uses_script() ? 0 : hot_counters_.count_counters() + 2 + 2 * holds.size();
   const Response deleted_count = response.select_element(element_index++);
   if (deleted_count.reply.get_integer() != std::ssize(holds)) {
     return context_.report_violation(Violation::kWrongReply, operation,
@@ -179,7 +236,7 @@ void CheckoutModel::check_confirmation(const Operation& operation, const Respons
   for (const HoldIndex hold : holds) {
     holds_.observe_hold(hold, true, operation, response);
   }
-  for (const auto& [counter, amount] : list_increments(holds)) {
+  for (const auto& [counter, amount] : list_increments(order, holds)) {
     counters_.check_value(counter, amount, operation, response.select_element(element_index++));
   }
   sampler_.check_response(operation, response.select_element(element_index));
@@ -229,10 +286,13 @@ ReplyAction CheckoutModel::settle_order(Operation& operation, SeatMask sold_seat
   order.sold_seats = sold_seats;
   order.is_settled = true;
   ++context_.statistics[sold_seats == 0 ? Metric::kOrdersDeclined : Metric::kOrdersConfirmed];
+  if (sold_seats != 0 && !uses_sales_counters()) {
+    ++context_.statistics[Metric::kHotCounterIncrements];
+  }
   for (const HoldIndex hold : order.list_holds(sold_seats)) {
     ++context_.statistics[Metric::kSeatsSold];
     holds_.get_lifetime(hold).mark_gone();
-    finish_seat(hold, Outcome::kCompleted);
+    finish_seat(order, hold, Outcome::kCompleted);
   }
   operation.remaining_seats &= ~sold_seats;
   if (sold_seats == 0 || operation.remaining_seats == 0) {
@@ -250,13 +310,15 @@ void CheckoutModel::finish_checkout(const Operation& operation, Outcome outcome)
   Order& order = orders_.get_order(operation.index);
   order.is_settled = true;
   for (const HoldIndex hold : order.list_holds(operation.remaining_seats)) {
-    finish_seat(hold, Outcome::kFailed);
+    finish_seat(order, hold, Outcome::kFailed);
   }
 }
 
-void CheckoutModel::finish_seat(HoldIndex hold, Outcome outcome) {
+void CheckoutModel::finish_seat(const Order& order, HoldIndex hold, Outcome outcome) {
   holds_.get_lifetime(hold).set_pending_write(HoldLifetime::Write::kNone);
-  counters_.finish_increment(get_sales_counter(hold), outcome);
+  if (uses_sales_counters()) {
+    counters_.finish_increment(get_sales_counter(order, hold), outcome);
+  }
 }
 
 }  // namespace slotkv::bench

@@ -1,7 +1,6 @@
 #include "bench/workload/counter_model.h"
 
 namespace slotkv::bench {
-namespace {
 
 std::optional<int64_t> decode_count(client::ReplyView reply) {
   if (reply.is_null() || reply.get_type() == client::ReplyType::kInteger) {
@@ -9,8 +8,6 @@ std::optional<int64_t> decode_count(client::ReplyView reply) {
   }
   return parse_int64(reply.get_text());
 }
-
-}  // namespace
 
 CounterModel::CounterModel(WorkloadContext& context)
     : context_(context), counters_(2 * context.sections.count_sections()) {}

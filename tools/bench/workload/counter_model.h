@@ -2,12 +2,16 @@
 
 #include <cstddef>
 #include <cstdint>
+#include <optional>
 #include <vector>
 
 #include "bench/workload/monotonic_register.h"
 #include "bench/workload/workload_context.h"
 
 namespace slotkv::bench {
+
+// Returns the value in a reply to GET or INCR, which is 0 for an absent key.
+std::optional<int64_t> decode_count(client::ReplyView reply);
 
 // One worker's counters. Each section has a view counter, which INCR operations change, and a sales
 // counter, which checkouts change. Many increments of one counter can be in flight.

@@ -95,7 +95,8 @@ std::optional<Operation> OnsaleWorkload::prepare_audit_operation() {
   const bool has_operation = prepare_from(counters_) || prepare_from(carts_) ||
                              prepare_from(holds_) || prepare_from(catalog_) ||
                              prepare_from(imports_) || prepare_from(orders_) ||
-                             prepare_from(crowd_);
+                             prepare_from(crowd_) ||
+                             prepare_from(hot_counters_);
   return has_operation ? std::optional(operation) : std::nullopt;
 }
 
@@ -121,6 +122,8 @@ size_t OnsaleWorkload::encode_request(Operation& operation, ByteBuffer& output) 
       return checkouts_.encode_request(operation, output);
     case kReadImported:
       return imports_.encode_request(operation, output);
+    case kReadHotCounters:
+      return hot_counters_.encode_request(operation, output);
     default:
       return holds_.encode_request(operation, output);
   }
@@ -156,6 +159,9 @@ ReplyAction OnsaleWorkload::handle_response(Operation& operation, const Response
       return checkouts_.check_response(operation, response);
     case kReadImported:
       imports_.check_response(operation, response);
+      break;
+    case kReadHotCounters:
+      hot_counters_.check_response(operation, response);
       break;
     default:
       holds_.check_response(operation, response);

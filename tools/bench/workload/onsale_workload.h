@@ -50,7 +50,8 @@ class OnsaleWorkload {
   HoldModel holds_{context_};
   KeySampler sampler_{context_, holds_};
   OrderModel orders_{context_, holds_};
-  CheckoutModel checkouts_{context_, holds_, orders_, counters_, sampler_};
+  HotCounterModel hot_counters_{context_};
+  CheckoutModel checkouts_{context_, holds_, orders_, counters_, hot_counters_, sampler_};
   CrowdModel crowd_{context_};
   ImportModel imports_;
   size_t audit_position_ = 0;

@@ -9,15 +9,12 @@ constexpr size_t kRecentOrderCount = 256;
 }  // namespace
 
 OrderIndex OrderModel::add_order(HoldIndex first_hold, SeatMask seats) {
-  Order order{first_hold};
+  Order order;
+  order.first_hold = first_hold;
+  order.slot = holds_.get_slot(order.get_lowest_hold(seats));
   order.attempted_seats = select_shard_seats(order, seats);
   orders_.push_back(order);
   return orders_.size() - 1;
-}
-
-Slot OrderModel::get_order_slot(OrderIndex index) const {
-  const Order& order = orders_[index];
-  return holds_.get_slot(order.get_lowest_hold(order.attempted_seats));
 }
 
 InlineText OrderModel::make_order_key(OrderIndex index) const {
@@ -25,6 +22,9 @@ InlineText OrderModel::make_order_key(OrderIndex index) const {
 }
 
 SeatMask OrderModel::select_shard_seats(const Order& order, SeatMask seats) const {
+  if (context_.config.is_cross_shard) {
+    return seats;
+  }
   const Slot first_slot = holds_.get_slot(order.get_lowest_hold(seats));
   SeatMask selected_seats = 0;
   for (const HoldIndex hold : order.list_holds(seats)) {

@@ -18,7 +18,9 @@ using HoldList = boost::container::static_vector<HoldIndex, kMaxPartySize>;
 // One idempotent purchase. In the store it is an order key, whose value names the seats, and a sold
 // key for each of those seats, whose value is the order's token.
 struct Order {
-  HoldIndex first_hold = 0;  // Of its party.
+  HoldIndex first_hold = 0;          // Of its party.
+  Slot slot;                         // Of the order key.
+  SectionIndex counter_section = 0;  // With --cross-shard, that of the sales counter.
   SeatMask attempted_seats = 0;
   SeatMask sold_seats = 0;  // Meaningful once the order is settled.
   bool is_settled = false;
@@ -39,14 +41,15 @@ class OrderModel {
  public:
   OrderModel(WorkloadContext& context, const HoldModel& holds) : context_(context), holds_(holds) {}
 
-  // Starts an order for those of `seats` that are on the same shard as the lowest one.
+  // Starts an order for those of `seats` that are on the same shard as the lowest one, and puts its
+  // key in the slot of that seat.
   OrderIndex add_order(HoldIndex first_hold, SeatMask seats);
   Order& get_order(OrderIndex index) { return orders_[index]; }
-  // The order key is in the slot of the lowest attempted seat.
-  Slot get_order_slot(OrderIndex index) const;
+  Slot get_order_slot(OrderIndex index) const { return orders_[index].slot; }
   InlineText make_order_key(OrderIndex index) const;
 
-  // Returns those of `seats` that are now routed to the same shard as the lowest one.
+  // Returns those of `seats` that are now routed to the same shard as the lowest one, or all of
+  // them with --cross-shard.
   SeatMask select_shard_seats(const Order& order, SeatMask seats) const;
   // Returns the seats named by the order key's value in `response`, or none if the key is absent.
   // Reports a violation and returns nothing if no attempt can have written that value.
