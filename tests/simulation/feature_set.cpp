@@ -76,6 +76,7 @@ constexpr auto kFeatures = std::to_array<FeatureSpec>({
     {kEmptyCommonLog, "empty-common-log"},
     {kCorruptCommonLog, "corrupt-common-log"},
     {kResetBesideDeadPeer, "reset-beside-dead-peer", 0.25},
+    {kCrossShard, "cross-shard", 0},
 });
 static_assert(kFeatures.size() == static_cast<size_t>(kCount));
 
@@ -87,6 +88,7 @@ constexpr auto kConflicts = std::to_array<std::pair<Feature, Feature>>({
     {kSingleFault, kForcedRecovery},
     {kSingleFault, kRebootBesideDeadPeer},
     // A flush deletes their keys.
+    {kFlush, kCrossShard},
     {kFlush, kImport},
     {kFlush, kScan},
     {kFlush, kPubSub},

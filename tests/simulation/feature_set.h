@@ -18,7 +18,8 @@ enum class Feature : uint8_t {
 
   // Activities.
   kAllCommands,
-  kFlush,  // Like kAllCommands, but flushes commit, so no other workload can keep keys.
+  kCrossShard,  // Transactions over several shards, through two more proxies.
+  kFlush,       // Like kAllCommands, but flushes commit, so no other workload can keep keys.
   kImport,
   kLowMemory,
   kManualMove,

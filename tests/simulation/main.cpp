@@ -58,8 +58,9 @@ class SeedRunner {
         total_.scan_count, total_.delivered_message_count, total_.replacement_count,
         total_.forced_recovery_count, total_.upgraded_shard_count,
         total_.longest_single_fault_outage / 1ms);
-    fmt::print("automatic repairs: {}; delivered jobs: {}\n", total_.repair_count,
-               total_.delivered_job_count);
+    fmt::print("automatic repairs: {}; delivered jobs: {}; cross-shard transactions: {}\n",
+               total_.repair_count, total_.delivered_job_count,
+               total_.cross_shard_transaction_count);
     fmt::print(
         "shared servers: {} commits for several nodes, {} export tasks, {} reads of another log, "
         "{} waits for a tick\n",

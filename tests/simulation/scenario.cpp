@@ -4,6 +4,7 @@
 
 #include "pubsub/event_settings.h"
 #include "simulation/cluster_inspector.h"
+#include "simulation/cross_shard_workload.h"
 #include "simulation/data_client.h"
 #include "simulation/expiry_probe.h"
 #include "simulation/fault_scheduler.h"
@@ -84,6 +85,9 @@ ClusterOptions draw_cluster_options(Random& random, const FeatureSet& features) 
       features.contains(Feature::kSingleFault) || !features.contains(Feature::kResetBesideDeadPeer);
   if (features.contains(Feature::kUpgrade)) {
     settings.replication.initial_format_version = kMinPeerFormatVersion;
+  }
+  if (features.contains(Feature::kCrossShard)) {
+    options.shard_count = 2 + random.draw_below(2);
   }
   if (features.contains(Feature::kSharedServers)) {
     options.shard_count = std::max<size_t>(options.shard_count, 2);
@@ -224,6 +228,9 @@ class Scenario {
       if (queue_workload_) {
         queue_workload_->check_jobs();
       }
+      if (cross_shard_workload_) {
+        cross_shard_workload_->check_transactions(history_.clock_tolerances);
+      }
       if (tracking_client_) {
         tracking_client_->check_caches();
       }
@@ -307,6 +314,12 @@ class Scenario {
       queue_workload_.emplace(cluster_, end_time, get_scanned_slot(),
                               proxy_faults_ ? &proxy_faults_->get_proxy() : nullptr);
     }
+    if (features_.contains(Feature::kCrossShard)) {
+      // The reference keyspace of the first group would not count these keys.
+      cross_shard_workload_.emplace(
+          cluster_, end_time,
+          std::vector{history_.groups[1].slots[1], history_.groups[2].slots[2]});
+    }
     // A replica that is cut off needs one clock that is not slow.
     if (features_.contains(Feature::kReadAtDeadline) &&
         (features_.contains(Feature::kSingleFault) ||
@@ -381,6 +394,9 @@ class Scenario {
     if (proxy_faults_ && proxy_faults_->get_proxy().has_unanswered_requests()) {
       return make_error("the proxy has unanswered requests");
     }
+    if (cross_shard_workload_) {
+      SLOTKV_RETURN_IF_ERROR(cross_shard_workload_->check_quiescence());
+    }
     return injector_->check_forced_recoveries();
   }
 
@@ -398,6 +414,8 @@ class Scenario {
     coverage.fault_count = scheduler_->count_faults();
     coverage.delivered_message_count = pubsub_client_ ? pubsub_client_->count_deliveries() : 0;
     coverage.delivered_job_count = queue_workload_ ? queue_workload_->count_deliveries() : 0;
+    coverage.cross_shard_transaction_count =
+        cross_shard_workload_ ? cross_shard_workload_->count_cross_shard_transactions() : 0;
     coverage.scan_count = scan_client_ ? scan_client_->count_iterations() : 0;
     coverage.replacement_count =
         std::ranges::count_if(replacements_, &NodeReplacement::has_replaced_node);
@@ -427,6 +445,7 @@ class Scenario {
   std::optional<ScanClient> scan_client_;
   std::optional<PubSubClient> pubsub_client_;
   std::optional<QueueWorkload> queue_workload_;
+  std::optional<CrossShardWorkload> cross_shard_workload_;
   std::optional<TrackingClient> tracking_client_;
   std::optional<ExpiryProbe> expiry_probe_;
   std::optional<Operator> operator_;
@@ -444,6 +463,7 @@ Coverage& Coverage::operator+=(const Coverage& other) {
   refused_operation_count += other.refused_operation_count;
   unknown_operation_count += other.unknown_operation_count;
   proxied_operation_count += other.proxied_operation_count;
+  cross_shard_transaction_count += other.cross_shard_transaction_count;
   slot_handoff_count += other.slot_handoff_count;
   published_import_count += other.published_import_count;
   rolled_back_import_count += other.rolled_back_import_count;

@@ -16,6 +16,7 @@ struct Coverage {
   uint64_t refused_operation_count = 0;
   uint64_t unknown_operation_count = 0;
   uint64_t proxied_operation_count = 0;  // Of those that succeeded.
+  uint64_t cross_shard_transaction_count = 0;
   uint64_t slot_handoff_count = 0;
   uint64_t published_import_count = 0;
   uint64_t rolled_back_import_count = 0;

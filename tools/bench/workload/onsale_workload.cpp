@@ -95,8 +95,7 @@ std::optional<Operation> OnsaleWorkload::prepare_audit_operation() {
   const bool has_operation = prepare_from(counters_) || prepare_from(carts_) ||
                              prepare_from(holds_) || prepare_from(catalog_) ||
                              prepare_from(imports_) || prepare_from(orders_) ||
-                             prepare_from(crowd_) ||
-                             prepare_from(hot_counters_);
+                             prepare_from(crowd_) || prepare_from(hot_counters_);
   return has_operation ? std::optional(operation) : std::nullopt;
 }
 
