@@ -43,6 +43,8 @@ MARGIN_SECONDS = 0.1
 KERNEL_THREAD_LIST = Path("/proc/2/task/2/children")
 # The customer imports 333 MB per shard in 12 minutes.
 REQUIRED_IMPORT_BYTES_PER_SECOND = 333e6 / 720
+# The parts of the disk bytes, by the name of the thread that writes them.
+WRITER_THREADS = {"Log": "slotkv-log", "Zeros": "slotkv-files", "Checkpoints": "slotkv-bulk"}
 Figures = dict[str, float]
 
 
@@ -61,6 +63,12 @@ def parse_options() -> argparse.Namespace:
         const="repeat",
         choices=["repeat", "customer"],
         help="move 2.5 slots per shard and import into them; see docs/benchmark.md",
+    )
+    add(
+        "--import-scale",
+        type=float,
+        default=1,
+        help="multiplies the imported bytes, of which each node keeps a copy in memory and on disk",
     )
     add("--generator-flags", type=shlex.split, default=[], help="as in --generator-flags=--zipf=0")
     add(
@@ -86,7 +94,9 @@ def read_thread_counters(threads: Iterable[Path]) -> Counter[str]:
         with suppress(OSError):  # The thread has exited.
             counters["cpu_ns"] += int((thread / "schedstat").read_text().split()[0])
             counters["wakeups"] += read_field(thread / "status", "voluntary_ctxt_switches:")
-            counters["disk_bytes"] += read_field(thread / "io", "write_bytes:")
+            disk_bytes = read_field(thread / "io", "write_bytes:")
+            counters["disk_bytes"] += disk_bytes
+            counters[(thread / "comm").read_text().strip()] += disk_bytes
     return counters
 
 
@@ -125,7 +135,7 @@ def list_transfer_flags(options: argparse.Namespace) -> list[str]:
         shard_bytes = round(options.duration * REQUIRED_IMPORT_BYTES_PER_SECOND)
     else:
         shard_bytes = (WARMUP_SECONDS + options.duration) * 555_000
-    return [*flags, f"--import-bytes={options.shards * shard_bytes}"]
+    return [*flags, f"--import-bytes={round(options.shards * shard_bytes * options.import_scale)}"]
 
 
 def measure_profile(
@@ -190,6 +200,13 @@ def measure_profile(
         "Import / required": imported_bytes / REQUIRED_IMPORT_BYTES_PER_SECOND,
         "Migrated keys/s per shard": migrated_keys,
     }
+    window_latencies = [
+        max(window["checkout_latency_ms"]["p99"] for window in windows)
+        for windows in zip(*(report["timeline"] for report in reports), strict=False)
+    ]
+    if len(window_latencies) > 1:
+        latencies = " ".join(f"{latency:.1f}" for latency in window_latencies)
+        print(f"p99 ms of each {WINDOW_SECONDS} s: {latencies}", file=sys.stderr)
     return {
         "Thousand operations/s": rate / 1000,
         "CPU µs": counters["cpu_ns"] / 1000 / operation_count,
@@ -200,13 +217,10 @@ def measure_profile(
         "Wake-ups": counters["wakeups"] / operation_count,
         "Syncs": counters["disk_flushes"] / operation_count,
         "Disk bytes": counters["disk_bytes"] / operation_count,
+        **{name: counters[thread] / operation_count for name, thread in WRITER_THREADS.items()},
         "p50 ms": max(report["checkout_latency_ms"]["p50"] for report in reports),
         "p99 ms": max(report["checkout_latency_ms"]["p99"] for report in reports),
-        f"Worst {WINDOW_SECONDS} s p99 ms": max(
-            window["checkout_latency_ms"]["p99"]
-            for report in reports
-            for window in report["timeline"]
-        ),
+        f"Worst {WINDOW_SECONDS} s p99 ms": max(window_latencies),
         **(transfer_figures if options.transfers else {}),
     }
 

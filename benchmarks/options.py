@@ -47,7 +47,7 @@ def add_system_options(parser: argparse.ArgumentParser) -> None:
     add(
         "--servers",
         type=int,
-        help="server processes on each host of the slotkv-* systems (default: the agent's choice)",
+        help="servers on each host of slotkv and its variants (default: the agent's choice)",
     )
     add("--server-cores", type=parse_cores, help="such as 0-2; each server is pinned to one")
     add("--generator-cores", type=parse_cores, help="such as 3-5; one thread runs on each")
@@ -75,16 +75,14 @@ def assign_cores(options: argparse.Namespace, node_count: int) -> None:
 
 
 def select_systems(options: argparse.Namespace) -> list[System]:
-    systems = [
-        replace(system, server_count=options.servers)
-        for system in list_slotkv_systems("slotkv", SLOTKV_PROGRAM_DIRECTORY, [])
-    ]
+    systems = list_slotkv_systems("slotkv", SLOTKV_PROGRAM_DIRECTORY, [])
     for variant in options.variant:
         label, _, value = variant.partition("=")
         if not value.strip():
             raise BenchmarkError(f"--variant '{variant}' is not LABEL=DIRECTORY")
         directory, *flags = shlex.split(value)
         systems += list_slotkv_systems(label, Path(directory), flags)
+    systems = [replace(system, server_count=options.servers) for system in systems]
     for peer in PEERS:
         systems += list_peer_systems(peer, options.peer_directory / peer / "bin")
     names = [system.name for system in systems]

@@ -76,6 +76,7 @@ Status CommonLog::load_log(bool should_quarantine) {
 }
 
 void CommonLog::unload_log() {
+  const std::scoped_lock maintenance_lock(maintenance_mutex_);
   const std::scoped_lock lock(state_mutex_);
   is_loaded_ = false;
   writer_.reset();
@@ -125,7 +126,7 @@ Status CommonLog::begin_run(IndexedLog log) {
   SLOTKV_ASSIGN_OR_RETURN(
       OpenSegment segment,
       pool_->reopen_last_segment(end.segment_number, log.segments.last_segment_salt));
-  writer_.emplace(*pool_, options_.durability, state.run_id, std::move(segment),
+  writer_.emplace(*pool_, options_, state.run_id, std::move(segment),
                   log.segments.segment_starts.back(), end);
   return {};
 }
@@ -314,6 +315,14 @@ Status CommonLog::maintain_files(bool should_recycle) {
   }
   SLOTKV_RETURN_IF_ERROR(pool_->maintain_segments(should_recycle));
   return truncation;
+}
+
+Status CommonLog::prewrite_segment() {
+  const std::scoped_lock lock(maintenance_mutex_);
+  if (const std::scoped_lock state_lock(state_mutex_); !is_loaded_) {
+    return {};  // The task has outlived the last node.
+  }
+  return pool_->prewrite_segment();
 }
 
 void CommonLog::keep_fewer_segments() {

@@ -82,8 +82,12 @@ class CommonLog {
   // Of all records that this process has appended.
   uint64_t get_appended_bytes() const { return appended_bytes_; }
 
-  // Removes or recycles the segments that no node needs, and prepares the next one.
+  // Removes or recycles the segments that no node needs, and starts to prepare the next one.
   Status maintain_files(bool should_recycle);
+  // Whether appended batches have made a call of prewrite_segment due. Does no I/O.
+  bool is_prewrite_due() const { return pool_->is_prewrite_due(); }
+  // Continues to prepare the next segment.
+  Status prewrite_segment();
   // Frees space on a disk that may be full.
   void keep_fewer_segments();
   // Returns the nodes whose entries must be exported, because they make the log much longer than

@@ -163,6 +163,23 @@ void DiskScheduler::finish_group_commit() {
     complete_request(*queue, DiskLane::kLog);
   }
   completed_writers_.clear();
+  start_due_prewrite();
+}
+
+// Starting after a group commit leaves the device the most time before the next one.
+void DiskScheduler::start_due_prewrite() {
+  if (is_prewriting_ || !log_.is_prewrite_due()) {
+    return;
+  }
+  is_prewriting_ = true;
+  executor_.start_task({DiskTaskKind::kMaintenance,
+                        [this] {
+                          if (const Status status = log_.prewrite_segment(); !status) {
+                            log_warning("cannot prepare the next log segment: {}",
+                                        status.get_error().message);
+                          }
+                        },
+                        [this] { is_prewriting_ = false; }});
 }
 
 void DiskScheduler::request_exports() {

@@ -74,6 +74,7 @@ class DiskScheduler {
   void start_write(NodeDiskQueue& queue, const WriteLog& write);
   void complete_request(NodeDiskQueue& queue, DiskLane lane);
   void finish_group_commit();
+  void start_due_prewrite();
 
   void request_exports();
   void start_export_copy(NodeDiskQueue& queue);
@@ -88,6 +89,7 @@ class DiskScheduler {
   std::vector<GroupWrite> group_;
   std::vector<NodeDiskQueue*> group_writers_;
   std::vector<NodeDiskQueue*> completed_writers_;
+  bool is_prewriting_ = false;
   bool is_evicting_ = false;
 };
 

@@ -32,6 +32,8 @@ class File {
   virtual Status write_header_durably(std::string_view bytes) = 0;
   // Evicts the clean pages, so that reads return what the disk holds.
   virtual void drop_cache() = 0;
+  // A hint that the file will grow to `byte_count`, so that its syncs have no blocks to allocate.
+  virtual void allocate_blocks(uint64_t /*byte_count*/) {}
   // Starts to read a range into the page cache.
   virtual void prefetch_range(uint64_t /*offset*/, uint64_t /*byte_count*/) {}
 

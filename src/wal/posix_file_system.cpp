@@ -85,6 +85,10 @@ class PosixFile : public File {
 
   void drop_cache() override { ::posix_fadvise(descriptor_.get(), 0, 0, POSIX_FADV_DONTNEED); }
 
+  void allocate_blocks(uint64_t byte_count) override {
+    ::fallocate(descriptor_.get(), FALLOC_FL_KEEP_SIZE, 0, static_cast<off_t>(byte_count));
+  }
+
   void prefetch_range(uint64_t offset, uint64_t byte_count) override {
     ::posix_fadvise(descriptor_.get(), static_cast<off_t>(offset), static_cast<off_t>(byte_count),
                     POSIX_FADV_WILLNEED);

@@ -1,44 +1,16 @@
 #include "wal/segment_pool.h"
 
 #include <algorithm>
-#include <bit>
 #include <tuple>
 
 #include "wal/segment_format.h"
 
 namespace slotkv {
-namespace {
-
-constexpr uint64_t kMinZeroWriteBytes = 256 * kKiB;
-// Large writes cost less CPU time, but a log write may have to wait for one.
-constexpr uint64_t kBatchesPerZeroWrite = 4;
-// Slower zeros show a saturated disk, where they delay log writes by more than they save.
-// Prewriting stops once their excess time reaches the limit, which one stalled write does not. See
-// journal/false-elections.md.
-constexpr Duration kZeroTimePerMebibyte = 20ms;
-constexpr Duration kMaxExcessZeroTime = 100ms;
-constexpr Duration kMaxExcessPerZeroWrite = 25ms;
-
-// May stop early. The log then appends to the rest of the segment.
-Status write_zeros(File& file, uint64_t byte_count, uint64_t write_bytes,
-                   const std::function<MonotonicTime()>& read_clock) {
-  const std::string zeros(std::min(byte_count, write_bytes), '\0');
-  const Duration expected_time = kZeroTimePerMebibyte * zeros.size() / kMiB;
-  Duration excess_time{};
-  for (uint64_t offset = 0; offset < byte_count && excess_time < kMaxExcessZeroTime;
-       offset += zeros.size()) {
-    const MonotonicTime start_time = read_clock();
-    SLOTKV_RETURN_IF_ERROR(
-        file.write_at(offset, std::string_view(zeros).substr(0, byte_count - offset)));
-    excess_time += std::min(read_clock() - start_time - expected_time, kMaxExcessPerZeroWrite);
-  }
-  return file.sync_data();
-}
-
-}  // namespace
 
 Result<OpenSegment> SegmentPool::create_first_segment() {
-  return prepare_next_segment(std::nullopt);
+  SLOTKV_RETURN_IF_ERROR(create_temporary_segment());
+  SLOTKV_RETURN_IF_ERROR(advance_temporary_segment(/*used_fraction=*/1));
+  return *take_spare_segment();
 }
 
 Result<OpenSegment> SegmentPool::reopen_last_segment(uint64_t number, uint64_t salt) {
@@ -85,6 +57,11 @@ uint64_t SegmentPool::get_first_used_number() {
   return first_used_number_;
 }
 
+void SegmentPool::set_batch_statistics(const BatchStatistics& statistics) {
+  const std::scoped_lock lock(mutex_);
+  batch_statistics_ = statistics;
+}
+
 void SegmentPool::keep_fewer_segments() {
   {
     const std::scoped_lock lock(mutex_);
@@ -100,15 +77,28 @@ Status SegmentPool::maintain_segments(bool should_recycle) {
   if (const std::scoped_lock lock(mutex_); spare_) {
     return {};
   }
-  Result<OpenSegment> segment = prepare_next_segment(recycled_name);
-  if (!segment) {
+  if (!temporary_ && recycled_name) {
+    SLOTKV_ASSIGN_OR_RETURN(OpenSegment segment,
+                            open_segment(*recycled_name, /*should_create=*/false));
+    return publish_spare_segment(std::move(segment), *recycled_name);
+  }
+  if (!temporary_) {
+    SLOTKV_RETURN_IF_ERROR(discard_on_error(create_temporary_segment()));
+  }
+  return prewrite_segment();
+}
+
+Status SegmentPool::prewrite_segment() {
+  return temporary_ ? discard_on_error(advance_temporary_segment(used_fraction_)) : Status();
+}
+
+Status SegmentPool::discard_on_error(Status status) {
+  if (!status) {
+    temporary_.reset();
     // This frees space for the log on a full disk. The next attempt repeats a failed removal.
     std::ignore = file_system_.remove_file(kTemporarySegmentName);
-    return segment.get_error();
   }
-  const std::scoped_lock lock(mutex_);
-  spare_ = *std::move(segment);
-  return {};
+  return status;
 }
 
 Result<std::vector<uint64_t>> SegmentPool::list_segment_numbers() {
@@ -153,47 +143,59 @@ Result<OpenSegment> SegmentPool::open_segment(const std::string& name, bool shou
                      .file = std::move(file)};
 }
 
-Result<OpenSegment> SegmentPool::prepare_next_segment(
-    const std::optional<std::string>& recycled_name) {
+Status SegmentPool::create_temporary_segment() {
+  SLOTKV_RETURN_IF_ERROR(file_system_.remove_file(kTemporarySegmentName));
   SLOTKV_ASSIGN_OR_RETURN(OpenSegment segment,
-                          recycled_name ? open_segment(*recycled_name, /*should_create=*/false)
-                                        : create_temporary_segment());
+                          open_segment(kTemporarySegmentName, /*should_create=*/true));
+  segment.capacity_bytes =
+      std::clamp(2 * last_capacity_bytes_, options_.min_segment_bytes, options_.max_segment_bytes);
+  std::unique_lock lock(mutex_);
+  const BatchStatistics batches = batch_statistics_;
+  lock.unlock();
+  const uint64_t min_large_bytes =
+      batches.is_device_congested
+          ? std::min(options_.min_congested_batch_bytes, options_.min_large_batch_bytes)
+          : options_.min_large_batch_bytes;
+  uint64_t zero_bytes = is_prewriting() ? segment.capacity_bytes : 0;
+  if (is_prewriting() && batches.mean_bytes >= min_large_bytes) {
+    segment.min_batch_charge_bytes = min_large_bytes / 2;
+    segment.file->allocate_blocks(std::exchange(zero_bytes, 0));
+  }
+  temporary_.emplace(std::move(segment),
+                     SegmentPrewriter(options_, zero_bytes, batches.mean_bytes));
+  return {};
+}
+
+Status SegmentPool::advance_temporary_segment(double used_fraction) {
+  due_fraction_ = kNeverDue;
+  SegmentPrewriter& prewriter = temporary_->prewriter;
+  SLOTKV_RETURN_IF_ERROR(prewriter.write_due_zeros(*temporary_->segment.file, used_fraction));
+  if (!prewriter.is_finished()) {
+    due_fraction_ = prewriter.get_due_fraction();
+    return {};
+  }
+  OpenSegment segment = std::move(temporary_->segment);
+  temporary_.reset();
+  return publish_spare_segment(std::move(segment), kTemporarySegmentName);
+}
+
+Status SegmentPool::publish_spare_segment(OpenSegment segment, const std::string& old_name) {
   segment.number = last_number_ + 1;
   segment.salt = random_() | 1;  // A nonzero first byte lets a search skip zeros quickly.
   const ByteBuffer header = encode_segment_header(segment.number, segment.salt);
   SLOTKV_RETURN_IF_ERROR(segment.file->write_header_durably(header.get_view()));
 
   const std::string name = format_file_name(kSegmentFile, segment.number);
-  SLOTKV_RETURN_IF_ERROR(
-      file_system_.rename_file(recycled_name.value_or(kTemporarySegmentName), name));
+  SLOTKV_RETURN_IF_ERROR(file_system_.rename_file(old_name, name));
   SLOTKV_RETURN_IF_ERROR(file_system_.sync_directory());
   // Reopening makes I/O errors report the new name.
   SLOTKV_ASSIGN_OR_RETURN(OpenSegment renamed, open_segment(name, /*should_create=*/false));
   segment.file = std::move(renamed.file);
   last_number_ = segment.number;
   last_capacity_bytes_ = segment.capacity_bytes;
-  return segment;
-}
-
-Result<OpenSegment> SegmentPool::create_temporary_segment() {
-  SLOTKV_RETURN_IF_ERROR(file_system_.remove_file(kTemporarySegmentName));
-  SLOTKV_ASSIGN_OR_RETURN(OpenSegment segment,
-                          open_segment(kTemporarySegmentName, /*should_create=*/true));
-  segment.capacity_bytes =
-      std::clamp(2 * last_capacity_bytes_, options_.min_segment_bytes, options_.max_segment_bytes);
-  if (!is_prewriting()) {
-    return segment;
-  }
-  if (const uint64_t batch_bytes = mean_batch_bytes_;
-      batch_bytes >= options_.min_large_batch_bytes) {
-    segment.min_batch_charge_bytes = options_.min_large_batch_bytes / 2;
-  } else {
-    SLOTKV_RETURN_IF_ERROR(
-        write_zeros(*segment.file, segment.capacity_bytes,
-                    std::max(kMinZeroWriteBytes, std::bit_ceil(kBatchesPerZeroWrite * batch_bytes)),
-                    options_.read_clock));
-  }
-  return segment;
+  const std::scoped_lock lock(mutex_);
+  spare_ = std::move(segment);
+  return {};
 }
 
 }  // namespace slotkv

@@ -2,13 +2,16 @@
 
 #include <atomic>
 #include <cstdint>
+#include <limits>
 #include <memory>
 #include <mutex>
 #include <optional>
 
 #include "util/random.h"
+#include "wal/batch_meter.h"
 #include "wal/file_system.h"
 #include "wal/log_options.h"
+#include "wal/segment_prewriter.h"
 
 namespace slotkv {
 
@@ -27,8 +30,8 @@ struct OpenSegment {
 
 // Creates, recycles and removes segment files in the background, so that a change of segment costs
 // the group commit no I/O. With Durability::kFsync every block of a segment is written in advance,
-// unless batches are large or the disk is saturated: fdatasync then has no
-// metadata to commit (journal/durability.md).
+// unless batches are large or the disk is saturated: fdatasync then has no metadata to commit
+// (journal/durability.md).
 class SegmentPool {
  public:
   SegmentPool(FileSystem& file_system, const LogOptions& options, uint64_t random_seed)
@@ -44,31 +47,50 @@ class SegmentPool {
   // Reports that no restart will read the segments before `number`.
   void release_segments_before(uint64_t number);
   uint64_t get_first_used_number();
-  void set_mean_batch_bytes(uint64_t byte_count) { mean_batch_bytes_ = byte_count; }
+  void set_batch_statistics(const BatchStatistics& statistics);
+  // Reports the used part of the last segment's capacity, which paces the prewriting of the next.
+  void set_used_fraction(double fraction) { used_fraction_ = fraction; }
+  bool is_prewrite_due() const { return used_fraction_ >= due_fraction_; }
 
-  // One thread at a time. Removes released segments and prepares the spare one.
+  // One thread at a time. Removes released segments, and starts to prepare the spare one.
   Status maintain_segments(bool should_recycle);
+  // Continues that preparation. After a failure, the next maintenance starts it again.
+  Status prewrite_segment();
   // Keeps only max_recycled_segment_count released segments until the next release.
   void keep_fewer_segments();
 
  private:
+  // The file kTemporarySegmentName.
+  struct TemporarySegment {
+    OpenSegment segment;
+    SegmentPrewriter prewriter;
+  };
+  static constexpr double kNeverDue = std::numeric_limits<double>::infinity();
+
   bool is_prewriting() const { return options_.durability == Durability::kFsync; }
   Result<std::vector<uint64_t>> list_segment_numbers();
   // Returns the name of a released segment that was kept for reuse, if there is one.
   Result<std::optional<std::string>> remove_released_segments(bool should_recycle);
   Result<OpenSegment> open_segment(const std::string& name, bool should_create);
-  Result<OpenSegment> prepare_next_segment(const std::optional<std::string>& recycled_name);
-  Result<OpenSegment> create_temporary_segment();
+  Status create_temporary_segment();
+  Status advance_temporary_segment(double used_fraction);
+  // Removes the temporary segment if `status` is an error, and returns `status`.
+  Status discard_on_error(Status status);
+  // Makes `segment`, whose file is `old_name`, the spare one.
+  Status publish_spare_segment(OpenSegment segment, const std::string& old_name);
 
   FileSystem& file_system_;
   LogOptions options_;
   Random random_;
   std::atomic<uint64_t> last_number_ = 0;  // Of the newest segment, the spare one included.
   uint64_t last_capacity_bytes_ = 0;
-  std::atomic<uint64_t> mean_batch_bytes_ = 0;
+  std::optional<TemporarySegment> temporary_;
+  std::atomic<double> used_fraction_ = 0;
+  std::atomic<double> due_fraction_ = kNeverDue;  // Of the next step of `temporary_`.
 
   std::mutex mutex_;  // Guards the members below. Never held during I/O.
   std::optional<OpenSegment> spare_;
+  BatchStatistics batch_statistics_;
   uint64_t first_used_number_ = 0;
   // The greatest recent length of the log in segments, and its last segment at that time.
   uint64_t peak_segment_count_ = 0;

@@ -6,17 +6,19 @@
 
 namespace slotkv {
 
-SegmentWriter::SegmentWriter(SegmentPool& pool, Durability durability, uint64_t run_id,
+SegmentWriter::SegmentWriter(SegmentPool& pool, const LogOptions& options, uint64_t run_id,
                              OpenSegment segment, const LogCursor& segment_start,
                              const LogCursor& end)
     : pool_(pool),
-      durability_(durability),
+      options_(options),
       run_id_(run_id),
       segment_(std::move(segment)),
       segment_start_(segment_start),
       end_(end),
       synced_batch_count_(end.batch_count),
-      maintenance_offset_(segment_.capacity_bytes / 2) {}
+      maintenance_offset_(get_first_maintenance_offset()) {
+  report_used_fraction();
+}
 
 Result<LogCursor> SegmentWriter::append_batch(std::span<const std::string_view> body_parts,
                                               bool requires_sync) {
@@ -36,18 +38,21 @@ Result<LogCursor> SegmentWriter::append_batch(std::span<const std::string_view> 
   parts_.insert(parts_.end(), body_parts.begin(), body_parts.end());
 
   const bool is_overwriting_tail = std::exchange(must_overwrite_tail_, true);
+  const MonotonicTime start_time = options_.read_clock();
   SLOTKV_RETURN_IF_ERROR(segment_.file->write_parts_at(end_.offset, parts_));
   for (; requires_sync && !unsynced_segments_.empty(); unsynced_segments_.pop_front()) {
     SLOTKV_RETURN_IF_ERROR(unsynced_segments_.front().file->sync_data());
   }
   // A power loss must not restore an abandoned batch.
-  if (durability_ == Durability::kFsync || requires_sync || is_overwriting_tail) {
+  if (options_.durability == Durability::kFsync || requires_sync || is_overwriting_tail) {
     SLOTKV_RETURN_IF_ERROR(segment_.file->sync_data());
   }
-  synced_batch_count_ += durability_ == Durability::kFsync ? 1 : 0;
+  meter_.record_batch(kBatchHeaderBytes + header.body_bytes, options_.read_clock() - start_time);
+  synced_batch_count_ += options_.durability == Durability::kFsync ? 1 : 0;
   must_overwrite_tail_ = false;
   const LogCursor start = end_;
   end_.advance_past(header);
+  report_used_fraction();
   return start;
 }
 
@@ -55,25 +60,36 @@ uint64_t SegmentWriter::count_charged_bytes() const {
   return std::max(end_.offset, count_segment_batches() * segment_.min_batch_charge_bytes);
 }
 
+uint64_t SegmentWriter::get_first_maintenance_offset() const {
+  return static_cast<uint64_t>(
+      SegmentPrewriter::compute_start_fraction(options_, segment_.capacity_bytes) *
+      static_cast<double>(segment_.capacity_bytes));
+}
+
+void SegmentWriter::report_used_fraction() {
+  pool_.set_used_fraction(static_cast<double>(count_charged_bytes()) /
+                          static_cast<double>(segment_.capacity_bytes));
+}
+
 bool SegmentWriter::take_maintenance_request() {
   if (count_charged_bytes() < maintenance_offset_) {
     return false;
   }
   maintenance_offset_ = count_charged_bytes() + segment_.capacity_bytes / 2;
-  pool_.set_mean_batch_bytes((end_.offset - segment_start_.offset) /
-                             std::max<uint64_t>(count_segment_batches(), 1));
+  pool_.set_batch_statistics(meter_.take_statistics());
   return true;
 }
 
 // Without a spare segment, the present one grows beyond its capacity.
 void SegmentWriter::switch_to_spare_segment() {
   if (std::optional<OpenSegment> spare = pool_.take_spare_segment()) {
-    if (durability_ == Durability::kReplicated) {
+    if (options_.durability == Durability::kReplicated) {
       unsynced_segments_.push_back(std::move(segment_));
     }
     segment_ = *std::move(spare);
     segment_start_ = end_ = end_.move_to_segment(segment_.number);
-    maintenance_offset_ = segment_.capacity_bytes / 2;
+    maintenance_offset_ = get_first_maintenance_offset();
+    report_used_fraction();
   }
 }
 

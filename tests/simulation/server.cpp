@@ -33,6 +33,7 @@ LogOptions Server::make_log_options(Durability durability) const {
           .max_segment_bytes = 8 * kKiB,
           .max_recycled_segment_count = 2,
           .min_large_batch_bytes = 400,
+          .min_prewrite_step_bytes = 512,
           .max_log_percent = max_log_percent_};
 }
 

@@ -37,6 +37,7 @@ class HostWorkload {
   HostWorkload(uint64_t seed, Durability durability) : random_(seed), host_(random_()) {
     host_.options.durability = durability;
     host_.options.max_segment_bytes = 512;
+    host_.options.min_prewrite_step_bytes = 64;
     for (size_t index = 0; index < kNodeCount; ++index) {
       nodes_[index].path = format_text("/host/node-{}", index);
     }

@@ -239,7 +239,10 @@ TEST_F(DataDirectoryTest, PrewritesAWholeSegmentAtTheMinimumRateDespiteOneStall)
     return now += ++call_count == 2 ? 1000ms : 5ms;
   };
   ASSERT_TRUE(restart_process());
-  write_batches(1, 1);
+  // Every step of the next segment is due once the present one is nearly full.
+  for (uint64_t index = 1; index <= 120; ++index) {
+    ASSERT_TRUE(run_request(make_write(index, {std::string(64 * kKiB, 'x')})));
+  }
   ASSERT_TRUE(run_request(MaintainFiles{}));
   const uint64_t number = find_file_numbers(kSegmentFile, *file_system.list_names()).back();
   EXPECT_EQ(file_system.get_contents(format_file_name(kSegmentFile, number)).size(), 8 * kMiB);
