@@ -75,7 +75,7 @@ WaitCondition WaitQueue::select_condition(const ClientConnection& connection) co
             .threshold = std::max<uint64_t>(
                 clients_.get_memory_limiter().get_awaited_free_bytes(connection), 1)};
   }
-  if (wait.reason == WaitReason::kKey) {
+  if (wait.reason == WaitReason::kKey || wait.reason == WaitReason::kLock) {
     return {.event = WaitEvent::kKey, .threshold = 1};
   }
   if (wait.reason == WaitReason::kPause) {
@@ -110,6 +110,9 @@ MonotonicTime WaitQueue::select_retry_time(ClientConnection& connection) const {
   }
   if (wait.reason == WaitReason::kKey) {
     return connection.session.blocked->deadline;
+  }
+  if (wait.reason == WaitReason::kLock) {
+    return connection.session.lock_wait->retry_time;
   }
   if (wait.reason == WaitReason::kPause) {
     return node_.client_pause.end_time;

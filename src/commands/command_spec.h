@@ -27,7 +27,7 @@ using ConnectionHandler = void (*)(ConnectionContext& context, ReplyWriter& repl
 // Reaches keys only through other commands. A returned error replaces what it has written.
 using ScriptHandler = Status (*)(ScriptContext& context, ReplyWriter& reply);
 // Commands that the executor implements itself.
-enum class TransactionControl : uint8_t { kMulti, kExec, kDiscard, kWatch };
+enum class TransactionControl : uint8_t { kMulti, kExec, kDiscard, kWatch, kPart };
 enum class Publication : uint8_t { kClusterWide, kSharded };
 
 using CommandHandler = std::variant<ServerHandler, ReadHandler, WriteHandler, ScriptHandler,

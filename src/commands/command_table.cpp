@@ -45,7 +45,7 @@ Permission derive_permission(const CommandSpec& command) {
   // Each command that a script calls is checked as well.
   if (std::holds_alternative<ReadHandler>(command.handler) || command.keys.first != 0 ||
       command.group == "scripting" || command.name == "client|tracking" ||
-      command.name == "client|relay") {
+      command.name == "client|relay" || command.name == "txn") {
     return Permission::kRead;
   }
   return flags.allows_unauthenticated ? Permission::kAuthenticate : Permission::kConnect;

@@ -9,6 +9,7 @@
 #include "protocol/link_records.h"
 #include "protocol/reply_writer.h"
 #include "pubsub/subscription_table.h"
+#include "transaction/lock_wait.h"
 #include "util/clock.h"
 #include "util/identifiers.h"
 #include "util/read_position.h"
@@ -59,6 +60,7 @@ struct Session {
   TransactionQueue transaction;
   std::optional<ReplicationWait> replication_wait;
   std::unique_ptr<BlockedRequest> blocked;  // Null unless a blocking command has had to wait.
+  std::unique_ptr<LockWait> lock_wait;      // Null unless the next request has met a lock.
   std::shared_ptr<BackupCopier> backup;
   std::shared_ptr<CatalogChange> catalog_change;  // For which the next request waits.
   std::shared_ptr<TrackingChannel> tracking_channel;

@@ -14,11 +14,14 @@ namespace slotkv {
 // `total_bytes`, which must outlive this object.
 class TransactionQueue {
  public:
+  using WatchSet = boost::unordered_flat_set<KeyWatch, SlotKeyHash, SlotKeyEqual>;
+
   bool is_open() const { return is_open_; }
   // Whether a command could not be queued, so that EXEC must discard the transaction.
   bool has_failed() const { return has_failed_; }
   size_t count_requests() const { return request_count_; }
   size_t count_watches() const { return watches_.size(); }
+  const WatchSet& get_watches() const { return watches_; }
   size_t get_memory_bytes() const {
     return request_charge_.get_bytes() + watch_charge_.get_bytes();
   }
@@ -49,8 +52,6 @@ class TransactionQueue {
   void reset();
 
  private:
-  using WatchSet = boost::unordered_flat_set<KeyWatch, SlotKeyHash, SlotKeyEqual>;
-
   void clear_requests();
 
   bool is_open_ = false;

@@ -94,6 +94,7 @@ enum class WaitReason : uint8_t {
   kOutput,      // Room for the reply.
   kImportRate,  // A turn of the server's TransferScheduler.
   kKey,         // A key of a blocking command, or its timeout.
+  kLock,        // A lock of a cross-shard transaction. See Session::lock_wait.
   kPause,       // The end of a CLIENT PAUSE.
 };
 

@@ -5,6 +5,8 @@
 #include "commands/server/node_role.h"
 #include "execution/memory_admission.h"
 #include "protocol/link_frame.h"
+#include "storage/transaction_table.h"
+#include "transaction/part_protocol.h"
 
 namespace slotkv {
 namespace {
@@ -33,24 +35,6 @@ ReplyWriter make_reply_writer(Attempt& attempt) {
 // Extracts the message from the encoded error reply "-<message>\r\n".
 std::string_view get_error_message(std::string_view encoded_reply) {
   return encoded_reply.substr(1, encoded_reply.size() - 3);
-}
-
-// A client library may resend MULTI to EXEC without the WATCH that preceded them. The bytes then
-// equal an unconditional transaction, so only a user who never sends one can be protected.
-bool violates_transaction_guard(const Session& session, const RequestList& requests) {
-  if (session.permissions.contains(Permission::kWriteUnguarded) ||
-      session.transaction.count_watches() > 0) [[likely]] {
-    return false;
-  }
-  bool may_write = false;
-  for (size_t index = 0; index < requests.size(); ++index) {
-    const CommandSpec& command = *requests.get_request(index).command;
-    if (command.name == "assert") {
-      return false;
-    }
-    may_write |= command.may_change_state();
-  }
-  return may_write;
 }
 
 // Tells the proxy to route the request, and those behind it, again.
@@ -133,6 +117,7 @@ void Executor::begin_batch() {
   const bool logs_fast_units = threshold >= Duration{} && threshold < kMaxFastUnitDuration;
   max_untimed_bytes_ = logs_fast_units ? 0 : kMaxFastUnitBytes;
 
+  read_validations_.remove_expired_reads(node_.now.monotonic);
   writer_.reset();
   if (admission_state_.role == ServingRole::kPrimary) {
     writer_.emplace(keyspace_, shard_time_).set_work_limiter(&work_limiter_);
@@ -142,8 +127,9 @@ void Executor::begin_batch() {
     admission_state_.has_waiter_capacity = max_waiter_effect_bytes_ > 0;
     admission_state_.has_single_voter = log.has_single_voter();
     admission_state_.needs_low_disk = log.needs_low_disk();
-    admission_state_.memory = {keyspace_, log.get_shard_memory_limits(),
-                               node_.transfers.get_reserved_serving_bytes()};
+    admission_state_.memory = {
+        keyspace_, log.get_shard_memory_limits(),
+        node_.transfers.get_reserved_serving_bytes() + transactions_.get_reserved_bytes()};
   }
 }
 
@@ -301,6 +287,8 @@ ExecutionResult Executor::execute_control(const Request& request, Attempt& attem
       break;
     case TransactionControl::kWatch:
       return execute_watch(request, attempt);
+    case TransactionControl::kPart:
+      return execute_part(request, attempt);
   }
   ++get_statistics(*request.command).call_count;
   return {};
@@ -493,9 +481,36 @@ ExecutionResult Executor::defer_or_refuse(const Admission& admission, const Unit
           .slot = get_first_slot(unit.requirements.keys)};
 }
 
+// A client library may resend MULTI to EXEC without the WATCH that preceded them. The bytes then
+// equal an unconditional transaction, so only a user who never sends one can be protected.
+bool Executor::violates_transaction_guard(const Session& session) const {
+  if (session.permissions.contains(Permission::kWriteUnguarded) ||
+      session.transaction.count_watches() > 0) [[likely]] {
+    return false;
+  }
+  bool may_write = false;
+  for (size_t index = 0; index < transaction_requests_.size(); ++index) {
+    const CommandSpec& command = *transaction_requests_.get_request(index).command;
+    if (command.name == "assert") {
+      return false;
+    }
+    may_write |= command.may_change_state();
+  }
+  return may_write;
+}
+
 void Executor::run_transaction(Unit& unit, Attempt& attempt, ReplyWriter& reply) {
+  if (unit.part != nullptr) {
+    return run_part(unit, attempt, reply);
+  }
+  if (transactions_.has_prepares()) {
+    unit.outcome = admit_watched_keys(unit, attempt);
+    if (!unit.outcome.is_granted()) {
+      return;
+    }
+  }
   if (attempt.session.transaction.has_changed_watch(get_reader()) ||
-      violates_transaction_guard(attempt.session, transaction_requests_)) {
+      violates_transaction_guard(attempt.session)) {
     return reply.write_null_array();
   }
   if (attempt.session.proxy_view && runs_on_arbitrary_shard(unit)) [[unlikely]] {
@@ -503,6 +518,10 @@ void Executor::run_transaction(Unit& unit, Attempt& attempt, ReplyWriter& reply)
     return;
   }
   reply.write_array_header(transaction_requests_.size());
+  run_queued_commands(unit, attempt, reply);
+}
+
+void Executor::run_queued_commands(Unit& unit, Attempt& attempt, ReplyWriter& reply) {
   for (size_t index = 0; index < transaction_requests_.size() && !reply.has_overflowed(); ++index) {
     const Request request = transaction_requests_.get_request(index);
     if (request.command->flags.grows_memory && admission_state_.memory.is_data_full()) {
@@ -516,10 +535,13 @@ void Executor::run_transaction(Unit& unit, Attempt& attempt, ReplyWriter& reply)
     }
     if (reply.has_error()) {
       ++node_.statistics.rolled_back_transaction_count;
+      const std::string_view cause =
+          get_error_message(attempt.output.get_view().substr(reply_offset));
       unit.outcome.refusal =
-          make_error("EXECABORT Transaction rolled back: command {} ({}): {}", index + 1,
-                     to_upper_case(request.command->name),
-                     get_error_message(attempt.output.get_view().substr(reply_offset)));
+          unit.part != nullptr
+              ? make_error("{} {} {}", kFailedCommandCode, index, cause)
+              : make_error("EXECABORT Transaction rolled back: command {} ({}): {}", index + 1,
+                           to_upper_case(request.command->name), cause);
       return;
     }
   }
@@ -532,6 +554,13 @@ bool Executor::run_handler(const Request& request, Unit& unit, Attempt& attempt,
       (flags.has_slot_argument || flags.reads_replicated_state || flags.is_pubsub)) [[unlikely]] {
     unit.outcome = admit_proxied_command(request, unit, attempt);
     if (!unit.outcome.is_granted()) {
+      return false;
+    }
+  }
+  if (transactions_.has_prepares() || unit.part != nullptr) {
+    if (Admission admission = admit_command_locks(request, unit, attempt);
+        !admission.is_granted()) {
+      unit.outcome = std::move(admission);
       return false;
     }
   }
@@ -561,7 +590,7 @@ bool Executor::dispatch_handler(const Request& request, Unit& unit, Attempt& att
       require_recent_time(unit, attempt);
     }
     if (attempt.session.tracking) [[unlikely]] {
-      track_read(request, *attempt.session.tracking);
+      track_read(request, unit, *attempt.session.tracking);
     }
     node_.statistics.keyspace_hit_count += context.reader.get_lookup_counts().hit_count;
     node_.statistics.keyspace_miss_count += context.reader.get_lookup_counts().miss_count;

@@ -6,8 +6,15 @@
 #include "commands/request_list.h"
 #include "commands/server_context.h"
 #include "execution/admission.h"
+#include "transaction/lock_set.h"
+#include "transaction/read_validations.h"
 
 namespace slotkv {
+
+class BorrowedKeys;
+struct PartHeader;
+struct TransactionPart;
+struct Vote;
 
 inline constexpr std::string_view kArbitraryShardError =
     "CROSSSLOT A transaction covers one shard, so its keyspace-wide commands need another "
@@ -37,6 +44,7 @@ struct ExecutionResult {
   ReplyKind reply_kind = ReplyKind::kLocal;
   bool is_refused = false;
   bool has_computed_error_code = false;  // By a script, so it may be a stored value.
+  bool is_reply_unlogged = false;        // Its proxy never asks for its outcome.
   std::optional<Slot> slot;              // Of the first key, for a later redirect.
   uint32_t watch_generation = 0;         // Of an accepted WATCH.
 };
@@ -117,6 +125,14 @@ class Executor {
     bool is_premature = false;  // It is a waiter without a ready key, so its result is discarded.
     bool needs_script_source = false;  // The proxy may have the script that this node lacks.
     bool has_computed_error_code = false;
+    TransactionPart* part = nullptr;  // Null unless it is a part of a cross-shard transaction.
+  };
+  // Why a unit must wait for cross-shard transactions.
+  struct LockObstacle {
+    Slot slot;
+    const SlotKey* key = nullptr;  // Without one, the unit polls.
+    bool is_yielding = false;      // No holder conflicts with it, but other requests go first.
+    bool is_observer = false;      // See LockWait.
   };
   class ScriptCommandRunner;
   struct UndeclaredKey {
@@ -135,6 +151,8 @@ class Executor {
   ExecutionResult defer_or_refuse(const Admission& admission, const Unit& unit, Attempt& attempt);
 
   void run_transaction(Unit& unit, Attempt& attempt, ReplyWriter& reply);
+  void run_queued_commands(Unit& unit, Attempt& attempt, ReplyWriter& reply);
+  bool violates_transaction_guard(const Session& session) const;
   size_t get_available_queue_bytes(const Session& session) const;
   std::optional<Error> check_queue_limit(const Session& session, size_t added_bytes) const;
   // Returns whether the handler has asked for a retry.
@@ -150,6 +168,31 @@ class Executor {
   // Writes the reply of a request that has timed out or has been unblocked, and returns `result`.
   static ExecutionResult finish_blocked_request(Attempt& attempt, ExecutionResult result);
 
+  // executor_locks.cpp
+  Admission admit_command_locks(const Request& request, const Unit& unit, Attempt& attempt);
+  Admission admit_watched_keys(const Unit& unit, Attempt& attempt);
+  Admission admit_key_lock(const SlotKey& key, LockMode mode, const Unit& unit, Attempt& attempt);
+  Admission admit_unnamed_keys(const Request& request, const Unit& unit, Attempt& attempt);
+  // Whether `key` is in a slot that the unit has borrowed from another shard.
+  bool is_borrowed_key(const Unit& unit, const SlotKey& key) const;
+  LockWait& get_lock_wait(Session& session) const;
+  // Returns WaitReason::kLock, or a refusal once the unit's timeout has passed.
+  Admission wait_for_lock(const LockObstacle& obstacle, const Unit& unit, Attempt& attempt);
+
+  // executor_parts.cpp
+  ExecutionResult execute_part(const Request& request, Attempt& attempt);
+  void run_part(Unit& unit, Attempt& attempt, ReplyWriter& reply);
+  void run_part_commands(Unit& unit, Attempt& attempt, ReplyWriter& reply);
+  Admission admit_part(const Unit& unit, Attempt& attempt);
+  // The exports of `vote` point into `effects`.
+  Admission export_keys(const Unit& unit, Attempt& attempt, ByteBuffer& effects, Vote& vote);
+  // Replaces the unit's changes with a prepare, and completes `vote`.
+  Admission log_prepare(const Unit& unit, uint64_t growth_bytes, Vote& vote);
+  Admission commit_transaction(const TransactionPart& part, BorrowedKeys& borrowed_keys,
+                               const Session& session);
+  Admission register_read(const PartHeader& header, const Session& session);
+  void validate_read(Unit& unit, ReplyWriter& reply);
+
   // executor_proxy.cpp
   Admission admit_in_view(const AdmissionRequirements& requirements, Session& session) const;
   Admission admit_proxied_command(const Request& request, const Unit& unit, Attempt& attempt) const;
@@ -160,7 +203,7 @@ class Executor {
   bool is_wait_futile(WaitReason reason, const Session& session) const;
 
   // executor_tracking.cpp. Each follows the handler.
-  void track_read(const Request& request, TrackedClient& client);
+  void track_read(const Request& request, const Unit& unit, TrackedClient& client);
   void track_write(const Request& request, const TrackedClient& client);
 
   // executor_pubsub.cpp
@@ -189,6 +232,7 @@ class Executor {
 
   NodeServices& node_;
   Keyspace& keyspace_;
+  TransactionTable& transactions_ = keyspace_.get_transactions();
   size_t& queued_bytes_;
   Random random_;
   AdmissionState admission_state_;
@@ -214,6 +258,9 @@ class Executor {
   WorkLimiter work_limiter_{[this] { return check_execution_time(); }};
   RequestList transaction_requests_;
   UndeclaredKey undeclared_key_;
+  LockSet part_keys_;
+  ByteBuffer encoded_vote_;
+  ReadValidations read_validations_;
   ByteBuffer unlogged_notifications_;
 };
 

@@ -31,7 +31,7 @@ class Executor::ScriptCommandRunner final : public ScriptHost {
     }
     unit_.requirements.add_command(command);
     unit_.reads_replicated_state |= !request.keys.empty() || command.flags.reads_replicated_state;
-    if (unit_.requirements.keys.empty() && !request.keys.empty()) {
+    if (unit_.requirements.keys.empty() && !request.keys.empty() && unit_.part == nullptr) {
       adopt_undeclared_key(request.keys.front());
     }
 
@@ -86,6 +86,13 @@ class Executor::ScriptCommandRunner final : public ScriptHost {
   }
 
   bool admit_requirements(AdmissionRequirements requirements) {
+    std::vector<SlotKey> own_keys;
+    if (unit_.part != nullptr) {
+      std::ranges::copy_if(
+          requirements.keys, std::back_inserter(own_keys),
+          [&](const SlotKey& key) { return !executor_.is_borrowed_key(unit_, key); });
+      requirements.keys = own_keys;
+    }
     requirements.is_transaction = true;
     requirements.is_exec = unit_.requirements.is_exec;
     requirements.script_slot = get_first_slot(unit_.requirements.keys);

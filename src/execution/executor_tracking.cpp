@@ -23,13 +23,15 @@ EffectPosition make_effect_position(const NodeServices& node, bool is_primary, s
 
 }  // namespace
 
-void Executor::track_read(const Request& request, TrackedClient& client) {
+void Executor::track_read(const Request& request, const Unit& unit, TrackedClient& client) {
   if (!client.tracks_next_request() || request.command->keys.is_cursor) {
     return;
   }
   TrackingTable& table = node_.control.get_tracking_table();
-  const EffectPosition position =
-      make_effect_position(node_, is_primary(), keyspace_.get_open_effects().size());
+  // A part's effects are rewritten, which changes their offsets.
+  const EffectPosition position = make_effect_position(
+      node_, is_primary(),
+      unit.part != nullptr ? unit.savepoint.effect_bytes : keyspace_.get_open_effects().size());
   for (const SlotKey& key : request.keys) {
     table.record_read(client, key, position, find_next_deadline(make_key_reader(), key));
     // The limit is enforced between batches, but one request can read millions of keys.

@@ -63,7 +63,8 @@ Status KeyspaceStateMachine::apply_entry(const LogEntry& entry) {
   return {};
 }
 
-// Other shards act on slot states, control records and memberships, so no power loss may undo them.
+// Other shards act on slot states, control records, transactions and memberships, so no power loss
+// may undo them.
 bool KeyspaceStateMachine::requires_sync(const LogEntry& entry) const {
   if (durability_ == Durability::kFsync) {
     return false;
@@ -74,7 +75,8 @@ bool KeyspaceStateMachine::requires_sync(const LogEntry& entry) const {
   ByteReader reader(entry.get_payload());
   for (Effect effect; !reader.is_at_end() && decode_effect(reader, effect);) {
     if (effect.kind == EffectKind::kSetSlotStatus || effect.kind == EffectKind::kSetRecord ||
-        effect.kind == EffectKind::kDeleteRecord) {
+        effect.kind == EffectKind::kDeleteRecord ||
+        effect.kind == EffectKind::kChangeTransactions) {
       return true;
     }
   }

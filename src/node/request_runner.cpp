@@ -2,6 +2,7 @@
 
 #include "protocol/link_frame.h"
 #include "storage/reply_history.h"
+#include "storage/transaction_table.h"
 #include "transfer/import_jobs.h"
 
 namespace slotkv {
@@ -36,7 +37,8 @@ RequestRunner::RequestRunner(NodeServices& node, ClientTable& clients, WorkSched
       wait_queue_(wait_queue),
       executor_(executor),
       pipeline_(pipeline),
-      notifier_(notifier) {}
+      notifier_(notifier),
+      lock_queues_(node.keyspace.get_transactions().get_wait_queues()) {}
 
 void RequestRunner::run_requests() {
   // Only short iterations confirm the shard time. Parsing a request that will wait for it, or
@@ -48,6 +50,10 @@ void RequestRunner::run_requests() {
   }
   if (!deferred_waiter_ids_.empty()) [[unlikely]] {
     retry_deferred_waiters();
+  }
+  if (lock_queues_.has_signals()) {
+    executor_.start_timing();
+    serve_lock_waiters();
   }
   // A proxy that misses one notice may miss those for all its waiters, one after the other.
   if (const bool has_overdue_notice = wait_queue_.expire_notices(); key_queues_.has_signals())
@@ -210,6 +216,9 @@ size_t RequestRunner::run_turn(const Turn& turn, size_t index, Duration end_time
     if (connection.has_backlog()) [[unlikely]] {
       return index;  // The request waits.
     }
+    if (lock_queues_.has_signals()) [[unlikely]] {
+      serve_lock_waiters();
+    }
     if (key_queues_.has_signals()) [[unlikely]] {
       serve_waiters();
     }
@@ -245,6 +254,10 @@ void RequestRunner::run_request(ClientConnection& connection, const Request& req
   const ExecutionResult result = request.arguments.empty()
                                      ? ExecutionResult{}
                                      : attempt_request(connection, request, end_offset);
+  if (std::unique_ptr<LockWait>& lock_wait = connection.session.lock_wait;
+      lock_wait && result.wait_reason != WaitReason::kLock) [[unlikely]] {
+    lock_wait.reset();
+  }
   if (result.wait_reason != WaitReason::kNone) [[unlikely]] {
     // A client whose output is merely behind may have half-closed, and still read all replies.
     connection.wait.ends_at_hangup =
@@ -309,7 +322,8 @@ ExecutionResult RequestRunner::attempt_request(ClientConnection& connection, con
                                              is_primary ? connection.output.size() : 0);
     }
     if (is_primary && result.wait_reason == WaitReason::kNone) {
-      if (connection.session.write_id_base != 0 && result.reply_kind != ReplyKind::kLocal) {
+      if (connection.session.write_id_base != 0 && result.reply_kind != ReplyKind::kLocal &&
+          !result.is_reply_unlogged) {
         log_reply(request, result, connection.session.write_id_base + end_offset,
                   has_shared_values ? std::string_view() : output.substr(reply_offset));
       }

@@ -62,6 +62,8 @@ class RequestRunner {
   // Unless it `honors_reservations`, the waiters of proxies keep no elements from later waiters.
   void serve_waiters(bool honors_reservations = true);
   void serve_queue(KeyWaitQueues::Queue& queue, bool honors_reservations);
+  // Runs the requests whose locks have been released, in the order of their arrival.
+  void serve_lock_waiters();
   void run_waiter(ClientConnection& connection);
   // Must precede the iteration's windows, so that no other request takes their elements.
   void retry_deferred_waiters();
@@ -81,6 +83,7 @@ class RequestRunner {
   const CommandSpec* import_apply_command_ = find_command("import|apply");
   const CommandSpec* import_begin_command_ = find_command("import|begin");
   KeyWaitQueues& key_queues_ = node_.keyspace.get_wait_queues();
+  KeyWaitQueues& lock_queues_;
   RequestList waiter_requests_;
   // The waiters that run_waiter has left waiting for something other than a key, in that order.
   std::vector<ClientId> deferred_waiter_ids_;

@@ -6,6 +6,7 @@
 #include "node/request_runner.h"
 #include "protocol/link_frame.h"
 #include "storage/collections/large_collection.h"
+#include "storage/transaction_table.h"
 
 namespace slotkv {
 namespace {
@@ -55,6 +56,33 @@ void RequestRunner::serve_queue(KeyWaitQueues::Queue& queue, bool honors_reserva
       run_waiter(connection);
     }
   }
+}
+
+void RequestRunner::serve_lock_waiters() {
+  lock_queues_.visit_signaled_queues([this](const KeyWaitQueues::Queue& queue) {
+    const bool is_free = node_.keyspace.get_transactions().get_lock_holders(queue.key).empty();
+    if (!is_free && queue.observer_count == 0) {
+      return;
+    }
+    // The blocked clients go first, as they do after any other write.
+    if (key_queues_.has_signals()) {
+      serve_waiters();
+    }
+    std::vector<ClientConnection*> connections;
+    for (const KeyWaitQueues::Position& position : queue.sleepers) {
+      ClientConnection& connection = clients_.get_connection(position.client_id);
+      if (is_free || connection.session.lock_wait->is_observer) {
+        connections.push_back(&connection);
+      }
+    }
+    for (ClientConnection* connection : connections) {
+      connection->session.lock_wait->registration.reset();
+      connection->session.lock_wait->has_turn = true;
+      if (connection->wait.reason == WaitReason::kLock && !connection->session.is_closing) {
+        run_waiter(*connection);
+      }
+    }
+  });
 }
 
 void RequestRunner::run_waiter(ClientConnection& connection) {

@@ -58,7 +58,9 @@ void ShardReplica::replace_credentials(const NodeSettings& settings) {
 
 void ShardReplica::handle_peer_message(const Endpoint& sender, PeerChannel channel,
                                        std::string_view message) {
-  if (channel == PeerChannel::kTransfer) {
+  if (channel == PeerChannel::kTransfer && OutcomeExchange::is_own_message(message)) {
+    outcome_exchange_.receive_message(message);
+  } else if (channel == PeerChannel::kTransfer) {
     transfers_.handle_message(sender, message);
   } else if (channel == PeerChannel::kPubSub) {
     notifier_.handle_peer_message(sender, message);
@@ -132,7 +134,15 @@ void ShardReplica::run_requests() {
   manager_.run_before_requests();
   report_routing_change();
   wait_queue_.wake_connections();
+  outcome_exchange_.begin_batch(
+      {.now = services_.now.monotonic,
+       .shard_time = log_.get_shard_time(),
+       .shard_id = log_.get_shard_id(),
+       .node_id = log_.get_node_id(),
+       .primary_term = manager_.is_confirmed_primary() ? log_.get_term().value : 0,
+       .can_propose = can_propose()});
   request_runner_.run_requests();
+  outcome_exchange_.finish_batch();
   notifier_.send_invalidations();
   notifier_.flush_if_due();
   if (can_propose()) {
@@ -193,11 +203,11 @@ MonotonicTime ShardReplica::get_next_wakeup() const {
   }
   const MonotonicTime pause_end =
       log_.are_proposals_paused() ? std::max(get_backup_pause_end(), now) : MonotonicTime::max();
-  return std::min({pause_end, log_.get_next_wakeup(), manager_.get_next_wakeup(),
-                   notifier_.get_next_wakeup(), log_.compute_wakeup(transfers_.get_next_wakeup()),
-                   clients_.get_next_wakeup(), wait_queue_.get_next_wakeup(),
-                   pipeline_.get_next_wakeup(), reclaimer_.get_next_wakeup(),
-                   shutdown_.get_next_wakeup(now, has_successor())});
+  return std::min(
+      {pause_end, log_.get_next_wakeup(), manager_.get_next_wakeup(), notifier_.get_next_wakeup(),
+       log_.compute_wakeup(transfers_.get_next_wakeup()), clients_.get_next_wakeup(),
+       wait_queue_.get_next_wakeup(), pipeline_.get_next_wakeup(), reclaimer_.get_next_wakeup(),
+       outcome_exchange_.get_next_wakeup(), shutdown_.get_next_wakeup(now, has_successor())});
 }
 
 ClientTotals ShardReplica::get_client_totals() const {

@@ -9,6 +9,7 @@
 #include "node/shard_manager.h"
 #include "node/shared_services.h"
 #include "storage/expiry/expiry_reclaimer.h"
+#include "transaction/outcome_exchange.h"
 
 namespace slotkv {
 
@@ -112,6 +113,7 @@ class ShardReplica final : public ClientReceiver, private NodeControl {
       [this] { return derive_hash_seed(settings_.cluster_secret, log_.get_shard_id()); }};
   ReplicatedLog log_;
   TransferManager transfers_;
+  OutcomeExchange outcome_exchange_{keyspace_, shared_.cluster_map, pipeline_, shared_.io.peers};
   PubSubSender pubsub_sender_{shared_.cluster_map, shared_.io.peers, statistics_.run_id};
   FeedProducer feeds_{state_machine_.get_history(), log_, settings_.clients.max_subscription_bytes,
                       KeyHasher(statistics_.run_id).hash_bytes(settings_.cluster_secret)};

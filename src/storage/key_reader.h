@@ -97,6 +97,7 @@ class KeyReader {
   const Entry* sample_key(const KeyFilter& filter, Random& random);
 
   const ExpiryDependency& get_expiry_dependency() const { return dependency_; }
+  void set_expiry_dependency(const ExpiryDependency& dependency) { dependency_ = dependency; }
   const LookupCounts& get_lookup_counts() const { return lookups_; }
   void reset_lookup_counts() { lookups_ = {}; }
 

@@ -90,6 +90,11 @@ class KeyWaitQueues {
   size_t count_keys() const { return queues_.size(); }
   size_t count_registrations() const { return registration_count_; }
 
+  const Queue* find_queue(const SlotKey& key) const {
+    const auto owner = queues_.find(key);
+    return owner == queues_.end() ? nullptr : owner->queue.get();
+  }
+
   void signal_key(const SlotKey& key) {
     if (!queues_.empty()) [[unlikely]] {
       find_and_signal_queue(key);

@@ -228,6 +228,15 @@ void KeyWriter::copy_large_collection(const Entry& source, const SlotKey& destin
 void KeyWriter::rename_key(const SlotKey& source, const SlotKey& destination) {
   const Entry* entry = find_key(source);
   SLOTKV_CHECK(entry != nullptr);
+  // The effects on a borrowed slot are separated from the others, so none may have two keys.
+  const auto is_borrowed = [this](const SlotKey& key) {
+    return keyspace_.get_slot_status(key.get_slot()).state == SlotState::kAbsent;
+  };
+  if (!get_staging_id() && (is_borrowed(source) || is_borrowed(destination))) [[unlikely]] {
+    copy_key(source, destination);
+    delete_key(source);
+    return;
+  }
   SLOTKV_CHECK(get_staging_id() ||
                keyspace_.get_slot_state(destination.get_slot()) == SlotState::kStable);
   record_implicit_events(destination, /*is_stored_afterwards=*/true);

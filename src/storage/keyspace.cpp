@@ -3,8 +3,16 @@
 #include "storage/effects/mutation.h"
 #include "storage/memory_budget.h"
 #include "storage/publication_expiries.h"
+#include "storage/transaction_table.h"
 
 namespace slotkv {
+
+KeyspaceState::KeyspaceState(uint64_t hash_seed)
+    : context(hash_seed),
+      burst_detector(tables, hash_seed),
+      transactions(std::make_unique<TransactionTable>(context.hasher, undo_log)) {}
+
+KeyspaceState::~KeyspaceState() = default;
 
 Keyspace::Keyspace(uint64_t hash_seed, PrefaultHandler prefault_handler) : state_(hash_seed) {
   state_.context.allocator.set_prefault_handler(std::move(prefault_handler));
@@ -13,6 +21,13 @@ Keyspace::Keyspace(uint64_t hash_seed, PrefaultHandler prefault_handler) : state
 Keyspace::~Keyspace() {
   SLOTKV_CHECK(copiers_.is_empty());
   clear();
+}
+
+void Keyspace::set_hash_seed(uint64_t hash_seed) {
+  SLOTKV_CHECK(get_served_counters().key_count == 0 && state_.tables.get_staged_bytes() == 0);
+  state_.context.hasher = KeyHasher(hash_seed);
+  state_.wait_queues.rehash_keys();
+  state_.transactions->get_wait_queues().rehash_keys();
 }
 
 KeyCounters Keyspace::get_slot_counters(Slot slot, StagingId staging_id) const {
@@ -277,6 +292,10 @@ bool Keyspace::reclaim_expired_keys(UnixTime now, size_t max_key_count, const Sl
                                      hashes);
     ++slot_count;
   }
+  // The decider of a lock's holder may have committed before the deadline.
+  const auto has_lock = [this](const Entry* entry) { return is_locked(*entry); };
+  std::erase_if(reclaimed_entries_, has_lock);
+  std::erase_if(hashes, has_lock);
   const size_t max_effect_bytes = open_effects_.size() + kMaxStepEffectBytes;
   for (const Entry* entry : reclaimed_entries_) {
     if (open_effects_.size() >= max_effect_bytes) {
@@ -365,6 +384,7 @@ void Keyspace::clear() {
   for (const auto& [name, value] : std::exchange(state_.records, {})) {
     state_.changed_records.insert(name);
   }
+  state_.transactions->clear();
   state_.undo_log.set_recording(true);
 }
 

@@ -22,6 +22,7 @@
 namespace slotkv {
 
 struct ElementRun;
+struct TransactionChange;
 
 // Allocated bytes, including table and allocator overhead.
 struct MemoryUsage {
@@ -63,11 +64,7 @@ class Keyspace {
   ~Keyspace();
 
   // The keyspace must be empty.
-  void set_hash_seed(uint64_t hash_seed) {
-    SLOTKV_CHECK(get_served_counters().key_count == 0 && state_.tables.get_staged_bytes() == 0);
-    state_.context.hasher = KeyHasher(hash_seed);
-    state_.wait_queues.rehash_keys();
-  }
+  void set_hash_seed(uint64_t hash_seed);
   const KeyHasher& get_hasher() const { return state_.context.hasher; }
   const SlotStatus& get_slot_status(Slot slot) const { return state_.tables.get_slot_status(slot); }
   // Equals get_slot_status(slot).state, with fewer cache misses.
@@ -147,6 +144,24 @@ class Keyspace {
   // Returns whether a served key or field that is not known to be expired may be expired at `time`.
   bool may_expire_keys_by(UnixTime time) const {
     return is_bound_due(state_.tables.get_summary_tree().get_total().deadline_bound, time);
+  }
+
+  // Cross-shard transactions.
+
+  // Only the table's unreplicated parts may be changed through the result.
+  TransactionTable& get_transactions() const { return *state_.transactions; }
+  // A primitive. `change` must be applicable.
+  void change_transactions(const TransactionChange& change);
+  // Applies notifications and effects on served keys as primitives. Returns false and changes
+  // nothing if one is malformed or inapplicable, or if its slot is not stable.
+  [[nodiscard]] bool execute_effects(std::string_view effects);
+  // Appends effects that replace any value of `key` with its stored one, which may be absent or
+  // expired. Returns false once `output` exceeds `max_output_bytes`.
+  bool export_key(const SlotKey& key, size_t max_output_bytes, ByteBuffer& output) const;
+  // While the absent `slot` is borrowed, get_slot_state reports it as stable, so that it can hold
+  // copies of another shard's keys. All their changes must be rolled back before it is returned.
+  void set_slot_borrowed(Slot slot, bool is_borrowed) {
+    state_.tables.override_slot_state(slot, is_borrowed ? SlotState::kStable : SlotState::kAbsent);
   }
 
   // Notifications. They are effects of the open batch, so a rollback discards them.
@@ -280,6 +295,7 @@ class Keyspace {
   // Precedes the deletion or replacement of the served, expired `entry`.
   void record_expiry(const Entry& entry);
   void delete_expired_entry(const Entry& entry);
+  bool is_locked(const Entry& entry) const;
   // The expired keys of `slots` whose deletion will record an event.
   uint64_t count_unannounced_expiries(const SlotSet& slots, UnixTime now) const;
   bool has_expired_while_staged(std::string_view key, UnixTime deadline) const;
@@ -314,6 +330,7 @@ class Keyspace {
   uint64_t max_memory_bytes_ = UINT64_MAX;
   KeyPrefetcher replay_prefetcher_{state_.tables};
   ByteBuffer open_effects_;
+  ByteBuffer encoded_change_;  // Kept for its capacity.
   KeyEventFlags event_classes_ = 0;
   CopierRegistry copiers_;
   std::map<Slot, UnixTime> import_times_;        // See suppress_staged_expiries.

@@ -3,6 +3,7 @@
 #include "storage/collections/large_collection.h"
 #include "storage/collections/packed_collection.h"
 #include "storage/keyspace.h"
+#include "storage/transaction_table.h"
 
 namespace slotkv {
 namespace {
@@ -113,6 +114,11 @@ Status Keyspace::verify_invariants() const {
 
 uint64_t Keyspace::compute_digest() const {
   uint64_t digest = 0;
+  ByteBuffer effects;
+  get_transactions().encode_state(effects);
+  if (!effects.empty()) {
+    digest = mix_bytes(digest, effects.get_view());
+  }
   for (const auto& [name, value] : get_records()) {
     digest = mix_bytes(mix_bytes(digest, name), value);
   }

@@ -13,12 +13,14 @@
 
 namespace slotkv {
 
+class TransactionTable;
+
 using RecordMap = std::map<std::string, std::string, std::less<>>;
 
 // The parts of a Keyspace that effects change.
 struct KeyspaceState {
-  explicit KeyspaceState(uint64_t hash_seed)
-      : context(hash_seed), burst_detector(tables, hash_seed) {}
+  explicit KeyspaceState(uint64_t hash_seed);
+  ~KeyspaceState();
 
   StorageContext context;
   TableStore tables{context};
@@ -27,6 +29,7 @@ struct KeyspaceState {
   ExpiryBurstDetector burst_detector;
   mutable WatchRegistry watches{context.hasher, undo_log};  // Read-only sessions add watches too.
   mutable KeyWaitQueues wait_queues{context.hasher};
+  std::unique_ptr<TransactionTable> transactions;
   RecordMap records;
   std::set<std::string> changed_records;
   bool has_new_notifications = false;

@@ -1,1 +1,1 @@
-slotkv_add_library(transfer slotkv_storage slotkv_topology slotkv_placement)
+slotkv_add_library(transfer slotkv_storage slotkv_topology slotkv_placement slotkv_transaction)

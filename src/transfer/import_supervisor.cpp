@@ -91,7 +91,8 @@ void ImportSupervisor::advance_commit(const ImportJob& job) {
     if (awaits_backlog) {
       return context_.request_wakeup(context_.environment.now + 10ms);
     }
-    if (advance_replacement_deletions(context_, job) == StepProgress::kPending) {
+    if (advance_replacement_deletions(context_, job) == StepProgress::kPending ||
+        !context_.drain_locks(job.slots)) {
       return;
     }
     if (const Status status = check_no_conflicts(context_, job); !status) {

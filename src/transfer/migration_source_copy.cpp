@@ -218,7 +218,7 @@ bool MigrationSource::send_next_chunk(const OutgoingMigration& job, Session& ses
                                    (is_handoff_imminent(job) ? Duration{} : kAnnouncementDuration);
     }
     if (may_seal && window.get_acknowledged_count() >= *session.catch_up_chunk_count &&
-        context_.poll_deadline(*session.earliest_seal_time)) {
+        context_.poll_deadline(*session.earliest_seal_time) && context_.drain_locks(job.slots)) {
       session.copier->delete_aliases(effects);
       sealed_key_count = sum_slot_counters(context_.keyspace, job.slots).key_count;
     }

@@ -517,10 +517,12 @@ void MigrationTarget::resolve_job_without_source(const IncomingMigration& job) {
 }
 
 void MigrationTarget::activate_slots(const IncomingMigration& job) {
-  if (job.import_number && advance_replacement_deletions(
-                               context_, *context_.jobs.imports.find_by_number(*job.import_number),
-                               &job) == StepProgress::kPending) {
-    return;
+  if (job.import_number) {
+    const ImportJob& import_job = *context_.jobs.imports.find_by_number(*job.import_number);
+    if (advance_replacement_deletions(context_, import_job, &job) == StepProgress::kPending ||
+        !context_.drain_locks(import_job.slots)) {
+      return;
+    }
   }
   const TransferEnvironment& environment = context_.environment;
   for (const Slot slot : job.slots.list_slots()) {

@@ -1,5 +1,6 @@
 #include "transfer/slot_recovery.h"
 
+#include "transaction/broken_transactions.h"
 #include "transfer/owner_position.h"
 #include "transfer/slot_records.h"
 #include "util/features.h"
@@ -132,6 +133,7 @@ void SlotRecovery::release_slots(const SlotDecision& decision) {
   }
   log_warning("giving up slots {}, of which shard {} has a later copy", format_slot_set(slots),
               format_identifier(decision.assignment.owner));
+  abandon_prepares(keyspace, slots);
   const bool retains_keys = kRetainedSlotsFeature.is_enabled(context_.environment.format_version);
   RetainedCopy copy{.number = context_.jobs.allocate_number(),
                     .slots = slots,

@@ -1,5 +1,6 @@
 #include "transfer/transfer_context.h"
 
+#include "storage/transaction_table.h"
 #include "util/features.h"
 #include "util/slot_filter.h"
 
@@ -22,6 +23,14 @@ bool TransferContext::poll_deadline(MonotonicTime deadline) {
   }
   request_wakeup(deadline);
   return false;
+}
+
+bool TransferContext::drain_locks(const SlotSet& slots) {
+  const bool is_drained = keyspace.get_transactions().drain_slots(slots, environment.shard_time);
+  if (!is_drained) {
+    request_wakeup(environment.now + 2ms);
+  }
+  return is_drained;
 }
 
 ShardId TransferContext::find_owner(Slot slot) const {

@@ -26,6 +26,10 @@ struct TransferContext {
   // Requests a wakeup for `deadline` if it is still ahead.
   bool poll_deadline(MonotonicTime deadline);
 
+  // Returns whether no cross-shard transaction locks a key of `slots`. Otherwise it keeps new ones
+  // out, and requests a wakeup.
+  bool drain_locks(const SlotSet& slots);
+
   // Returns this shard only if its own log says so. Another shard is only a hint. Zero if the owner
   // is unknown.
   ShardId find_owner(Slot slot) const;

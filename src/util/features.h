@@ -42,6 +42,7 @@ inline constexpr Feature kSilentVotersFeature{"restarts beside silent voters", k
 inline constexpr Feature kZoneRepairsFeature{"repairs into other zones", kFormatVersion4};
 inline constexpr Feature kLoggedRepliesFeature{"logged replies", kFormatVersion4};
 inline constexpr Feature kScriptCatalogFeature{"function libraries", kFormatVersion4};
+inline constexpr Feature kCrossShardFeature{"cross-shard transactions", kFormatVersion4};
 inline constexpr Feature kStreamsFeature{"streams", kFormatVersion4};
 
 // This one depends on the version of a link.

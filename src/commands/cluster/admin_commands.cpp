@@ -7,6 +7,7 @@
 #include "commands/command_families.h"
 #include "commands/server_context.h"
 #include "replication/replicated_log.h"
+#include "storage/transaction_table.h"
 #include "topology/recovery_state.h"
 #include "transfer/transfer_manager.h"
 #include "util/features.h"
@@ -143,6 +144,12 @@ Status retire_shard(ServerContext& context) {
     return make_error(
         "ERR the shard retains keys; run 'slotkv cluster recover --drop-retained' first");
   }
+  // A participant takes the tombstone of a decider for an abort.
+  if (const uint64_t count = context.node.keyspace.get_transactions().count_outcomes(); count > 0) {
+    context.should_retry = context.waited < context.node.settings.unavailable_timeout;
+    return make_error("ERR the shard has {} unconfirmed decisions of cross-shard transactions",
+                      count);
+  }
   context.node.shard.retire_shard();
   return {};
 }
@@ -194,7 +201,9 @@ void execute_addsubstitute(ServerContext& context, ReplyWriter& reply) {
 
 template <Status (*Operation)(ServerContext&)>
 void execute_operation(ServerContext& context, ReplyWriter& reply) {
-  reply.write_status(Operation(context));
+  if (const Status status = Operation(context); !context.should_retry) {
+    reply.write_status(status);
+  }
 }
 
 constexpr CommandFlags kOnAnyNode{.is_admin = true, .forbids_transaction = true};

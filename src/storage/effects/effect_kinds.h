@@ -52,6 +52,8 @@ enum class EffectKind : uint8_t {
   kOverwriteItemSuffix = 40,
   // From format version 4. `value` has records of the ReplyHistory. It changes no state.
   kReplies = 48,
+  // From format version 4. `value` is a TransactionChange.
+  kChangeTransactions = 56,
 };
 
 inline constexpr size_t kMaxItemSuffixBytes = 64;  // In a kOverwriteItemSuffix effect.
@@ -129,6 +131,7 @@ inline constexpr auto kEffectSpecs = [] {
   add_kind(Target::kStructure, kDeleteAllKeys, 0);
   add_kind(Target::kStructure, kSetRecord, kName | kValue);
   add_kind(Target::kStructure, kDeleteRecord, kName);
+  add_kind(Target::kStructure, kChangeTransactions, kValue);
 
   add_kind(Target::kNotification, kKeyEvent, kKey | kIndex);
   add_kind(Target::kNotification, kMessage, kName | kValue | kIndex);

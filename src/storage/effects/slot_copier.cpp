@@ -1,5 +1,7 @@
 #include "storage/effects/slot_copier.h"
 
+#include "storage/transaction_table.h"
+
 namespace slotkv {
 namespace {
 
@@ -203,8 +205,11 @@ void SlotCopier::copy_partial_value(size_t target_bytes, ByteBuffer& chunk) {
 void SlotCopier::copy_next_record(ByteBuffer& chunk) {
   const auto record = keyspace_.get_records().lower_bound(next_record_name_);
   if (record == keyspace_.get_records().end()) {
+    // The transactions change too fast for a cursor, and their size is bounded.
     phase_ = Phase::kFinished;
-    return;
+    keyspace_.get_transactions().encode_state(backlog_);
+    burst_bytes_ += backlog_.size();
+    return read_backlog(/*target_bytes=*/1, chunk);
   }
   encode_effect({.kind = EffectKind::kSetRecord, .name = record->first, .value = record->second},
                 chunk);

@@ -186,6 +186,9 @@ void SlotCopier::forward_to_state_receiver(const Effect& effect) {
     case EffectKind::kDeleteRecord:
       is_forwarded = phase_ == Phase::kFinished || effect.name < next_record_name_;
       break;
+    case EffectKind::kChangeTransactions:
+      is_forwarded = phase_ == Phase::kFinished;
+      break;
     case EffectKind::kSetSlotStatus:
       is_forwarded |= effect.slot < slot_;
       if (!can_hold_keys(effect.status.state)) {

@@ -1,6 +1,7 @@
 #include <optional>
 
 #include "storage/effects/mutation.h"
+#include "storage/transaction_table.h"
 
 namespace slotkv {
 namespace {
@@ -247,6 +248,9 @@ MutationOutcome apply_structural_effect(KeyspaceState& state, const Effect& effe
     case EffectKind::kDeleteRecord:
       write_record(state, std::string(effect.name), std::nullopt);
       break;
+    case EffectKind::kChangeTransactions:
+      return state.transactions->apply_change(effect.value) ? MutationOutcome::kApplied
+                                                            : MutationOutcome::kInapplicable;
     case EffectKind::kKeyEvent:
     case EffectKind::kMessage:
     case EffectKind::kShardMessage:

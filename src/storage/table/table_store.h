@@ -36,6 +36,8 @@ class TableStore {
   SlotState get_slot_state(Slot slot) const { return states_[slot.value]; }
   size_t count_slots(SlotState state) const { return slot_counts_[static_cast<size_t>(state)]; }
   void set_slot_status(Slot slot, const SlotStatus& status);
+  // Changes only the result of get_slot_state.
+  void override_slot_state(Slot slot, SlotState state) { states_[slot.value] = state; }
   std::vector<Slot> take_changed_slots();
 
   EntryTable* find_served_table(Slot slot) const { return served_tables_[slot.value]; }

@@ -1,0 +1,28 @@
+#pragma once
+
+#include "transaction/decider.h"
+#include "transaction/part_protocol.h"
+
+namespace slotkv {
+
+// This shard's part of a cross-shard transaction, while it runs.
+struct TransactionPart {
+  // Whether other shards rely on its keys to stay unchanged, by locks or by validation.
+  bool collects_keys() const {
+    return header.kind == PartKind::kPrepare ||
+           (header.kind == PartKind::kRead && header.needs_validation);
+  }
+  bool is_exported(std::string_view name) const {
+    return std::ranges::binary_search(header.exports, name, {}, &ExportedKey::name);
+  }
+
+  PartHeader header;  // Its exports are sorted by name.
+  std::vector<Vote> votes;
+  const BorrowedKeys* borrowed_keys = nullptr;  // Null if the votes export no key.
+};
+
+inline Error make_conflict_error(Slot slot) {
+  return make_error("{} {}", kConflictCode, slot.value);
+}
+
+}  // namespace slotkv

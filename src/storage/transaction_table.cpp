@@ -1,0 +1,229 @@
+#include "storage/transaction_table.h"
+
+#include "storage/effects/effect.h"
+#include "storage/effects/undo_log.h"
+#include "util/serialization.h"
+
+namespace slotkv {
+namespace {
+
+constexpr Milliseconds kDrainDuration = 20ms;
+// The first byte of an encoded TransactionChange that holds a PrepareRecord.
+constexpr char kPrepareTag = 0;
+
+uint64_t measure_prepare(const TransactionTable::Prepare& prepare) {
+  constexpr size_t kBytesPerLock = 128;
+  return sizeof(prepare) + prepare.bytes.size() + prepare.keys.size() * kBytesPerLock +
+         prepare.record.growth_bytes;
+}
+
+// Only a rollback inserts elsewhere than at the end, and then near the start.
+template <typename List>
+void insert_in_order(List& list, TransactionTable::Prepare& prepare) {
+  const auto is_later = [&](const auto& other) { return other.ordinal > prepare.ordinal; };
+  list.insert(
+      list.empty() || !is_later(list.back()) ? list.end() : std::ranges::find_if(list, is_later),
+      prepare);
+}
+
+}  // namespace
+
+TransactionTable::Peer::Outbox::const_iterator TransactionTable::Peer::find_outcome_after(
+    OutcomeSequence sequence) const {
+  return std::partition_point(outbox.begin(), outbox.end(),
+                              [&](const Outcome& outcome) { return outcome.sequence <= sequence; });
+}
+
+const TransactionTable::Prepare* TransactionTable::find_prepare(TransactionId id) const {
+  const auto prepare = prepares_.find(id);
+  return prepare == prepares_.end() ? nullptr : prepare->second.get();
+}
+
+const TransactionTable::Peer& TransactionTable::get_peer(ShardId shard_id) const {
+  static const Peer kEmptyPeer;
+  const auto peer = peers_.find(shard_id);
+  return peer == peers_.end() ? kEmptyPeer : peer->second;
+}
+
+bool TransactionTable::apply_change(std::string_view encoded_change) {
+  if (encoded_change.starts_with(kPrepareTag)) {
+    return add_prepare(encoded_change.substr(1));
+  }
+  std::optional<TransactionChange> change = decode_value<TransactionChange>(encoded_change);
+  return change && std::visit(
+                       [this]<typename Record>(Record& record) {
+                         if constexpr (std::same_as<Record, PrepareRecord>) {
+                           return false;
+                         } else {
+                           return apply_record(std::move(record));
+                         }
+                       },
+                       change->record);
+}
+
+bool TransactionTable::add_prepare(std::string_view encoded_record) {
+  const auto prepare = std::make_shared<Prepare>();
+  prepare->bytes = encoded_record;
+  ByteReader reader(prepare->bytes);
+  read_value(reader, prepare->record, kFormatVersion1);
+  if (reader.has_failed() || !reader.is_at_end() || prepares_.contains(prepare->record.id)) {
+    return false;
+  }
+  for (const KeyLock& lock : prepare->record.locks) {
+    prepare->keys.push_back(hasher_.make_key(lock.name));
+  }
+  prepare->ordinal = ++last_ordinal_;
+  link_prepare(prepare);
+  undo_log_.record_action([this, pointer = prepare.get()] { unlink_prepare(pointer->record.id); });
+  return true;
+}
+
+bool TransactionTable::apply_record(PrepareRemoval removal) {
+  std::shared_ptr<Prepare> prepare = unlink_prepare(removal.id);
+  if (prepare == nullptr) {
+    return false;
+  }
+  const size_t byte_count = prepare->bytes.size();
+  undo_log_.record_action([this, prepare = std::move(prepare)] { link_prepare(prepare); },
+                          byte_count);
+  return true;
+}
+
+void TransactionTable::link_prepare(const std::shared_ptr<Prepare>& prepare) {
+  prepares_.emplace(prepare->record.id, prepare);
+  insert_in_order(ordered_prepares_, *prepare);
+  insert_in_order(peers_[prepare->record.decider_id].prepares, *prepare);
+  reserved_bytes_ += measure_prepare(*prepare);
+  for (size_t index = 0; index < prepare->keys.size(); ++index) {
+    auto& holders = locks_[prepare->keys[index].get_hash()];
+    auto position = holders.end();
+    while (position != holders.begin() && position[-1].prepare->ordinal > prepare->ordinal) {
+      --position;
+    }
+    holders.insert(position, {prepare.get(), prepare->record.locks[index].mode});
+  }
+}
+
+std::shared_ptr<TransactionTable::Prepare> TransactionTable::unlink_prepare(TransactionId id) {
+  const auto position = prepares_.find(id);
+  if (position == prepares_.end()) {
+    return nullptr;
+  }
+  std::shared_ptr<Prepare> prepare = std::move(position->second);
+  prepares_.erase(position);
+  ordered_prepares_.erase(ordered_prepares_.iterator_to(*prepare));
+  auto& peer_prepares = peers_[prepare->record.decider_id].prepares;
+  peer_prepares.erase(peer_prepares.iterator_to(*prepare));
+  reserved_bytes_ -= measure_prepare(*prepare);
+  for (const SlotKey& key : prepare->keys) {
+    const auto lock = locks_.find(key.get_hash());
+    if (auto& holders = lock->second; holders.size() == 1) {
+      locks_.erase(lock);
+    } else {
+      holders.erase(std::ranges::find(holders, prepare.get(), &LockHolder::prepare));
+    }
+    wait_queues_.signal_key(key);
+  }
+  return prepare;
+}
+
+void TransactionTable::count_outcome(const Outcome& outcome, int change) {
+  outcome_count_ += change;
+  outbox_bytes_ += change * (sizeof(Outcome) + outcome.effects.size());
+}
+
+bool TransactionTable::apply_record(OutboxAppend append) {
+  Peer& peer = peers_[append.participant_id];
+  if (append.outcome.sequence <= peer.get_last_sequence()) {
+    return false;
+  }
+  count_outcome(append.outcome, 1);
+  peer.outbox.push_back(std::move(append.outcome));
+  undo_log_.record_action([this, &peer] {
+    count_outcome(peer.outbox.back(), -1);
+    peer.outbox.pop_back();
+  });
+  return true;
+}
+
+bool TransactionTable::apply_record(OutboxTrim trim) {
+  Peer& peer = peers_[trim.participant_id];
+  if (trim.sequence <= peer.trimmed_sequence) {
+    return false;
+  }
+  for (; !peer.outbox.empty() && peer.outbox.front().sequence <= trim.sequence;
+       peer.outbox.pop_front()) {
+    count_outcome(peer.outbox.front(), -1);
+    const size_t byte_count = peer.outbox.front().effects.size();
+    undo_log_.record_action(
+        [this, &peer, outcome = std::move(peer.outbox.front())] {
+          count_outcome(outcome, 1);
+          peer.outbox.push_front(outcome);
+        },
+        byte_count);
+  }
+  undo_log_.record_action([&peer, sequence = std::exchange(peer.trimmed_sequence, trim.sequence)] {
+    peer.trimmed_sequence = sequence;
+  });
+  return true;
+}
+
+bool TransactionTable::apply_record(InboxAdvance advance) {
+  Peer& peer = peers_[advance.decider_id];
+  undo_log_.record_action(
+      [&peer, sequence = std::exchange(peer.applied_sequence, advance.sequence)] {
+        peer.applied_sequence = sequence;
+      });
+  return true;
+}
+
+void TransactionTable::encode_state(ByteBuffer& effects) const {
+  const auto append_change = [&](const TransactionChange& change) {
+    encode_effect({.kind = EffectKind::kChangeTransactions, .value = encode_value(change)},
+                  effects);
+  };
+  for (const auto& [shard_id, peer] : peers_) {
+    if (peer.applied_sequence.value != 0) {
+      append_change({InboxAdvance{shard_id, peer.applied_sequence}});
+    }
+    if (peer.trimmed_sequence.value != 0) {
+      append_change({OutboxTrim{shard_id, peer.trimmed_sequence}});
+    }
+    for (const Outcome& outcome : peer.outbox) {
+      append_change({OutboxAppend{shard_id, outcome}});
+    }
+  }
+  for (const Prepare& prepare : ordered_prepares_) {
+    append_change({prepare.record});
+  }
+}
+
+void TransactionTable::clear() {
+  ordered_prepares_.clear();
+  peers_.clear();
+  prepares_.clear();
+  locks_.clear();
+  reserved_bytes_ = outbox_bytes_ = outcome_count_ = 0;
+  ++generation_;
+  wait_queues_.signal_all_keys();
+}
+
+bool TransactionTable::drain_slots(const SlotSet& slots, UnixTime now) {
+  if (now >= drain_end_time_) {
+    draining_slots_ = {};
+  }
+  // The first such prepare is the oldest.
+  const auto prepare = std::ranges::find_if(ordered_prepares_, [&](const Prepare& candidate) {
+    return std::ranges::any_of(candidate.keys,
+                               [&](const SlotKey& key) { return slots.contains(key.get_slot()); });
+  });
+  if (prepare == ordered_prepares_.end() || prepare->is_overdue(now)) {
+    draining_slots_.erase_set(slots);
+  } else {
+    draining_slots_.insert_set(slots);
+    drain_end_time_ = now + kDrainDuration;
+  }
+  return prepare == ordered_prepares_.end();
+}
+
+}  // namespace slotkv

@@ -1,0 +1,182 @@
+#include "transaction/decider.h"
+
+#include "storage/key_watch.h"
+#include "storage/transaction_table.h"
+
+namespace slotkv {
+namespace {
+
+// Returns the first consecutive `effects` that change only the key `name`.
+std::string_view find_key_effects(std::string_view effects, std::string_view name) {
+  size_t begin = 0;
+  size_t end = 0;
+  Effect effect;
+  for (ByteReader reader(effects); !reader.is_at_end() && decode_effect(reader, effect);) {
+    const bool is_match =
+        effect.has_key() && effect.key == name && effect.kind != EffectKind::kRenameKey;
+    if (!is_match && begin < end) {
+      break;
+    }
+    end = effects.size() - reader.get_remaining().size();
+    begin = is_match ? begin : end;
+  }
+  return effects.substr(begin, end - begin);
+}
+
+// Returns the value that the latest outcome after `base` gives to the key `name`, if there is one.
+std::string_view find_later_value(const TransactionTable::Peer& peer, OutcomeSequence base,
+                                  std::string_view name) {
+  for (auto outcome = peer.outbox.rbegin();
+       outcome != peer.outbox.rend() && outcome->sequence > base; ++outcome) {
+    if (outcome->effects.find(name) == std::string::npos) {
+      continue;
+    }
+    if (const std::string_view value = find_key_effects(outcome->effects, name); !value.empty()) {
+      return value;
+    }
+  }
+  return {};
+}
+
+template <typename Keys>
+auto* find_by_name(Keys& keys, std::string_view name) {
+  const auto key =
+      std::ranges::lower_bound(keys, name, {}, [](const auto& other) { return other.value->name; });
+  return key != keys.end() && key->value->name == name ? &*key : nullptr;
+}
+
+}  // namespace
+
+std::string_view find_vote_defect(const Vote& vote, const Keyspace& keyspace,
+                                  const ClusterMap& cluster_map, RecoveryEpoch epoch,
+                                  UnixTime now) {
+  if (now >= vote.dependency.earliest_live) {
+    return "a key has expired since the vote";
+  }
+  if (!vote.decider_id) {
+    return {};
+  }
+  const ShardRecord* participant = cluster_map.find_shard(vote.participant_id);
+  if (participant == nullptr) {
+    return "the participant is unknown";
+  }
+  if (vote.decider_epoch != epoch ||
+      vote.participant_epoch < get_recovery_epoch(participant->term)) {
+    return "a shard has been recovered since the vote";
+  }
+  // An abort that has been deleted was later than the base.
+  if (keyspace.get_transactions().get_peer(vote.participant_id).trimmed_sequence > vote.base ||
+      has_outcome(keyspace, vote.participant_id, vote.id, vote.base)) {
+    return "the prepare has timed out";
+  }
+  return {};
+}
+
+bool has_outcome(const Keyspace& keyspace, ShardId participant_id, TransactionId id,
+                 OutcomeSequence base) {
+  const TransactionTable::Peer& peer = keyspace.get_transactions().get_peer(participant_id);
+  return std::any_of(peer.find_outcome_after(base), peer.outbox.end(),
+                     [id](const Outcome& outcome) { return outcome.id == id; });
+}
+
+void append_outcome(Keyspace& keyspace, RecoveryEpoch epoch, ShardId participant_id,
+                    Outcome outcome) {
+  const TransactionTable::Peer& peer = keyspace.get_transactions().get_peer(participant_id);
+  outcome.sequence = std::max(peer.get_last_sequence(), get_epoch_start(epoch)) + 1;
+  keyspace.change_transactions({OutboxAppend{participant_id, std::move(outcome)}});
+}
+
+void trim_outbox(Keyspace& keyspace, ShardId participant_id,
+                 OutcomeSequence acknowledged_sequence) {
+  const TransactionTable::Peer& peer = keyspace.get_transactions().get_peer(participant_id);
+  if (const auto end = peer.find_outcome_after(acknowledged_sequence); end != peer.outbox.begin()) {
+    keyspace.change_transactions({OutboxTrim{participant_id, std::prev(end)->sequence}});
+  }
+}
+
+bool BorrowedKeys::load_keys(UnixTime now) {
+  for (const Vote& vote : votes_) {
+    for (const ExportedValue& value : vote.exports) {
+      const SlotKey key = keyspace_.get_hasher().make_key(value.name);
+      if (keyspace_.get_slot_status(key.get_slot()).state != SlotState::kAbsent) {
+        return false;
+      }
+      keyspace_.set_slot_borrowed(key.get_slot(), true);
+      keys_.push_back({&value, key, static_cast<size_t>(&vote - votes_.data())});
+      // Other holders of a shared lock may have committed since the participant read the key.
+      const std::string_view later_value =
+          vote.decider_id && value.is_writable
+              ? find_later_value(keyspace_.get_transactions().get_peer(vote.participant_id),
+                                 vote.base, value.name)
+              : std::string_view();
+      const std::string_view effects = later_value.empty() ? value.effects : later_value;
+      if (find_key_effects(effects, value.name).size() != effects.size() ||
+          !keyspace_.execute_effects(effects)) {
+        return false;
+      }
+      // Only the owner's clock may declare that a key has expired.
+      if (KeyReader reader(keyspace_, now); !later_value.empty()) {
+        KeyWatch::count_live_parts(reader, key);
+        if (reader.get_expiry_dependency().latest_expired > vote.dependency.latest_expired) {
+          return false;
+        }
+      }
+    }
+  }
+  std::ranges::sort(keys_, {}, [](const BorrowedKey& key) { return key.value->name; });
+  loaded_effect_bytes_ = keyspace_.get_open_effects().size();
+  return true;
+}
+
+const ExportedValue* BorrowedKeys::find_key(std::string_view name) const {
+  const BorrowedKey* key = find_by_name(keys_, name);
+  return key == nullptr ? nullptr : key->value;
+}
+
+bool BorrowedKeys::return_keys(size_t max_outcome_bytes, std::span<Outcome> outcomes) {
+  if (keys_.empty()) {
+    return true;
+  }
+  std::string own_effects;
+  Effect effect;
+  for (ByteReader reader(keyspace_.get_open_effects().substr(loaded_effect_bytes_));
+       !reader.is_at_end();) {
+    std::string_view bytes = reader.get_remaining();
+    SLOTKV_CHECK(decode_effect(reader, effect));
+    bytes.remove_suffix(reader.get_remaining().size());
+    const bool is_event = effect.kind == EffectKind::kKeyEvent;
+    BorrowedKey* key = effect.has_key() || is_event ? find_by_name(keys_, effect.key) : nullptr;
+    if (key == nullptr) {
+      own_effects += bytes;
+    } else if (is_event) {
+      outcomes[key->vote_index].effects += bytes;
+    } else {
+      key->is_written = true;
+    }
+  }
+  std::vector<ByteBuffer> values(outcomes.size());
+  bool is_within_limit = true;
+  for (const BorrowedKey& key : keys_) {
+    is_within_limit = is_within_limit &&
+                      (!key.is_written ||
+                       keyspace_.export_key(key.key, max_outcome_bytes, values[key.vote_index]));
+  }
+  for (size_t index = 0; index < outcomes.size(); ++index) {
+    outcomes[index].effects.insert(0, values[index].get_view());
+    is_within_limit &= outcomes[index].effects.size() <= max_outcome_bytes;
+  }
+  roll_back();
+  SLOTKV_CHECK(!is_within_limit || keyspace_.execute_effects(own_effects));
+  return is_within_limit;
+}
+
+void BorrowedKeys::roll_back() {
+  if (!keys_.empty()) {
+    keyspace_.roll_back_to(start_);
+  }
+  for (const BorrowedKey& key : std::exchange(keys_, {})) {
+    keyspace_.set_slot_borrowed(key.key.get_slot(), false);
+  }
+}
+
+}  // namespace slotkv

@@ -1,0 +1,64 @@
+#pragma once
+
+// The decider's rules. Its log entry with the outcomes is the commit point of a transaction.
+
+#include <optional>
+#include <span>
+
+#include "storage/keyspace.h"
+#include "topology/cluster_map.h"
+#include "transaction/vote.h"
+
+namespace slotkv {
+
+// Returns why `vote` can no longer lead to a commit at `now`, or an empty view if it can.
+std::string_view find_vote_defect(const Vote& vote, const Keyspace& keyspace,
+                                  const ClusterMap& cluster_map, RecoveryEpoch epoch, UnixTime now);
+
+// Returns whether the outbox holds an outcome of `id` after `base`.
+bool has_outcome(const Keyspace& keyspace, ShardId participant_id, TransactionId id,
+                 OutcomeSequence base);
+// Numbers `outcome` and appends it to the participant's outbox.
+void append_outcome(Keyspace& keyspace, RecoveryEpoch epoch, ShardId participant_id,
+                    Outcome outcome);
+// Deletes the outcomes through `acknowledged_sequence`.
+void trim_outbox(Keyspace& keyspace, ShardId participant_id, OutcomeSequence acknowledged_sequence);
+
+// Holds copies of the keys that `votes` export in the keyspace, so that any command can run on
+// them. No log entry ever contains those copies.
+class BorrowedKeys {
+ public:
+  BorrowedKeys(Keyspace& keyspace, std::span<const Vote> votes)
+      : keyspace_(keyspace), votes_(votes), start_(keyspace.get_savepoint()) {}
+  BorrowedKeys(const BorrowedKeys&) = delete;
+  BorrowedKeys& operator=(const BorrowedKeys&) = delete;
+  // Unless return_keys was called, rolls back every change since a load_keys that found a key.
+  ~BorrowedKeys() { roll_back(); }
+
+  // Returns false if a slot belongs to this shard, a value is malformed, or a value that an earlier
+  // holder of its shared lock has written has expired by `now`.
+  bool load_keys(UnixTime now);
+  bool is_empty() const { return keys_.empty(); }
+  const ExportedValue* find_key(std::string_view name) const;
+  // Keeps only the changes of this shard's keys, and adds the others to `outcomes`, which parallel
+  // the votes. Returns false, and keeps none, if an outcome would exceed `max_outcome_bytes`.
+  bool return_keys(size_t max_outcome_bytes, std::span<Outcome> outcomes);
+
+ private:
+  struct BorrowedKey {
+    const ExportedValue* value;
+    SlotKey key;
+    size_t vote_index;
+    bool is_written = false;
+  };
+
+  void roll_back();
+
+  Keyspace& keyspace_;
+  std::span<const Vote> votes_;
+  Savepoint start_;
+  size_t loaded_effect_bytes_ = 0;  // The size of the open batch after load_keys.
+  std::vector<BorrowedKey> keys_;   // Sorted by name.
+};
+
+}  // namespace slotkv

@@ -1,0 +1,214 @@
+#include "transaction/outcome_exchange.h"
+
+#include "transaction/decider.h"
+#include "util/serialization.h"
+
+namespace slotkv {
+namespace {
+
+constexpr size_t kMaxQueuedBytes = 64 * kMiB;
+constexpr size_t kTargetBatchBytes = 256 * kKiB;
+// Votes carry acknowledgements, so only an outbox that they have not shortened needs a probe.
+constexpr Duration kProbeInterval = 1s;
+constexpr Duration kRelayDuration = 1s;
+
+}  // namespace
+
+void OutcomeExchange::receive_message(std::string_view bytes) {
+  std::optional<OutcomeMessage> message =
+      decode_value<OutcomeMessage>(bytes.substr(kOutcomeMessagePrefix.size()));
+  if (!message || message->recipient_id != environment_.shard_id) {
+    return;
+  }
+  if (environment_.primary_term != 0) {
+    if (queued_bytes_ < kMaxQueuedBytes) {
+      queued_bytes_ += sizeof(OutcomeMessage) + bytes.size();
+      queue_.push_back(*std::move(message));
+    }
+    return;
+  }
+  const ShardRecord* shard = cluster_map_.find_shard(environment_.shard_id);
+  if (std::exchange(message->should_relay, false) && shard != nullptr &&
+      shard->primary_id != environment_.node_id) {
+    peers_.send_message(shard->get_primary().address.get_peer_endpoint(), PeerChannel::kTransfer,
+                        std::string(kOutcomeMessagePrefix) + encode_value(*message));
+  }
+}
+
+void OutcomeExchange::begin_batch(const ExchangeEnvironment& environment) {
+  environment_ = environment;
+  if (environment.primary_term == 0) {
+    queue_.clear();
+    queued_bytes_ = 0;
+  }
+  if (environment.primary_term == 0 || !environment.can_propose) {
+    return;
+  }
+  if (std::exchange(started_term_, environment.primary_term) != environment.primary_term) {
+    begin_term();
+  }
+  for (const OutcomeMessage& message : queue_) {
+    std::visit([&](const auto& body) { handle_message(message.sender_id, body); }, message.body);
+  }
+  queue_.clear();
+  queued_bytes_ = 0;
+  if (environment.now >= poll_time_) {
+    poll_time_ = environment.now + kPollInterval;
+    poll_peers();
+  }
+}
+
+void OutcomeExchange::finish_batch() {
+  if (started_term_ != environment_.primary_term || started_term_ == 0) {
+    return;
+  }
+  for (const ShardId participant_id : table_.get_appended_peer_ids()) {
+    if (const OutcomeSequence sent_sequence = peer_states_[participant_id].sent_sequence;
+        sent_sequence < table_.get_peer(participant_id).get_last_sequence()) {
+      send_outcomes(participant_id, sent_sequence, /*needs_status=*/false);
+    }
+  }
+  table_.get_appended_peer_ids().clear();
+}
+
+MonotonicTime OutcomeExchange::get_next_wakeup() const {
+  const bool has_work = table_.has_prepares() || table_.count_outcomes() > 0;
+  return has_work && environment_.primary_term != 0 && environment_.can_propose
+             ? poll_time_
+             : MonotonicTime::max();
+}
+
+// The messages to and from the former primary may be lost.
+void OutcomeExchange::begin_term() {
+  peer_states_.clear();
+  recent_commits_.clear();
+  checked_shard_version_ = 0;
+  const bool is_recovered = get_recovery_epoch(environment_.primary_term).value != 0;
+  for (const auto& [shard_id, shard] : cluster_map_.get_shards()) {
+    const TransactionTable::Peer& peer = table_.get_peer(shard_id);
+    if (!peer.outbox.empty()) {
+      send_outcomes(shard_id, peer.trimmed_sequence, /*needs_status=*/true);
+    }
+    if (!peer.prepares.empty() || (is_recovered && shard_id != environment_.shard_id)) {
+      send_status(shard_id, /*needs_outcomes=*/true);
+    }
+  }
+}
+
+void OutcomeExchange::poll_peers() {
+  // A shard without slots may be about to retire, for which its outboxes must be empty.
+  const bool is_probe_due =
+      environment_.now >= probe_time_ || keyspace_.count_slots(SlotState::kAbsent) == kSlotCount;
+  if (is_probe_due) {
+    probe_time_ = environment_.now + kProbeInterval;
+  }
+  const bool has_new_map =
+      std::exchange(checked_shard_version_, cluster_map_.get_shard_version()) !=
+      cluster_map_.get_shard_version();
+  if (!is_probe_due && !has_new_map && !table_.has_prepares()) {
+    return;
+  }
+  for (const auto& [shard_id, peer] : table_.get_peers()) {
+    if (!peer.prepares.empty()) {
+      query_decider(shard_id, peer);
+    }
+    if (is_probe_due && !peer.outbox.empty()) {
+      probe_participant(shard_id, peer);
+    }
+    if (!has_new_map || peer.applied_sequence.value == 0) {
+      continue;
+    }
+    // The answer shows which of its decisions a recovered decider has lost.
+    if (const ShardRecord* shard = cluster_map_.find_shard(shard_id);
+        shard != nullptr &&
+        peer.applied_sequence < get_epoch_start(get_recovery_epoch(shard->term))) {
+      checked_shard_version_ = 0;
+      send_status(shard_id, /*needs_outcomes=*/true);
+    }
+  }
+}
+
+void OutcomeExchange::use_all_paths(ShardId shard_id) {
+  peer_states_[shard_id].relay_end_time = environment_.now + kRelayDuration;
+}
+
+void OutcomeExchange::send_message(ShardId recipient_id, decltype(OutcomeMessage::body) body) {
+  const ShardRecord* shard = cluster_map_.find_shard(recipient_id);
+  if (shard == nullptr) {
+    return;
+  }
+  const bool should_relay = environment_.now < peer_states_[recipient_id].relay_end_time;
+  encoded_.clear();
+  encoded_.append(kOutcomeMessagePrefix);
+  append_value(encoded_,
+               OutcomeMessage{environment_.shard_id, recipient_id, should_relay, std::move(body)},
+               kFormatVersion1);
+  for (const NodeRecord& node : shard->nodes) {
+    if (should_relay || node.id == shard->primary_id) {
+      confirmed_peers_.send_message(node.address.get_peer_endpoint(), PeerChannel::kTransfer,
+                                    encoded_.get_view());
+    }
+  }
+  if (encoded_.capacity() > kTargetBatchBytes) {
+    encoded_ = {};
+  }
+}
+
+void OutcomeExchange::handle_message(ShardId participant_id, const InboxStatus& status) {
+  for (const auto& [id, base] : status.overdue_prepares) {
+    // Otherwise the status is outdated, and the prepare has been resolved.
+    if (table_.get_peer(participant_id).trimmed_sequence <= base &&
+        !has_outcome(keyspace_, participant_id, id, base)) {
+      append_outcome(keyspace_, get_recovery_epoch(environment_.primary_term), participant_id,
+                     {.id = id});
+    }
+  }
+  trim_outbox(keyspace_, participant_id, status.acknowledged_sequence);
+  if (!status.needs_outcomes) {
+    return;
+  }
+  if (status.applied_sequence < peer_states_[participant_id].sent_sequence) {
+    use_all_paths(participant_id);
+  }
+  send_outcomes(participant_id, status.applied_sequence, /*needs_status=*/false);
+}
+
+void OutcomeExchange::send_outcomes(ShardId participant_id, OutcomeSequence after,
+                                    bool needs_status) {
+  const TransactionTable::Peer& peer = table_.get_peer(participant_id);
+  auto next = peer.find_outcome_after(after);
+  do {
+    const bool is_first = next == peer.outbox.begin();
+    OutcomeBatch batch{
+        .decider_epoch = get_recovery_epoch(environment_.primary_term),
+        .previous_sequence = is_first ? peer.trimmed_sequence : std::prev(next)->sequence,
+        .is_previous_deleted = is_first};
+    for (size_t byte_count = 0; next != peer.outbox.end() && byte_count < kTargetBatchBytes;
+         ++next) {
+      batch.outcomes.push_back(*next);
+      byte_count += sizeof(Outcome) + next->effects.size();
+    }
+    batch.is_last = next == peer.outbox.end();
+    batch.needs_status = needs_status && batch.is_last;
+    send_message(participant_id, std::move(batch));
+  } while (next != peer.outbox.end());
+  peer_states_[participant_id].sent_sequence = peer.get_last_sequence();
+}
+
+void OutcomeExchange::probe_participant(ShardId participant_id,
+                                        const TransactionTable::Peer& peer) {
+  if (cluster_map_.is_shard_removed(participant_id)) {
+    return trim_outbox(keyspace_, participant_id, peer.get_last_sequence());
+  }
+  PeerState& state = peer_states_[participant_id];
+  if (std::exchange(state.probed_trim, peer.trimmed_sequence) != peer.trimmed_sequence) {
+    state.is_probe_unanswered = false;
+    return;
+  }
+  if (std::exchange(state.is_probe_unanswered, true)) {
+    use_all_paths(participant_id);
+  }
+  send_outcomes(participant_id, state.sent_sequence, /*needs_status=*/true);
+}
+
+}  // namespace slotkv
