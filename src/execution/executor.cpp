@@ -37,7 +37,8 @@ std::string_view get_error_message(std::string_view encoded_reply) {
   return encoded_reply.substr(1, encoded_reply.size() - 3);
 }
 
-// Tells the proxy to route the request, and those behind it, again.
+}  // namespace
+
 void mark_refusal(Attempt& attempt, size_t reply_offset, std::span<const SlotKey> keys) {
   attempt.output.data()[reply_offset] = kRefusalMarker;
   attempt.session.is_closing = true;
@@ -45,8 +46,6 @@ void mark_refusal(Attempt& attempt, size_t reply_offset, std::span<const SlotKey
     attempt.session.refused_slots.insert_slot(key.get_slot());
   }
 }
-
-}  // namespace
 
 Error make_denial_error(const Session& session, const CommandSpec& command) {
   return session.is_authenticated() ? make_error("NOPERM {}", session.describe_denial(command))

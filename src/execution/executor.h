@@ -60,6 +60,8 @@ struct Attempt {
   size_t request_bytes = 0;
 };
 
+// Tells the proxy to route the request, and those behind it, again.
+void mark_refusal(Attempt& attempt, size_t reply_offset, std::span<const SlotKey> keys);
 // Returns NOPERM or NOAUTH.
 Error make_denial_error(const Session& session, const CommandSpec& command);
 Error make_reply_limit_error(size_t max_reply_bytes);

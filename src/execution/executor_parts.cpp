@@ -149,7 +149,14 @@ ExecutionResult Executor::execute_part(const Request& request, Attempt& attempt)
 
   attempt.shared_values = nullptr;  // The values that a part has read are rolled back.
   part_keys_.clear();
+  const size_t reply_offset = attempt.output.size();
   ExecutionResult result = execute_unit(unit, attempt);
+  // The requests behind a decision must not overtake its next attempt.
+  if (const std::string_view reply = attempt.output.get_view().substr(reply_offset);
+      result.is_refused && kind == PartKind::kDecide && session.transaction.count_watches() == 0 &&
+      (reply.substr(1).starts_with(kConflictCode) || reply.substr(1).starts_with(kStaleVoteCode))) {
+    mark_refusal(attempt, reply_offset, {});
+  }
   transaction_requests_.clear();
   result.is_reply_unlogged = kind != PartKind::kDecide;
   if (result.wait_reason != WaitReason::kNone && kind == PartKind::kRead) {
@@ -164,16 +171,17 @@ void Executor::run_part(Unit& unit, Attempt& attempt, ReplyWriter& reply) {
     if (transactions_.find_prepare(header.id) != nullptr) {
       keyspace_.change_transactions({PrepareRemoval{header.id}});
     }
+    read_validations_.remove_read(header.id);
     return reply.write_ok();
   }
-  unit.outcome = admit_watched_keys(unit, attempt);
+  unit.outcome = header.observes_watches ? admit_watched_keys(unit, attempt) : Admission{};
   if (!unit.outcome.is_granted()) {
     return;
   }
   // The dependency of this part alone goes into its vote.
   const ExpiryDependency batch_dependency = writer_->get_expiry_dependency();
   writer_->set_expiry_dependency({});
-  if (attempt.session.transaction.has_changed_watch(*writer_) ||
+  if ((header.observes_watches && attempt.session.transaction.has_changed_watch(*writer_)) ||
       (!header.is_guarded && violates_transaction_guard(attempt.session))) {
     reply.write_null_array();
   } else if (header.kind == PartKind::kValidate) {
@@ -274,10 +282,11 @@ Admission Executor::export_keys(const Unit& unit, Attempt& attempt, ByteBuffer& 
     const bool is_writable = is_requested_writable && header.kind == PartKind::kPrepare &&
                              attempt.session.permissions.contains(Permission::kWrite);
     // No other holder may change a watched key before the decision.
-    const LockMode mode = !is_writable ? LockMode::kRead
-                          : attempt.session.transaction.get_watches().contains(key)
-                              ? LockMode::kWrite
-                              : LockMode::kSharedWrite;
+    const LockMode mode =
+        !is_writable ? LockMode::kRead
+        : header.observes_watches && attempt.session.transaction.get_watches().contains(key)
+            ? LockMode::kWrite
+            : LockMode::kSharedWrite;
     if (Admission admission = admit_key_lock(key, mode, unit, attempt); !admission.is_granted()) {
       return admission;
     }

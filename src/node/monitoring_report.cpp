@@ -4,6 +4,7 @@
 #include "commands/server_context.h"
 #include "metrics/prometheus_text.h"
 #include "storage/keyspace.h"
+#include "storage/transaction_table.h"
 #include "transfer/transfer_manager.h"
 
 namespace slotkv {
@@ -149,6 +150,14 @@ void add_keyspace_metrics(const NodeServices& node, PrometheusText& text) {
   text.add_counter("expired_fields_total",
                    "Expired hash fields that this node deleted as the primary.",
                    node.statistics.expired_field_count);
+  const TransactionTable& transactions = node.keyspace.get_transactions();
+  text.add_gauge("prepared_transactions", "Cross-shard transactions that hold locks here.",
+                 transactions.get_prepares().size());
+  text.begin_gauge("oldest_prepared_transaction_seconds", "The age of the oldest of those.");
+  text.add_sample("", Duration(transactions.get_oldest_age(node.log.get_shard_time())));
+  text.add_gauge("outbox_records",
+                 "Decisions of this shard that their participants have not confirmed.",
+                 transactions.count_outcomes());
   text.begin_counter("keyspace_lookups_total", "Key lookups of read commands.");
   text.add_sample(R"(result="hit")", node.statistics.keyspace_hit_count);
   text.add_sample(R"(result="miss")", node.statistics.keyspace_miss_count);

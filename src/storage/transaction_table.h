@@ -70,6 +70,10 @@ class TransactionTable {
 
   bool has_prepares() const { return !prepares_.empty(); }
   const PrepareList<&Prepare::table_hook>& get_prepares() const { return ordered_prepares_; }
+  Milliseconds get_oldest_age(UnixTime now) const {
+    return has_prepares() ? std::max(now - ordered_prepares_.front().record.prepare_time, 0ms)
+                          : 0ms;
+  }
   const Prepare* find_prepare(TransactionId id) const;
   const std::map<ShardId, Peer>& get_peers() const { return peers_; }
   // Returns an empty Peer for an unknown shard.

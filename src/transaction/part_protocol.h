@@ -2,7 +2,7 @@
 
 // What a proxy sends to one shard of a cross-shard transaction: `TXN <PartHeader> <commands>`, as
 // an ordinary request on the client's circuit to the shard's primary. Other connections cannot use
-// the command. It observes the circuit's watches and leaves them in place.
+// the command. It leaves the circuit's watches in place.
 //
 // The reply to kPrepare, kDecide and kRead is one of:
 //   an array      the reply of each command, and then one bulk string: the opaque *vote*
@@ -29,7 +29,8 @@ enum class PartKind : uint8_t {
   // Runs the commands on this shard's keys and on those that `votes` export. An array means that
   // the whole transaction has committed. Its reply is logged like that of any write.
   kDecide,
-  // Drops a prepare, if it exists, and replies OK. Valid only if the kDecide of `id` has not been
+  // Drops a prepare or a kRead, if it exists, and replies OK. Valid only if the kDecide of `id` has
+  // not been
   // sent or is known not to have committed. Without it, the locks last until `timeout`.
   kRelease,
   // Like kPrepare and kDecide for commands that do not write. It locks and logs nothing.
@@ -71,6 +72,7 @@ struct PartHeader {
   bool holds_no_locks = false;    // No other part is prepared or sent, so it may wait for any lock.
   bool is_guarded = true;         // False for a MULTI without any WATCH or ASSERT.
   bool needs_validation = false;  // For kRead: a kValidate follows within `timeout`.
+  bool observes_watches = false;  // Otherwise it ignores the watches of its circuit.
   std::vector<ExportedKey> exports;
   std::vector<std::string_view> votes;  // Of all other parts.
 

@@ -11,6 +11,7 @@
 #include "pubsub/info_fields.h"
 #include "pubsub/tracking_table.h"
 #include "storage/key_reader.h"
+#include "storage/transaction_table.h"
 #include "transfer/transfer_manager.h"
 
 namespace slotkv {
@@ -140,6 +141,11 @@ void add_stats_section(const NodeServices& node, InfoText& info) {
   info.add_number("rejected_connections", statistics.rejected_connection_count);
   info.add_number("expired_keys", statistics.expired_key_count);
   info.add_number("expired_fields", statistics.expired_field_count);
+  const TransactionTable& transactions = node.keyspace.get_transactions();
+  info.add_number("prepared_transactions", transactions.get_prepares().size());
+  info.add_number("oldest_prepared_transaction_ms",
+                  transactions.get_oldest_age(node.log.get_shard_time()) / 1ms);
+  info.add_number("outbox_records", transactions.count_outcomes());
   info.add_number("evicted_keys", 0);
   info.add_number("keyspace_hits", statistics.keyspace_hit_count);
   info.add_number("keyspace_misses", statistics.keyspace_miss_count);
