@@ -199,7 +199,7 @@ Admission Executor::wait_for_lock(const LockObstacle& obstacle, const Unit& unit
       return {.refusal = redirect_to_primary(admission_state_, obstacle.slot)};
     }
     return {.refusal = make_error(
-                "TRYAGAIN A cross-shard transaction has locked a key of the request for {} ms",
+                "LOCKED A cross-shard transaction has locked a key of the request for {} ms",
                 timeout / 1ms)};
   }
 

@@ -94,7 +94,7 @@ def test_each_role_is_denied_exactly_its_commands(primary, connect_as):
         name for name in commands if name.startswith(("eval", "script|", "fcall", "function|"))
     }
     keyed = select_by_flag("write") | select_by_flag("readonly") | scripting | {"watch"}
-    keyed |= select_by_flag("pubsub") | {"client|tracking", "client|relay"}
+    keyed |= select_by_flag("pubsub") | {"client|tracking", "client|relay", "txn"}
 
     assert denied["ops"] == list_denied_commands(connect_as("default"), commands) == set()
     assert denied["shop"] == select_by_flag("admin") | {"flushall", "flushdb", "cluster|emptyslots"}

@@ -17,7 +17,7 @@ constexpr size_t kMaxPipelineDepth = 3;
 
 // These promise that nothing was applied.
 constexpr auto kRefusalCodes = std::to_array<std::string_view>(
-    {"CLUSTERDOWN", "TRYAGAIN", "CROSSSLOT", "EXECABORT", "OOM", "NOREPLICAS"});
+    {"CLUSTERDOWN", "TRYAGAIN", "LOCKED", "CROSSSLOT", "EXECABORT", "OOM", "NOREPLICAS"});
 
 bool has_writes(const std::vector<RegisterAccess>& accesses) {
   return std::ranges::any_of(accesses, &RegisterAccess::is_write);

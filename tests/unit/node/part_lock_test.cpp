@@ -1,0 +1,199 @@
+#include "unit/node/part_fixture.h"
+
+namespace slotkv::simulation {
+namespace {
+
+class PartLockTest : public PartTest {
+ protected:
+  void expect_wait(const BlockingClient& waiter, Duration duration = 30ms) {
+    world.run_for(duration);
+    EXPECT_FALSE(waiter.has_reply());
+  }
+  // Expects that `command` waits for a prepare that sets `seat`, and returns its reply.
+  std::string run_behind_prepare(BlockingClient& waiter, const Command& command) {
+    const uint64_t number = ++last_number;
+    const std::string vote = prepare_commands(number, {{"SET", seat, std::to_string(number)}});
+    world.run_for(20ms);
+    waiter.send_command(command);
+    expect_wait(waiter);
+    EXPECT_EQ(decide_transaction(number, {vote}), "[]");
+    return waiter.receive_text();
+  }
+
+  uint64_t last_number = 0;
+};
+
+TEST_F(PartLockTest, WriteLockDelaysEveryUseOfItsKey) {
+  EXPECT_EQ(run_behind_prepare(client, {"GET", seat}), "1");
+  EXPECT_EQ(run_behind_prepare(client, {"APPEND", seat, "0"}), "2");
+  EXPECT_EQ(run_behind_prepare(client, {"MGET", cart, seat}), "[nil, 3]");
+  EXPECT_EQ(run_behind_prepare(client, {"EVAL", "return redis.call('GET', ARGV[1])", "0", seat}),
+            "4");
+  const std::string list = make_key(8000, "list");
+  ASSERT_EQ(client.run_command({"RPUSH", list, "seat"}), "1");
+  EXPECT_EQ(run_behind_prepare(client, {"SORT", list, "BY", "nosort", "GET", make_key(8000, "*")}),
+            "[5]");
+  EXPECT_EQ(run_behind_prepare(client, {"DBSIZE"}), "2");
+  EXPECT_EQ(run_behind_prepare(client, {"FLUSHALL"}), "OK");
+  EXPECT_EQ(run_behind_prepare(client, {"SCAN", "0", "COUNT", "100000"}),
+            format_text("[0, [{}]]", seat));
+  BlockingClient replica_client = cluster.connect_to(*participant_shard.machines[1]);
+  ASSERT_EQ(replica_client.run_command({"READONLY"}), "OK");
+  EXPECT_EQ(run_behind_prepare(replica_client, {"GET", seat}), "9");
+}
+
+TEST_F(PartLockTest, LockDelaysNoOtherKeyAndReadLockNoRead) {
+  prepare_commands(1, {{"SET", seat, "sold"}, {"ASSERT", cart, "ABSENT"}});
+  EXPECT_EQ(client.run_command({"SET", seat + "2", "free"}), "OK");
+  EXPECT_EQ(client.run_command({"GET", cart}), "nil");
+  prepare_commands(2, {{"GET", cart}});
+  EXPECT_THAT(client.run_command({"SET", cart, "x"}), StartsWith("-LOCKED"));
+}
+
+TEST_F(PartLockTest, OlderPartWaitsAndYoungerPartIsRefused) {
+  const std::string vote = prepare_commands(5, {{"INCR", seat}});
+  BlockingClient older = open_circuit(participant);
+  BlockingClient younger = open_circuit(participant);
+  EXPECT_EQ(run_part(younger, make_header(6), {{"INCR", seat}}).text, "-TXCONFLICT 8000");
+  send_part(older, make_header(4), {{"INCR", seat}});
+  expect_wait(older);
+  PartHeader retry = make_header(7);
+  retry.holds_no_locks = true;
+  send_part(younger, retry, {{"INCR", seat}});
+  expect_wait(younger);
+  ASSERT_EQ(decide_transaction(5, {vote}), "[]");
+  const PartReply reply = receive_part_reply(older);
+  EXPECT_EQ(reply.text, "[2]");
+  expect_wait(younger);
+  ASSERT_EQ(decide_transaction(4, {reply.vote}), "[]");
+  EXPECT_EQ(receive_part_reply(younger).text, "[3]");
+}
+
+TEST_F(PartLockTest, WaitingWriteKeepsNewHoldersOfASharedLockOut) {
+  const std::string vote = export_key(1, seat);
+  client.send_command({"INCRBY", seat, "10"});
+  expect_wait(client, 5ms);
+  BlockingClient circuit = open_circuit(participant);
+  PartHeader header = make_header(2);
+  header.exports = {{seat, true}};
+  send_part(circuit, header);
+  expect_wait(circuit);
+  ASSERT_EQ(decide_transaction(1, {vote}, {{"INCR", seat}}), "[1]");
+  EXPECT_EQ(client.receive_text(), "11");
+  EXPECT_EQ(decide_transaction(2, {receive_part_reply(circuit).vote}, {{"INCR", seat}}), "[12]");
+}
+
+TEST_F(PartLockTest, ReadOfOneKeyWaitsOnlyForEarlierHolders) {
+  const std::string vote = export_key(1, seat);
+  client.send_command({"GET", seat});
+  expect_wait(client);
+  export_key(2, seat);
+  ASSERT_EQ(decide_transaction(1, {vote}, {{"INCR", seat}}), "[1]");
+  EXPECT_EQ(client.receive_text(), "1");
+}
+
+TEST_F(PartLockTest, SharedLockBelongsToOneDecider) {
+  export_key(1, seat);
+  BlockingClient circuit = open_circuit(participant);
+  PartHeader header = make_header(2);
+  header.exports = {{seat, true}};
+  header.decider_id = third_shard.id;
+  EXPECT_EQ(run_part(circuit, header).text, "-TXCONFLICT 8000");
+}
+
+TEST_F(PartLockTest, WatchedKeysAreCheckedAndLocked) {
+  BlockingClient circuit = open_circuit(participant);
+  ASSERT_EQ(circuit.run_command({"WATCH", seat}), "OK");
+  PartHeader header = make_header(1);
+  header.observes_watches = true;
+  header.exports = {{seat, true}};
+  ASSERT_EQ(run_part(circuit, header).text, "[]");
+  PartHeader sharer = make_header(2);
+  sharer.exports = header.exports;
+  EXPECT_EQ(run_part(circuit, sharer).text, "-TXCONFLICT 8000");
+  ASSERT_EQ(run_part(circuit, make_header(1, PartKind::kRelease)).text, "OK");
+  ASSERT_EQ(client.run_command({"SET", seat, "x"}), "OK");
+  header.id.sequence = 3;
+  EXPECT_EQ(run_part(circuit, header).text, "nil");
+}
+
+TEST_F(PartLockTest, ExecFailsOnlyIfThePrepareOfAWatchedKeyCommits) {
+  BlockingClient circuit = open_circuit(participant);
+  ASSERT_EQ(client.run_command({"WATCH", seat}), "OK");
+  prepare_commands(9, {{"SET", seat, "x"}});
+  ASSERT_EQ(run_part(circuit, make_header(9, PartKind::kRelease)).text, "OK");
+  EXPECT_EQ(client.run_transaction({{"INCR", cart}}), "[1]");
+  ASSERT_EQ(client.run_command({"WATCH", seat}), "OK");
+  ASSERT_EQ(client.run_command({"MULTI"}), "OK");
+  EXPECT_EQ(run_behind_prepare(client, {"EXEC"}), "nil");
+}
+
+TEST_F(PartLockTest, ExpiredHoldIsNeverSold) {
+  ASSERT_EQ(client.run_command({"SET", seat, "held", "PX", "200"}), "OK");
+  const std::string vote = prepare_commands(1, {{"ASSERT", seat, "EQ", "held"}});
+  world.run_for(300ms);
+  client.send_command({"GET", seat});
+  expect_wait(client);
+  EXPECT_THAT(decide_transaction(1, {vote}), StartsWith("-TXSTALE"));
+  BlockingClient circuit = open_circuit(participant);
+  ASSERT_EQ(run_part(circuit, make_header(1, PartKind::kRelease)).text, "OK");
+  EXPECT_EQ(client.receive_text(), "nil");
+}
+
+TEST_F(PartLockTest, HoldThatWasSoldInTimeIsNotReclaimed) {
+  ASSERT_EQ(client.run_command({"SET", seat, "held", "PX", "200"}), "OK");
+  ASSERT_EQ(client.run_command({"HSET", cart, "a", "1", "b", "2"}), "2");
+  ASSERT_EQ(client.run_command({"HPEXPIRE", cart, "200", "FIELDS", "1", "a"}), "[1]");
+  const std::string vote =
+      prepare_commands(1, {{"PERSIST", seat}, {"HPERSIST", cart, "FIELDS", "1", "a"}});
+  drop_outcome_messages();
+  ASSERT_EQ(decide_transaction(1, {vote}), "[]");
+  world.run_for(1s);
+  network.set_message_filter({});
+  EXPECT_EQ(client.run_command({"GET", seat}), "held");
+  EXPECT_EQ(client.run_command({"HGET", cart, "a"}), "1");
+}
+
+TEST_F(PartLockTest, ValidationFailsAfterAWriteOrBesideAWriteLock) {
+  BlockingClient circuit = open_circuit(participant);
+  const auto validate_around = [&](const std::function<void()>& interfere) {
+    PartHeader header = make_header(++last_number, PartKind::kRead);
+    header.needs_validation = true;
+    EXPECT_THAT(run_part(circuit, header, {{"GET", seat}}).text, StartsWith("["));
+    interfere();
+    header.kind = PartKind::kValidate;
+    return run_part(circuit, header).text;
+  };
+  const LogIndex index = participant.get_services().log.get_last_position().index;
+  EXPECT_EQ(validate_around([] {}), "OK");
+  EXPECT_EQ(participant.get_services().log.get_last_position().index, index);
+  EXPECT_EQ(validate_around([&] { client.run_command({"SET", seat, "x", "PX", "200"}); }),
+            "-TXCONFLICT 8000");
+  EXPECT_EQ(validate_around([&] { world.run_for(300ms); }), "-TXCONFLICT 8000");
+  EXPECT_EQ(validate_around([&] { export_key(100, seat); }), "-TXCONFLICT 8000");
+}
+
+TEST_F(PartLockTest, MigrationWaitsForThePreparesOfItsSlots) {
+  const std::string vote = prepare_commands(1, {{"SET", seat, "sold"}});
+  ASSERT_EQ(client.run_command(
+                {"CLUSTER", "MIGRATESLOTS", "SLOTSRANGE", "8000", "8000", "NODE",
+                 format_identifier(third_shard.machines[0]->get_services().log.get_node_id())}),
+            "OK");
+  world.run_for(1s);
+  EXPECT_EQ(cluster.find_owner(Slot{8000}), &participant);
+  ASSERT_EQ(decide_transaction(1, {vote}), "[]");
+  world.run_for(1s);
+  EXPECT_EQ(run_on_primary(third_shard, {"GET", seat}), "sold");
+}
+
+TEST_F(PartLockTest, ImportCommitWaitsForThePreparesOfItsSlots) {
+  ASSERT_EQ(client.run_command({"IMPORT", "BEGIN", "job", "SLOTSRANGE", "8000", "8000"}), "OK");
+  ASSERT_EQ(client.run_command({"IMPORT", "APPLY", "job", "source", "1", "SET", seat + "2", "x"}),
+            "OK");
+  EXPECT_THAT(run_behind_prepare(client, {"IMPORT", "COMMIT", "job", "1"}),
+              testing::Not(StartsWith("-")));
+  EXPECT_EQ(client.run_command({"MGET", seat, seat + "2"}), "[1, x]");
+}
+
+}  // namespace
+}  // namespace slotkv::simulation
