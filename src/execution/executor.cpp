@@ -116,6 +116,7 @@ void Executor::begin_batch() {
   const bool logs_fast_units = threshold >= Duration{} && threshold < kMaxFastUnitDuration;
   max_untimed_bytes_ = logs_fast_units ? 0 : kMaxFastUnitBytes;
 
+  transactions_.expire_drains(shard_time_);
   read_validations_.remove_expired_reads(node_.now.monotonic);
   writer_.reset();
   if (admission_state_.role == ServingRole::kPrimary) {
@@ -556,7 +557,7 @@ bool Executor::run_handler(const Request& request, Unit& unit, Attempt& attempt,
       return false;
     }
   }
-  if (transactions_.has_prepares() || unit.part != nullptr) {
+  if (transactions_.has_prepares() || transactions_.has_drain() || unit.part != nullptr) {
     if (Admission admission = admit_command_locks(request, unit, attempt);
         !admission.is_granted()) {
       unit.outcome = std::move(admission);

@@ -93,7 +93,7 @@ Admission Executor::admit_key_lock(const SlotKey& key, LockMode mode, const Unit
                                    Attempt& attempt) {
   const TransactionPart* part = unit.part;
   const bool takes_lock = part != nullptr && part->header.kind == PartKind::kPrepare;
-  if (takes_lock && (transactions_.is_draining(key.get_slot(), shard_time_) ||
+  if (takes_lock && (transactions_.is_draining(key.get_slot()) ||
                      keyspace_.get_slot_state(key.get_slot()) != SlotState::kStable)) [[unlikely]] {
     return wait_for_lock({.slot = key.get_slot(), .is_yielding = true}, unit, attempt);
   }

@@ -76,9 +76,8 @@ Status check_part_command(const Request& request, PartKind kind, const Session& 
     return make_denial_error(session, command);
   }
   // Only the effects on keys can wait in a prepare, and a kRead may be repeated.
-  const bool changes_other_state = command.flags.requires_primary || command.flags.changes_catalog;
   if (command.flags.forbids_transaction || command.flags.bypasses_transaction ||
-      (kind == PartKind::kPrepare && changes_other_state) ||
+      (kind == PartKind::kPrepare && command.flags.changes_catalog) ||
       (kind == PartKind::kRead && command.may_change_state())) {
     return make_forbidden_in_transaction_error(command);
   }

@@ -209,9 +209,6 @@ void TransactionTable::clear() {
 }
 
 bool TransactionTable::drain_slots(const SlotSet& slots, UnixTime now) {
-  if (now >= drain_end_time_) {
-    draining_slots_ = {};
-  }
   // The first such prepare is the oldest.
   const auto prepare = std::ranges::find_if(ordered_prepares_, [&](const Prepare& candidate) {
     return std::ranges::any_of(candidate.keys,

@@ -103,8 +103,13 @@ class TransactionTable {
   // milliseconds, and meanwhile is_draining holds. A lock that is overdue starts no such delay.
   bool drain_slots(const SlotSet& slots, UnixTime now);
   // Whether a new prepare in `slot` must wait.
-  bool is_draining(Slot slot, UnixTime now) const {
-    return now < drain_end_time_ && draining_slots_.contains(slot);
+  bool is_draining(Slot slot) const { return has_drain() && draining_slots_.contains(slot); }
+  bool has_drain() const { return !draining_slots_.is_empty(); }
+  // Ends the delays whose callers have stopped asking.
+  void expire_drains(UnixTime now) {
+    if (has_drain() && now >= drain_end_time_) {
+      draining_slots_ = {};
+    }
   }
 
  private:

@@ -83,6 +83,30 @@ TEST_F(PartLockTest, WaitingWriteKeepsNewHoldersOfASharedLockOut) {
   EXPECT_EQ(decide_transaction(2, {receive_part_reply(circuit).vote}, {{"INCR", seat}}), "[12]");
 }
 
+TEST_F(PartLockTest, CountKeepsNewPreparesOutOnlyUntilItHasRun) {
+  const std::string vote = prepare_commands(1, {{"SET", seat, "sold"}});
+  client.send_command({"DBSIZE"});
+  expect_wait(client, 5ms);
+  BlockingClient circuit = open_circuit(participant);
+  send_part(circuit, make_header(2), {{"SET", cart, "full"}});
+  expect_wait(circuit, 10ms);
+  ASSERT_EQ(decide_transaction(1, {vote}), "[]");
+  EXPECT_EQ(client.receive_text(), "1");
+  EXPECT_FALSE(get_table(participant).has_drain());
+  EXPECT_EQ(receive_part_reply(circuit).text, "[OK]");
+}
+
+TEST_F(PartLockTest, RemovalOfTheDeciderAbortsItsPrepares) {
+  prepare_commands(1, {{"SET", seat, "sold"}});
+  for (Machine* machine : decider_shard.machines) {
+    if (machine->is_running()) {
+      machine->kill_process();
+    }
+  }
+  participant.get_services().cluster_map.merge_shard_removal(decider_shard.id);
+  EXPECT_EQ(client.run_command({"GET", seat}), "nil");
+}
+
 TEST_F(PartLockTest, ReadOfOneKeyWaitsOnlyForEarlierHolders) {
   const std::string vote = export_key(1, seat);
   client.send_command({"GET", seat});
