@@ -347,7 +347,9 @@ bool Executor::is_paused(const Unit& unit) const {
       return true;
     }
   }
-  return !unit.is_premature && is_affected(*unit.request.command);
+  // A writable export lets another shard change the key.
+  const bool exports_writable_key = unit.part != nullptr && unit.requirements.grows_memory;
+  return exports_writable_key || (!unit.is_premature && is_affected(*unit.request.command));
 }
 
 ExecutionResult Executor::execute_unit(Unit& unit, Attempt& attempt) {

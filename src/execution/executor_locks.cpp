@@ -99,6 +99,9 @@ Admission Executor::admit_key_lock(const SlotKey& key, LockMode mode, const Unit
   }
   if (part != nullptr && part->collects_keys()) {
     part_keys_.add_key(key, mode);
+    if (part_keys_.get_memory_bytes() > kMaxPartBytes) [[unlikely]] {
+      return {.refusal = make_part_limit_error()};
+    }
   }
   const std::span<const TransactionTable::LockHolder> holders = transactions_.get_lock_holders(key);
   if (holders.empty()) [[likely]] {

@@ -12,15 +12,10 @@
 namespace slotkv {
 namespace {
 
-// Of the keys and changes that one participant logs, and of the values that return to it.
-constexpr size_t kMaxPartBytes = 16 * kMiB;
 // Of all prepares, and of all outboxes. Beyond it, new parts wait.
 constexpr uint64_t kMaxPendingBytes = 64 * kMiB;
 
-Error make_part_limit_error() {
-  return make_error("ERR a cross-shard transaction exceeds the limit of {} changed bytes per shard",
-                    kMaxPartBytes);
-}
+constexpr std::string_view kMalformedPartError = "ERR the arguments of TXN are malformed";
 
 Admission refuse_vote(std::string_view reason) {
   return {.refusal = make_error("{} {}", kStaleVoteCode, reason)};
@@ -37,7 +32,7 @@ bool decode_part(std::string_view encoded_header, ShardId shard_id, TransactionP
     return false;
   }
   std::ranges::sort(header.exports, {}, &ExportedKey::name);
-  part.votes.reserve(header.votes.size());
+  part.votes.reserve(std::min(header.votes.size(), kSlotCount));
   for (const std::string_view encoded_vote : header.votes) {
     std::optional<Vote> vote = decode_value<Vote>(encoded_vote);
     if (!vote || vote->id != header.id || is_decision != static_cast<bool>(vote->decider_id)) {
@@ -51,19 +46,26 @@ bool decode_part(std::string_view encoded_header, ShardId shard_id, TransactionP
              header.exports, [](const ExportedKey& key) { return key.name.size() > kMaxKeyBytes; });
 }
 
-bool decode_commands(std::string_view commands, const KeyHasher& hasher, RequestList& requests) {
+Status decode_commands(std::string_view commands, const KeyHasher& hasher, size_t max_bytes,
+                       RequestList& requests) {
+  // The list takes as much memory as that of an EXEC.
+  size_t free_argument_count = max_bytes / (sizeof(std::string_view) + sizeof(SlotKey));
   ByteReader reader(commands);
   while (!reader.is_at_end()) {
     uint64_t remaining_count = reader.read_varint();
     if (remaining_count == 0) {
-      return false;
+      return Error{std::string(kMalformedPartError)};
     }
+    if (remaining_count > free_argument_count) {
+      return make_error("OOM the transaction exceeds max-transaction-memory={} bytes", max_bytes);
+    }
+    free_argument_count -= remaining_count;
     for (; remaining_count > 0 && !reader.has_failed(); --remaining_count) {
       requests.get_argument_sink().push_back(reader.read_sized_bytes());
     }
     requests.finish_request(hasher);
   }
-  return !reader.has_failed();
+  return reader.has_failed() ? Error{std::string(kMalformedPartError)} : Status();
 }
 
 // Makes the checks that MULTI makes while it queues a command.
@@ -101,9 +103,17 @@ ExecutionResult Executor::execute_part(const Request& request, Attempt& attempt)
   }
   TransactionPart part;
   const KeyHasher& hasher = keyspace_.get_hasher();
-  if (!decode_part(request.arguments[1], admission_state_.shard_id, part) ||
-      !decode_commands(request.arguments[2], hasher, transaction_requests_)) {
-    return refuse_part(Error{"ERR the header or the commands of TXN are malformed"});
+  if (request.arguments[1].size() > kMaxPartBytes) {
+    return refuse_part(make_part_limit_error());
+  }
+  if (!decode_part(request.arguments[1], admission_state_.shard_id, part)) {
+    return refuse_part(Error{std::string(kMalformedPartError)});
+  }
+  if (const Status status = decode_commands(request.arguments[2], hasher,
+                                            node_.settings.clients.max_queued_transaction_bytes,
+                                            transaction_requests_);
+      !status) {
+    return refuse_part(status.get_error());
   }
   const PartKind kind = part.header.kind;
   const bool is_read = kind == PartKind::kRead || kind == PartKind::kValidate;
@@ -312,7 +322,7 @@ Admission Executor::log_prepare(const Unit& unit, uint64_t growth_bytes, Vote& v
   const PartHeader& header = unit.part->header;
   const std::string_view open_effects =
       keyspace_.get_open_effects().substr(unit.savepoint.effect_bytes);
-  if (open_effects.size() + part_keys_.get_name_bytes() > kMaxPartBytes) {
+  if (open_effects.size() + part_keys_.get_memory_bytes() > kMaxPartBytes) {
     return {.refusal = make_part_limit_error()};
   }
   const std::string effects(open_effects);

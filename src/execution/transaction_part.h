@@ -5,6 +5,15 @@
 
 namespace slotkv {
 
+// Of the keys and changes that one participant logs, of the values that return to it, and of the
+// header of a part, with all its votes.
+inline constexpr size_t kMaxPartBytes = 16 * kMiB;
+
+inline Error make_part_limit_error() {
+  return make_error("ERR a cross-shard transaction exceeds the limit of {} bytes for one shard",
+                    kMaxPartBytes);
+}
+
 // This shard's part of a cross-shard transaction, while it runs.
 struct TransactionPart {
   // Whether other shards rely on its keys to stay unchanged, by locks or by validation.

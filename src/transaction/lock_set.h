@@ -23,7 +23,7 @@ class LockSet {
     uses_.push_back({key.get_hash(), names_.size(), key.get_name().size(), mode});
     names_ += key.get_name();
   }
-  size_t get_name_bytes() const { return names_.size(); }
+  size_t get_memory_bytes() const { return names_.size() + uses_.size() * sizeof(Use); }
 
   // Returns each key once, with its strongest mode. The result is valid until the set changes.
   std::vector<KeyLock> list_locks() {
