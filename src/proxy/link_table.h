@@ -19,6 +19,10 @@ class LinkTable final : public LinkReceiver, private LinkObserver {
   RoutingTable& get_routes() { return routes_; }
   std::map<Endpoint, NodeLink>& get_links() { return links_; }
   size_t count_connections() const;
+  size_t count_usable_links() const {
+    return std::ranges::count_if(links_,
+                                 [](const auto& entry) { return entry.second.is_usable(); });
+  }
   // While all requests wait for ticks, clients need not be read before this time.
   MonotonicTime get_client_time() const { return client_time_; }
 

@@ -13,11 +13,6 @@ std::string format_own_id(const ProxyServices& proxy) {
   return format_identifier(proxy.client_statistics.run_id);
 }
 
-size_t count_usable_links(ProxyServices& proxy) {
-  return std::ranges::count_if(proxy.links.get_links(),
-                               [](const auto& entry) { return entry.second.is_usable(); });
-}
-
 bool reaches_all_slots(const ProxyServices& proxy) {
   const auto has_primary = [&](Slot slot) {
     const ShardLinks& shard = *proxy.routes.find_owner(slot);
@@ -55,18 +50,10 @@ void add_proxy_section(ProxyServices& proxy, ProxyInfoText& info) {
   info.begin_section("Proxy");
   info.add_field("proxy_links", proxy.links.get_links().size());
   info.add_field("proxy_server_connections", proxy.links.count_connections());
-  info.add_field("proxy_usable_links", count_usable_links(proxy));
-  info.add_field("proxy_primary_requests", statistics.primary_request_count);
-  info.add_field("proxy_replica_requests", statistics.replica_request_count);
-  info.add_field("proxy_retried_requests", statistics.retried_request_count);
-  info.add_field("proxy_overtaken_requests", statistics.overtaken_request_count);
-  info.add_field("proxy_hedged_requests", statistics.hedged_request_count);
-  info.add_field("proxy_timed_out_requests", statistics.timed_out_request_count);
-  info.add_field("proxy_unknown_outcomes", statistics.unknown_outcome_count);
-  info.add_field("proxy_recovered_replies", statistics.recovered_reply_count);
-  info.add_field("proxy_link_sends", statistics.link_send_count);
-  info.add_field("proxy_link_failures", statistics.link_failure_count);
-  info.add_field("proxy_map_updates", statistics.map_update_count);
+  info.add_field("proxy_usable_links", proxy.links.count_usable_links());
+  for (const ProxyCounter& counter : kProxyCounters) {
+    info.add_field(format_text("proxy_{}", counter.name), statistics.*counter.member);
+  }
 }
 
 // INFO [section ...]

@@ -141,6 +141,11 @@ class NodeLink {
     return denied_user_indexes_.contains(environment_.settings.retired_user_count +
                                          credential_index);
   }
+  // Data is still in the proxy while this has the value that it had after send_data. Requires
+  // is_ready.
+  uint64_t count_flushes() const { return connection_->count_flushes(); }
+  // A read has joined a request in the output, which counts as load. Requires is_ready.
+  void record_shared_request() { connection_->record_request(); }
   // Takes the time from a request to its reply.
   void record_latency(Duration sample) { connection_->record_latency(sample); }
 

@@ -8,6 +8,7 @@
 
 #include "commands/command_table.h"
 #include "proxy/routing_table.h"
+#include "proxy/shared_read_circuit.h"
 
 namespace slotkv {
 
@@ -81,8 +82,8 @@ struct RequestRoute {
 // A command or a whole transaction whose reply the client has yet to get.
 struct PendingRequest {
   // A kBlocked request keeps its circuit, on which it awaits a ready notice. For kInDoubt, see
-  // request_pipeline_outcomes.cpp.
-  enum class State : uint8_t { kWaiting, kSent, kBlocked, kInDoubt, kAnswered };
+  // request_pipeline_outcomes.cpp. A kShared read awaits a SharedReadCircuit, and has no `circuit`.
+  enum class State : uint8_t { kWaiting, kSent, kShared, kBlocked, kInDoubt, kAnswered };
 
   std::unique_ptr<PendingRequest> next;  // Of the same client.
   PendingRequest* next_in_circuit = nullptr;
@@ -96,6 +97,7 @@ struct PendingRequest {
   bool is_refused = false;  // In its present circuit.
   bool is_retried = false;
   bool is_hedged = false;
+  bool forbids_sharing = false;
   bool loads_scripts = false;      // In its present circuit.
   bool has_partial_reply = false;  // The start of the reply was output or dropped.
   bool has_missed_script = false;
@@ -114,8 +116,10 @@ struct PendingRequest {
   RequestRoute route;
   uint64_t first_map_version = 0;  // When it was submitted.
   uint64_t last_map_version = 0;   // When it was last sent.
+  MonotonicTime arrival_time;
   MonotonicTime send_time;
   ByteBuffer reply;
+  std::unique_ptr<SharedReadMember> shared_read;
   WriteTicket ticket;  // Of a write, from its last send.
 
   std::shared_ptr<WatchState> watch;  // For WATCH, and for the request that ends it.
@@ -131,6 +135,8 @@ struct PendingRequest {
   std::optional<MonotonicTime> route_wait_time;  // Of the last dispatch, if that found no node.
   Duration retry_duration{};                     // See request_pipeline_retry.cpp.
 
+  // Whether later requests for other shards may be sent while it is held.
+  bool lets_others_pass() const { return !route.may_publish && (!watch || ends_watch); }
   // Requires a `last_error`.
   std::string_view get_last_error_message() const {
     return std::string_view(last_error).substr(1, last_error.size() - 3);

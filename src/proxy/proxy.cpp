@@ -107,7 +107,8 @@ void Proxy::run_iteration() {
   links_.flush_links();  // The nodes work while the replies are sent.
   connections_.flush_connections();
   links_.flush_links();  // Closing a client closes its circuits.
-  if (!services_.circuits.empty() || !services_.waiting_client_ids.empty()) {
+  if (!services_.shared_reads.circuits.empty() || !services_.circuits.empty() ||
+      !services_.waiting_client_ids.empty()) {
     maintenance_time_ = std::min(maintenance_time_, now_ + kBusyMaintenanceInterval);
   }
 }
@@ -126,6 +127,7 @@ void Proxy::flush_overdue_links() {
 void Proxy::run_maintenance() {
   maintenance_time_ = now_ + kIdleMaintenanceInterval;
   links_.maintain_links();
+  services_.shared_reads.run_timers(now_);
   check_circuits();
   check_ended_clients();
   feeds_.update_if_due();  // A new link counts the subscribers before it takes a PUBLISH.
@@ -261,7 +263,7 @@ MonotonicTime Proxy::get_next_wakeup() const {
   const auto next_blocked = services_.blocked_clients.upper_bound({now_, ClientId{UINT64_MAX}});
   const MonotonicTime block_deadline =
       next_blocked != services_.blocked_clients.end() ? next_blocked->first : MonotonicTime::max();
-  return links_.has_route_changed()
+  return links_.has_route_changed() || !services_.advancing_client_ids.empty()
              ? now_
              : std::min({maintenance_time_, block_deadline, connections_.get_next_wakeup(),
                          links_.get_next_flush_time(), feeds_.get_next_wakeup(),

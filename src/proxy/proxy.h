@@ -48,7 +48,7 @@ class Proxy final : public ClientReceiver, private ClientIo, private ClientDirec
   // Becomes true within a bounded time after begin_shutdown.
   bool is_shutdown_complete() const;
 
-  // The proxy's state, for tests.
+  // The proxy's state, for reports and tests.
   const ProxyServices& get_services() const { return services_; }
 
  private:

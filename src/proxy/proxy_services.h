@@ -41,6 +41,7 @@ struct ProxyServices {
   // They have got replies while requests wait, and advance once in this iteration.
   std::vector<ClientId> advancing_client_ids;
   std::set<std::pair<MonotonicTime, ClientId>> blocked_clients;  // By BlockedRequest::deadline.
+  SharedReads shared_reads;
   std::vector<NodeBroadcast*> broadcasts;
   std::vector<ClientId> waiting_client_ids;  // They have a request that no node accepts yet.
   // They have an operation that collects large replies. Only the first runs.

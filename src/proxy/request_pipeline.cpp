@@ -87,7 +87,7 @@ void RequestPipeline::submit_request(std::unique_ptr<PendingRequest> request) {
   ++request_count_;
   connection_.forwarded_bytes += sizeof(PendingRequest);
   added.number = ++last_request_number_;
-  added.queue_time = estimate_arrival_time(added);
+  added.queue_time = added.arrival_time = estimate_arrival_time(added);
   added.first_map_version = proxy_.routes.get_version();
   added.input_offset = std::max(added.input_offset, released_offset_);
   if (added.state != State::kWaiting) {
@@ -172,6 +172,12 @@ void RequestPipeline::advance() {
 
 void RequestPipeline::output_replies() {
   while (first_request_ && first_request_->state == State::kAnswered) {
+    if (first_request_->shared_read) [[unlikely]] {
+      output_shared_reply(*first_request_);
+    }
+    if (first_request_->shard != nullptr) {
+      proxy_.statistics.request_durations.add_sample(proxy_.now - first_request_->arrival_time);
+    }
     connection_.output.append(first_request_->reply.get_view());
     connection_.forwarded_bytes -= sizeof(PendingRequest) + first_request_->reply.size();
     first_request_ = std::move(first_request_->next);
@@ -232,6 +238,7 @@ void RequestPipeline::handle_reply(PendingRequest& request, std::string_view las
     return handle_blocking_notice(request, reply);
   }
   circuit.link.record_latency(proxy_.now - request.send_time);
+  proxy_.statistics.node_durations.add_sample(proxy_.now - request.send_time);
   if (reply.front() == kRefusalMarker) [[unlikely]] {
     return handle_refusal(request, reply);
   }
@@ -265,6 +272,9 @@ void RequestPipeline::handle_reply(PendingRequest& request, std::string_view las
     }
     if (request.watch) {
       request.watch->circuit_number = circuit.number;
+    }
+    if (reply.size() >= HotReadTable::kMinReplyBytes) [[unlikely]] {
+      record_large_reply(request, reply.size());
     }
   }
   finish_request(request, reply);
@@ -329,19 +339,22 @@ void RequestPipeline::defer_advance() {
   }
 }
 
+size_t RequestPipeline::get_max_reply_bytes() const {
+  return proxy_.clients.get_memory_limiter().has_output_pressure() ? kSmallBufferBytes
+                                                                   : kMaxReplyBytes;
+}
+
 bool RequestPipeline::should_read(const ShardCircuit& circuit) const {
   // An operation bounds its own replies, and other clients' operations may be queued behind it.
   if (circuit.is_internal && !has_blocking_request()) {
     return true;
   }
-  const size_t max_bytes = proxy_.clients.get_memory_limiter().has_output_pressure()
-                               ? kSmallBufferBytes
-                               : kMaxReplyBytes;
   // Buffered replies cannot leave before the first one.
   const bool is_blocking =
       !is_empty() && (first_request_->circuit == &circuit ||
                       (circuit.is_awaited && first_request_->state == State::kWaiting));
-  return connection_.output.size() + (is_blocking ? 0 : connection_.forwarded_bytes) < max_bytes;
+  return count_unsent_bytes() + (is_blocking ? 0 : connection_.forwarded_bytes) <
+         get_max_reply_bytes();
 }
 
 void RequestPipeline::resume_circuits() {

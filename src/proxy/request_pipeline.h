@@ -72,6 +72,11 @@ class RequestPipeline {
   // For a circuit in ProxyServices::blocked_circuits. Wakes the client if its request must move.
   void check_waiter_route();
 
+  // Events of a SharedReadCircuit.
+  void handle_shared_reply(PendingRequest& request, const SharedBytes& reply,
+                           ReadPosition position);
+  void requeue_shared_read(PendingRequest& request, bool may_share_again);
+
   // Events of the circuits.
   void handle_partial_reply(PendingRequest& request, std::string_view part);
   void handle_reply(PendingRequest& request, std::string_view last_part, ReadPosition position);
@@ -89,6 +94,9 @@ class RequestPipeline {
     // The client's input before it was pipelined behind a request that the primary refused until
     // its timeout.
     uint64_t timed_out_input_offset = 0;
+    uint64_t shared_circuit_number = 0;  // Of its kShared reads.
+    uint64_t shared_request_number = 0;  // Of the last of them.
+    uint32_t shared_read_count = 0;
     bool has_written = false;
     // Only a reply of the primary shows that such a write cannot still take effect.
     bool has_unknown_write = false;
@@ -117,6 +125,16 @@ class RequestPipeline {
   void parse_commands(const PendingRequest& request, RequestParser& parser,
                       RequestList& requests) const;
   std::string describe_split_keys(const PendingRequest& request) const;
+
+  // request_pipeline_sharing.cpp
+  bool is_shareable(const PendingRequest& request) const;
+  void record_large_reply(const PendingRequest& request, size_t reply_bytes);
+  // Returns nothing if `request` is for the client's own circuit now, and false if it blocks.
+  std::optional<bool> try_share_read(PendingRequest& request, ShardLinks& shard);
+  bool join_shared_circuit(PendingRequest& request, ShardLinks& shard, NodeLink& link,
+                           size_t reply_bytes);
+  void discard_shared_read(PendingRequest& request);
+  void output_shared_reply(PendingRequest& request);
 
   // request_pipeline_retry.cpp. Each bool function returns true if it has failed the request.
   bool wait_for_route(PendingRequest& request, ShardLinks* shard);
@@ -169,6 +187,10 @@ class RequestPipeline {
   void fail_request(PendingRequest& request, std::string_view reply);
   ByteBuffer take_reply(PendingRequest& request);
   void output_replies();
+  size_t count_unsent_bytes() const {
+    return connection_.output.size() + connection_.shared_values.get_value_bytes();
+  }
+  size_t get_max_reply_bytes() const;
   bool should_read(const ShardCircuit& circuit) const;
   void resume_circuits();
   bool should_hedge(ShardCircuit& circuit, const PendingRequest& request) const;
@@ -185,6 +207,7 @@ class RequestPipeline {
   uint32_t request_count_ = 0;
   uint32_t waiting_count_ = 0;
   uint32_t doubt_count_ = 0;
+  uint32_t shared_read_count_ = 0;
   uint64_t last_request_number_ = 0;
   uint64_t reservation_number_ = 1;
   uint64_t reservation_map_version_ = 0;

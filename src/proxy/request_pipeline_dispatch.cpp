@@ -76,7 +76,7 @@ bool RequestPipeline::dispatch_to_shard(PendingRequest& request, ShardLinks& sha
     return false;
   }
   if (is_reserved(shard)) [[unlikely]] {
-    return !request.route.may_publish && (!request.watch || request.ends_watch);  // It is held.
+    return request.lets_others_pass();  // It is held.
   }
   if (const PendingRequest* later = find_overtaking_request(request, shard)) [[unlikely]] {
     if (can_repeat_later_reads(request)) {
@@ -93,6 +93,11 @@ bool RequestPipeline::dispatch_to_shard(PendingRequest& request, ShardLinks& sha
     ++proxy_.statistics.overtaken_request_count;
     fail_request(request, kOvertakenReply);
     return true;
+  }
+  if (!proxy_.shared_reads.hot_reads.is_empty() || shared_read_count_ > 0) [[unlikely]] {
+    if (const std::optional<bool> result = try_share_read(request, shard)) {
+      return *result;
+    }
   }
   // Closing the circuit of a blocking command must not end the watch of its client.
   const bool is_internal = request.capture != nullptr || request.may_block;

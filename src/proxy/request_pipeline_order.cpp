@@ -63,6 +63,9 @@ void RequestPipeline::repeat_later_reads(const PendingRequest& request) {
     if (later->state == State::kSent) {
       get_state(*later->shard).get_circuit(/*is_internal=*/false).reset();
     }
+    if (later->shared_read) {
+      discard_shared_read(*later);
+    }
     take_reply(*later);
     mark_as_waiting(*later);
     ++proxy_.statistics.retried_request_count;
@@ -87,8 +90,9 @@ void RequestPipeline::reserve_shards(PendingRequest& request) {
     }
   };
   if (request.settled_map_version != proxy_.routes.get_version()) {
-    request.settled_map_version =
-        request.state == State::kSent ? proxy_.routes.get_version() : UINT64_MAX;
+    request.settled_map_version = request.state == State::kSent || request.state == State::kShared
+                                      ? proxy_.routes.get_version()
+                                      : UINT64_MAX;
     request.route.visit_slots([&](Slot slot) {
       reserve_shard(proxy_.routes.find_owner(slot));
       reserve_shard(proxy_.routes.find_next_owner(slot));

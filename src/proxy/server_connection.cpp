@@ -75,6 +75,7 @@ void ServerConnection::resume_sending() {
 void ServerConnection::flush_output() {
   flush_time_ = MonotonicTime::max();
   last_flush_time_ = environment_.now;
+  ++flush_count_;
   while (!is_closed() && !is_socket_full_ && !is_output_sent()) {
     if (output_.size() < kMaxChunkPayloadBytes) {
       collect_link_output();

@@ -23,6 +23,7 @@ class ServerConnection {
   bool is_closed() const { return links_.empty(); }
   // Whether further links may move here.
   bool is_shareable() const { return !is_closed() && !is_suspected_; }
+  uint64_t count_flushes() const { return flush_count_; }
   bool is_output_sent() const { return output_.empty() && sending_links_.empty(); }
   // Zero unless the server reads only at ticks.
   Duration get_tick_interval() const { return tick_interval_; }
@@ -76,6 +77,7 @@ class ServerConnection {
   bool is_socket_full_ = false;
   bool is_suspected_ = false;
   uint32_t last_link_number_ = 0;
+  uint64_t flush_count_ = 0;
   MonotonicTime flush_time_ = MonotonicTime::max();
   MonotonicTime last_flush_time_;
   MonotonicTime last_input_time_;

@@ -48,8 +48,9 @@ class ShardCircuit final : public AutoUnlinkHook, private CircuitReceiver {
   const bool was_primary;    // When it was opened.
   bool is_refusing = false;  // The node is about to close it.
   bool has_stale_watch = false;
-  bool is_awaited = false;     // A request waits for its replies, so it is read in any case.
-  MonotonicTime sticky_until;  // Until then, reads follow the earlier requests to this node.
+  bool is_awaited = false;      // A request waits for its replies, so it is read in any case.
+  uint32_t hot_read_count = 0;  // Of its last requests. See HotReadTable.
+  MonotonicTime sticky_until;   // Until then, reads follow the earlier requests to this node.
   MonotonicTime last_progress_time;
   MonotonicTime last_answer_time;  // Of the last reply that was no refusal.
   MonotonicTime resume_time;       // When the proxy's backpressure last ended.

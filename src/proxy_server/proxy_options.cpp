@@ -32,6 +32,8 @@ constexpr auto kCommonFlags = std::to_array<CommonFlag>({
     {"tls-auth-clients"},
     {"tls-system-groups"},
     {"pid-file", "File that holds the process ID while the proxy runs"},
+    {"metrics-port"},
+    {"metrics-bind"},
     {"maxclients"},
     {"max-subscriber-output"},
     {"max-subscription-memory"},
@@ -143,6 +145,9 @@ Status resolve_proxy_options(ProxyOptions& options) {
                           read_user_credentials(settings.password_file, settings.users_file));
   if (settings.credentials.empty() && !settings.users_file.empty()) {
     return make_error("users-file={} has no user", settings.users_file);
+  }
+  if (settings.metrics_port != 0 && settings.metrics_port == settings.address.client_port) {
+    return make_error("metrics-port={} must differ from port", settings.metrics_port);
   }
   SLOTKV_RETURN_IF_ERROR(resolve_addresses(settings));
   return resolve_tls(options);

@@ -5,11 +5,13 @@
 #include <sys/un.h>
 
 #include "proxy/proxy.h"
+#include "proxy/proxy_report.h"
 #include "proxy_server/link_transport.h"
 #include "runtime/network/client_transport.h"
 #include "runtime/process.h"
 #include "runtime/termination_signals.h"
 #include "runtime/time_slice.h"
+#include "server/monitoring_endpoint.h"
 #include "server/server_tls.h"
 #include "server/users_file.h"
 #include "util/text_file.h"
@@ -87,6 +89,13 @@ class ProxyLoop final : private ProcessMonitor {
 
   ClientReceiver& get_client_receiver() { return proxy_; }
 
+  Status start_monitoring(const Endpoint& endpoint) {
+    SLOTKV_ASSIGN_OR_RETURN(const SocketAddress address, resolve_endpoint(endpoint));
+    SLOTKV_ASSIGN_OR_RETURN(FileDescriptor socket, bind_socket(address));
+    SLOTKV_ASSIGN_OR_RETURN(monitoring_, MonitoringEndpoint::start_endpoint(std::move(socket)));
+    return monitoring_->attach_event_loop(poller_, /*token_id=*/0);
+  }
+
   void run_until_stopped() {
     while (!proxy_.is_shutdown_complete()) {
       run_iteration(wait_for_events());
@@ -138,6 +147,8 @@ class ProxyLoop final : private ProcessMonitor {
       if (event.token.source == EventSource::kSignal) [[unlikely]] {
         log_info("received {}: stopping", get_termination_signal_name());
         proxy_.begin_shutdown();
+      } else if (event.token.source == EventSource::kMonitoring) [[unlikely]] {
+        monitoring_->publish_report(build_proxy_report(proxy_.get_services()));
       }
     }
     if (is_reload_requested_ && is_reload_requested_.exchange(false)) [[unlikely]] {
@@ -155,6 +166,7 @@ class ProxyLoop final : private ProcessMonitor {
   ClientTransport& clients_;
   LinkTransport links_;
   Proxy proxy_;
+  std::unique_ptr<MonitoringEndpoint> monitoring_;
   bool was_poll_full_ = false;
   std::atomic<bool> is_reload_requested_ = false;
 };
@@ -176,6 +188,10 @@ Status run_proxy_server(const ProxyOptions& options) {
   SLOTKV_ASSIGN_OR_RETURN(FileDescriptor socket, bind_socket(address));
   ClientTransport clients(poller, tls.clients, budget.max_client_count);
   const auto loop = std::make_unique<ProxyLoop>(options.settings, poller, clients, tls.links);
+  if (settings.metrics_port != 0) {
+    SLOTKV_RETURN_IF_ERROR(
+        loop->start_monitoring({settings.metrics_bind_host, settings.metrics_port}));
+  }
   if (!options.unix_socket.empty()) {
     SLOTKV_ASSIGN_OR_RETURN(FileDescriptor unix_socket, bind_unix_socket(options.unix_socket));
     SLOTKV_RETURN_IF_ERROR(

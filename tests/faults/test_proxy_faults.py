@@ -2,6 +2,7 @@
 
 import itertools
 import re
+import signal
 import time
 from collections import Counter
 
@@ -57,3 +58,37 @@ def test_history_through_failing_proxies_has_no_violation(
     coverage = load.finish(additional_errors=frozenset({"TRYAGAIN"})).history.coverage
     for name in ("proxy_writes", "proxy_replica_reads", "proxy_unknown", "watched_writes"):
         assert coverage[name] > 0, name
+
+
+def test_shared_reads_of_a_seat_map_have_no_violation(
+    start_fault_cluster, start_proxy, start_onsale, choose_size
+):
+    cluster = start_fault_cluster(fault_injection=True)
+    proxy = start_proxy(cluster)
+    onsale = start_onsale(
+        cluster,
+        *("--proxy", proxy.address, "--seat-map-share=1", "--keys=20000", "--threads=1"),
+        *("--rate=0", "--connections=4", "--concurrency=512", "--duration=1200"),
+        *("--operation-timeout-ms=120000",),
+    )
+    onsale.wait_until_started()
+
+    def wait_until_shared() -> None:
+        old_count = proxy.get_info("proxy")["proxy_shared_reads"]
+        wait_until(
+            lambda: proxy.get_info("proxy")["proxy_shared_reads"] > old_count + 1000,
+            "the proxy shares reads",
+        )
+
+    shard = next(shard for shard in cluster.shards if 0 in shard.get_slots())
+    faults = choose_size(short=["kill", "pause"], full=list(NODE_FAULTS))
+    for fault, is_primary in itertools.product(faults, (True, False)):
+        wait_until_shared()
+        node = shard.wait_for_primary() if is_primary else shard.get_replicas()[0]
+        with NODE_FAULTS[fault](FaultTarget(cluster, shard, node)):
+            wait_for_write(shard, excluded=node)
+            wait_until_shared()
+        shard.wait_until_replicated()
+    wait_until_shared()
+    onsale.process.send_signal(signal.SIGINT)
+    assert onsale.wait_for_report()["violation_count"] == 0

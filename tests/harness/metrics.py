@@ -1,4 +1,4 @@
-"""A client of a node's HTTP port."""
+"""A client of a node's or proxy's HTTP port."""
 
 import contextlib
 import http.client
@@ -14,8 +14,12 @@ def get_metrics_port(node: Node) -> int:
 
 
 def fetch_path(node: Node, path: str, method: str = "GET") -> tuple[int, str]:
+    return fetch_port_path(get_metrics_port(node), path, method)
+
+
+def fetch_port_path(port: int, path: str, method: str = "GET") -> tuple[int, str]:
     """Returns the status code and the body."""
-    connection = http.client.HTTPConnection(HOST, get_metrics_port(node), timeout=30)
+    connection = http.client.HTTPConnection(HOST, port, timeout=30)
     with contextlib.closing(connection):
         connection.request(method, path)
         response = connection.getresponse()
@@ -23,8 +27,12 @@ def fetch_path(node: Node, path: str, method: str = "GET") -> tuple[int, str]:
 
 
 def fetch_metrics(node: Node) -> dict[str, float]:
-    """Maps each series, with its labels, to its value."""
     status_code, text = fetch_path(node, "/metrics")
     assert status_code == 200, text
+    return parse_metrics(text)
+
+
+def parse_metrics(text: str) -> dict[str, float]:
+    """Maps each series, with its labels, to its value."""
     samples = (line.rsplit(" ", 1) for line in text.splitlines() if not line.startswith("#"))
     return {series: float(value) for series, value in samples}

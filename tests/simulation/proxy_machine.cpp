@@ -1,5 +1,7 @@
 #include "simulation/proxy_machine.h"
 
+#include <numeric>
+
 namespace slotkv::simulation {
 namespace {
 
@@ -123,10 +125,11 @@ size_t ProxyMachine::send_to_client(ClientId id, std::string_view bytes) {
   return process_->sockets.at(id)->accept_from_server(bytes);
 }
 
-size_t ProxyMachine::send_parts_to_client(ClientId /*id*/,
-                                          std::span<const std::string_view> /*parts*/) {
-  world_.report_violation("a proxy has sent a shared value");
-  return 0;
+size_t ProxyMachine::send_parts_to_client(ClientId id, std::span<const std::string_view> parts) {
+  return send_to_client(id, std::accumulate(parts.begin(), parts.end(), std::string(),
+                                            [](std::string bytes, std::string_view part) {
+                                              return std::move(bytes.append(part));
+                                            }));
 }
 
 void ProxyMachine::set_client_reading(ClientId id, bool is_enabled) {
