@@ -28,6 +28,7 @@ CommandPolicy derive_policy(const CommandSpec& command) {
       {"pubsub|numpat", kForward},
       {"pubsub|numsub", kForward},
       {"time", kForward},
+      {"txn", kUnsupported},
       {"unwatch", kUnwatch},
       {"watch", kWatch},
   };

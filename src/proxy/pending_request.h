@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "commands/command_table.h"
+#include "proxy/cross_shard/cross_shard_request.h"
 #include "proxy/routing_table.h"
 #include "proxy/shared_read_circuit.h"
 
@@ -14,13 +15,16 @@ namespace slotkv {
 
 class ShardCircuit;
 
-// The keys that a client watches, from its first WATCH until its EXEC. The node holds them.
+// The keys that a client watches on one shard, from its first WATCH until its EXEC. The node holds
+// them.
 struct WatchState {
   std::string first_key;
   Slot slot;
   uint64_t circuit_number = 0;  // Of the ShardCircuit that holds them. Zero before the first reply.
   bool is_refused = false;      // The first WATCH has failed, so no key is watched.
   bool is_lost = false;         // The transaction must fail as if a key had changed.
+  ShardIndex shard_index = 0;   // Of that circuit.
+  std::shared_ptr<WatchState> next;  // Of another shard.
 };
 
 // The reply to a request that the proxy has generated.
@@ -39,11 +43,13 @@ struct RequestRoute {
   bool may_publish = false;
   bool reads_keys = false;
   bool has_script = false;
+  bool is_keyspace_wide = false;
   bool changes_catalog = false;  // Its effects are in no entry that could hold its reply.
   bool allows_replica = false;
   bool is_expensive = false;  // It can occupy a node until the execution timeout.
 
   bool has_writing_script() const { return has_script && may_write; }
+  bool reaches_unnamed_keys() const { return has_script || is_keyspace_wide; }
   bool is_keyless_message() const { return may_publish && !slot && !reads_keys; }
   void add_slot(Slot added) {
     if (!slot) {
@@ -73,6 +79,7 @@ struct RequestRoute {
     may_publish |= command.is_publication();
     reads_keys |= !request.keys.empty() || command.flags.is_keyspace_wide;
     has_script |= runs_script;
+    is_keyspace_wide |= command.flags.is_keyspace_wide;
     changes_catalog |= command.flags.changes_catalog;
     is_expensive |= !runs_script && !command.flags.is_fast && !command.flags.is_size_bounded &&
                     (command.flags.reads_all_keys || request.keys.size() > 1);
@@ -90,6 +97,7 @@ struct PendingRequest {
   ShardCircuit* circuit = nullptr;  // While it is sent.
   ShardLinks* shard = nullptr;      // Where it is sent, or has or may have run.
   uint64_t number = 0;              // Increases in the client's order.
+  uint64_t predecessor_number = 0;  // See KeyOrder.
   uint64_t circuit_number = 0;      // Of the last ShardCircuit on which it was sent.
   // In this version of the routes, it is sent and reserves no other shard.
   uint64_t settled_map_version = UINT64_MAX;
@@ -122,8 +130,9 @@ struct PendingRequest {
   std::unique_ptr<SharedReadMember> shared_read;
   WriteTicket ticket;  // Of a write, from its last send.
 
-  std::shared_ptr<WatchState> watch;  // For WATCH, and for the request that ends it.
-  ShardReply* capture = nullptr;      // Receives the reply instead of the client.
+  std::shared_ptr<WatchState> watch;               // For WATCH, and for the request that ends it.
+  ShardReply* capture = nullptr;                   // Receives the reply instead of the client.
+  std::unique_ptr<CrossShardRequest> cross_shard;  // Until it is answered.
   std::string generated_bytes;
   std::vector<std::string> script_digests;
 
@@ -137,6 +146,7 @@ struct PendingRequest {
 
   // Whether later requests for other shards may be sent while it is held.
   bool lets_others_pass() const { return !route.may_publish && (!watch || ends_watch); }
+  bool has_several_watches() const { return watch && ends_watch && watch->next; }
   // Requires a `last_error`.
   std::string_view get_last_error_message() const {
     return std::string_view(last_error).substr(1, last_error.size() - 3);

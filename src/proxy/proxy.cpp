@@ -23,6 +23,7 @@ Proxy::Proxy(ProxySettings settings, const ProxyIo& io, MonotonicTime now, uint6
       services_{settings_,           client_statistics_, statistics_, connections_, *this, links_,
                 links_.get_routes(), scripts_,           io.process,  random_,      now_} {
   services_.tracking_relay = &tracking_relay_;
+  services_.cross_shard.last_id.origin = client_statistics_.run_id;
 }
 
 void Proxy::set_time(MonotonicTime now) {
@@ -108,7 +109,7 @@ void Proxy::run_iteration() {
   connections_.flush_connections();
   links_.flush_links();  // Closing a client closes its circuits.
   if (!services_.shared_reads.circuits.empty() || !services_.circuits.empty() ||
-      !services_.waiting_client_ids.empty()) {
+      !services_.waiting_client_ids.empty() || services_.cross_shard.has_timers()) {
     maintenance_time_ = std::min(maintenance_time_, now_ + kBusyMaintenanceInterval);
   }
 }
@@ -129,6 +130,7 @@ void Proxy::run_maintenance() {
   links_.maintain_links();
   services_.shared_reads.run_timers(now_);
   check_circuits();
+  services_.cross_shard.run_timers();
   check_ended_clients();
   feeds_.update_if_due();  // A new link counts the subscribers before it takes a PUBLISH.
   services_.key_counter.run_timers();

@@ -162,7 +162,7 @@ bool ProxyClient::run_command(const Request& request, size_t request_bytes, Repl
       policy != CommandPolicy::kStateless) [[unlikely]] {
     return false;
   }
-  if (watch_ && watch_->is_refused && !transaction.is_open()) [[unlikely]] {
+  if (watch_ && watch_->is_refused && !watch_->next && !transaction.is_open()) [[unlikely]] {
     watch_.reset();
   }
   if (request.command->flags.changes_catalog) [[unlikely]] {
@@ -213,14 +213,11 @@ bool ProxyClient::run_command(const Request& request, size_t request_bytes, Repl
     case CommandPolicy::kNodeBroadcast:
       return pipeline_.is_empty() && run_broadcast(request, reply);
     case CommandPolicy::kMulti:
-      // A WATCH whose keys are on several shards is about to be refused.
-      if (watch_ && pipeline_.has_exclusive_request()) {
-        return false;
-      }
       transaction.open_transaction();
       has_queued_wait_ = false;
       transaction_ = create_request(request, request_bytes);
       transaction_->preceding_reply_count = 1;
+      attach_watch(*transaction_);
       reply.write_ok();
       break;
     case CommandPolicy::kExec:
@@ -240,7 +237,7 @@ bool ProxyClient::run_command(const Request& request, size_t request_bytes, Repl
       reply.write_ok();
       break;
     case CommandPolicy::kWatch:
-      return run_watch(request, request_bytes);
+      return run_watch(request);
     case CommandPolicy::kUnsupported:
       reply.write_error(make_unsupported_error(*request.command));
       break;
@@ -381,31 +378,60 @@ bool ProxyClient::route_to_written_shard(RequestRoute& route) const {
   });
 }
 
-bool ProxyClient::run_watch(const Request& request, size_t request_bytes) {
+bool ProxyClient::run_watch(const Request& request) {
   // Its shard depends on whether the first WATCH succeeds.
   if (watch_ && watch_->circuit_number == 0 && !pipeline_.is_empty()) {
     return false;
   }
-  if (!watch_) {
-    const SlotKey& key = request.keys.front();
-    watch_ = std::make_shared<WatchState>(WatchState{std::string(key.get_name()), key.get_slot()});
+  // Each shard gets a WATCH of its own. If one fails, so does the transaction.
+  std::vector<std::unique_ptr<PendingRequest>> pieces;
+  std::vector<std::vector<std::string_view>> piece_arguments;
+  for (const SlotKey& key : request.keys) {
+    const std::shared_ptr<WatchState>& watch = select_watch(key);
+    const size_t index = std::ranges::find(pieces, watch, &PendingRequest::watch) - pieces.begin();
+    if (index == pieces.size()) {
+      PendingRequest& piece = *pieces.emplace_back(std::make_unique<PendingRequest>());
+      piece.watch = watch;
+      piece.discards_reply = true;
+      piece.route.reads_keys = true;
+      piece.route.add_slot(watch->slot);
+      piece_arguments.push_back({"WATCH"});
+    }
+    pieces[index]->route.add_slot(key.get_slot());
+    piece_arguments[index].push_back(key.get_name());
   }
-  forward_request(create_request(request, request_bytes));
+  pieces.back()->discards_reply = connection_.session.reply_mode != ReplyMode::kOn;
+  for (size_t index = 0; index < pieces.size(); ++index) {
+    pieces[index]->generated_bytes = encode_command(piece_arguments[index]);
+    pipeline_.submit_request(std::move(pieces[index]));
+  }
   return true;
+}
+
+const std::shared_ptr<WatchState>& ProxyClient::select_watch(const SlotKey& key) {
+  const ShardLinks* owner = proxy_.routes.find_owner(key.get_slot());
+  std::shared_ptr<WatchState>* watch = &watch_;
+  while (*watch && proxy_.routes.find_owner((*watch)->slot) != owner) {
+    watch = &(*watch)->next;
+  }
+  if (!*watch) {
+    *watch = std::make_shared<WatchState>(WatchState{std::string(key.get_name()), key.get_slot()});
+  }
+  return *watch;
 }
 
 void ProxyClient::reset_transaction() {
   connection_.session.transaction.reset();
   transaction_.reset();
-  if (!watch_) {
-    return;
+  while (watch_) {
+    std::shared_ptr<WatchState> next_watch = std::move(watch_->next);
+    auto pending = std::make_unique<PendingRequest>();
+    pending->generated_bytes = encode_command({"UNWATCH"});
+    pending->discards_reply = pending->ends_watch = true;
+    attach_watch(*pending);
+    watch_ = std::move(next_watch);
+    pipeline_.submit_request(std::move(pending));
   }
-  auto pending = std::make_unique<PendingRequest>();
-  pending->generated_bytes = encode_command({"UNWATCH"});
-  pending->discards_reply = pending->ends_watch = true;
-  attach_watch(*pending);
-  watch_.reset();
-  pipeline_.submit_request(std::move(pending));
 }
 
 std::unique_ptr<PendingRequest> ProxyClient::create_request(const Request& request,
@@ -413,10 +439,6 @@ std::unique_ptr<PendingRequest> ProxyClient::create_request(const Request& reque
   auto pending = std::make_unique_for_overwrite<PendingRequest>();
   pending->input_offset = parse_offset_;
   pending->input_bytes = request_bytes;
-  // It goes to the shard of the watched keys, which refuses any keys of other shards.
-  if (std::holds_alternative<TransactionControl>(request.command->handler)) {
-    attach_watch(*pending);
-  }
   add_command(request, *pending);
   if (request.command->name == "script|exists") [[unlikely]] {
     pending->generated_bytes = proxy_.scripts.encode_existence_check(request.arguments);
@@ -441,9 +463,9 @@ void ProxyClient::add_command(const Request& request, PendingRequest& pending) {
 }
 
 void ProxyClient::attach_watch(PendingRequest& pending) {
-  if (watch_) {
-    pending.watch = watch_;
-    pending.route.add_slot(watch_->slot);
+  pending.watch = watch_;
+  for (const WatchState* watch = watch_.get(); watch != nullptr; watch = watch->next.get()) {
+    pending.route.add_slot(watch->slot);
   }
 }
 

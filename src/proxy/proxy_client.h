@@ -35,7 +35,7 @@ class ProxyClient {
   bool run_command(const Request& request, size_t request_bytes, ReplyWriter& reply);
   bool advance_operation(ReplyWriter& reply);
   bool await_key_counts(const Request& request);
-  bool run_watch(const Request& request, size_t request_bytes);
+  bool run_watch(const Request& request);
   bool run_blocking_command(const Request& request, size_t request_bytes);
   bool run_broadcast(const Request& request, ReplyWriter& reply);
 
@@ -50,6 +50,8 @@ class ProxyClient {
 
   std::unique_ptr<PendingRequest> create_request(const Request& request, size_t request_bytes);
   void add_command(const Request& request, PendingRequest& pending);
+  // Returns the watch for the shard of `key`, which it adds if there is none.
+  const std::shared_ptr<WatchState>& select_watch(const SlotKey& key);
   void attach_watch(PendingRequest& pending);
   void forward_request(std::unique_ptr<PendingRequest> pending);
 
@@ -61,7 +63,7 @@ class ProxyClient {
   bool has_ended_input_ = false;
   bool has_queued_wait_ = false;                 // The last transaction has WAIT or WAITAOF.
   std::unique_ptr<PendingRequest> transaction_;  // From MULTI on, unless it has failed.
-  std::shared_ptr<WatchState> watch_;
+  std::shared_ptr<WatchState> watch_;            // The first of a list.
   std::unique_ptr<OperationRunner> operation_;
   MonotonicTime operation_start_time_;
   std::optional<MonotonicTime> stall_start_time_;  // Since when its next request cannot start.

@@ -4,6 +4,7 @@
 #include <set>
 
 #include "clients/client_table.h"
+#include "proxy/cross_shard/cross_shard_services.h"
 #include "proxy/key_counter.h"
 #include "proxy/script_registry.h"
 #include "proxy/shard_circuit.h"
@@ -49,6 +50,7 @@ struct ProxyServices {
   std::vector<ShardSize> shard_sizes;
   MonotonicTime shard_sizes_expiry;
   KeyCounter key_counter{routes, clients, now};
+  CrossShardServices cross_shard{routes, now};
 
   void wake_collecting_client() const {
     if (!collecting_client_ids.empty()) {

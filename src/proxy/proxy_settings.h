@@ -17,6 +17,8 @@ struct ProxySettings {
   Duration retry_timeout = 5s;
   // How long a replica may take before its reads go to another member. Zero disables that.
   Duration hedge_delay = 20ms;
+  // Unix time less monotonic time. It only ranks the transactions of different proxies by age.
+  Duration wall_clock_offset{};
 };
 
 }  // namespace slotkv

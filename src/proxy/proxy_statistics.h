@@ -19,6 +19,8 @@ struct ProxyStatistics {
   uint64_t unknown_outcome_count = 0;
   uint64_t recovered_reply_count = 0;
   uint64_t overtaken_request_count = 0;
+  uint64_t cross_shard_request_count = 0;
+  uint64_t cross_shard_retry_count = 0;
   uint64_t link_send_count = 0;
   uint64_t link_failure_count = 0;
   uint64_t map_update_count = 0;
@@ -47,6 +49,10 @@ inline constexpr auto kProxyCounters = std::to_array<ProxyCounter>({
     {"unknown_outcomes", &ProxyStatistics::unknown_outcome_count, "Writes that got UNKNOWN."},
     {"recovered_replies", &ProxyStatistics::recovered_reply_count,
      "Lost replies that a log returned."},
+    {"cross_shard_requests", &ProxyStatistics::cross_shard_request_count,
+     "Requests with keys on several shards."},
+    {"cross_shard_retries", &ProxyStatistics::cross_shard_retry_count,
+     "Attempts of those that were repeated."},
     {"link_sends", &ProxyStatistics::link_send_count, "Sends to servers."},
     {"link_failures", &ProxyStatistics::link_failure_count,
      "Failed links and attempts to connect."},

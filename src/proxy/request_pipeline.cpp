@@ -94,6 +94,10 @@ void RequestPipeline::submit_request(std::unique_ptr<PendingRequest> request) {
     return;
   }
   ++waiting_count_;
+  const bool may_span_shards = !added.route.other_slots.empty() || added.has_several_watches();
+  if ((may_span_shards && convert_to_cross_shard(added)) || key_order_) [[unlikely]] {
+    order_by_keys(added);
+  }
   if (is_blocked_) {
     return;
   }
@@ -186,7 +190,8 @@ void RequestPipeline::output_replies() {
   // A large reply passes through in parts. It can then no longer be retried.
   if (PendingRequest* request = first_request_.get();
       request != nullptr && request->reply.size() >= kSmallBufferBytes &&
-      request->capture == nullptr && !request->discards_reply && !request->circuit->is_refusing &&
+      request->capture == nullptr && !request->cross_shard && !request->discards_reply &&
+      !request->circuit->is_refusing &&
       (request->has_partial_reply || request->reply.get_view().front() != kNoticeMarker))
       [[unlikely]] {
     connection_.output.append(take_reply(*request).get_view());
@@ -283,7 +288,8 @@ void RequestPipeline::handle_reply(PendingRequest& request, std::string_view las
 void RequestPipeline::handle_refusal(PendingRequest& request, std::string_view reply) {
   ShardCircuit& circuit = *request.circuit;
   circuit.is_refusing = true;
-  if (reply.substr(1).starts_with("NOSCRIPT") || reply.substr(1).starts_with("EXECABORT")) {
+  if (reply.substr(1).starts_with("NOSCRIPT") || reply.substr(1).starts_with("EXECABORT") ||
+      reply.substr(1).starts_with(kFailedCommandCode)) {
     return handle_missing_script(request, reply);
   }
   has_publishing_script_ |= reply.substr(1).starts_with(kUnorderedScriptError);
@@ -294,7 +300,8 @@ void RequestPipeline::handle_refusal(PendingRequest& request, std::string_view r
   request.retry_time = proxy_.now + kRetryDelay;
   request.route.allows_replica = false;
   // The redirect may name the slot of a script's undeclared key.
-  if (!request.route.slot || request.route.has_script) {
+  if ((!request.route.slot || request.route.has_script) &&
+      !CrossShardRequest::is_retryable(reply)) {
     const std::string_view arguments = reply.substr(reply.find(' ') + 1);
     request.redirect_slot = parse_slot(arguments.substr(0, arguments.find(' ')));
     if (request.redirect_slot) {
@@ -422,6 +429,9 @@ void RequestPipeline::abandon_circuit(ShardCircuit& circuit, bool is_clean) {
 }
 
 void RequestPipeline::finish_request(PendingRequest& request, std::string_view reply) {
+  if (request.cross_shard) [[unlikely]] {
+    return finish_cross_shard_request(request, reply);
+  }
   if (request.shard != nullptr && reply.starts_with("-UNKNOWN")) [[unlikely]] {
     shards_[request.shard->index].has_unknown_write = true;
   }
@@ -442,7 +452,7 @@ void RequestPipeline::finish_request(PendingRequest& request, std::string_view r
   request.circuit = nullptr;
   if (request.may_block) [[unlikely]] {
     end_waiter();
-    invalidate_blocking_read(request);
+    invalidate_untracked_read(request);
   }
   if (&request == exclusive_request_) [[unlikely]] {
     exclusive_request_ = nullptr;
@@ -454,11 +464,18 @@ void RequestPipeline::fail_request(PendingRequest& request, std::string_view rep
   if (!request.watch) {
     return;
   }
-  request.watch->is_lost = true;
   request.watch->is_refused |= !request.ends_watch && request.watch->circuit_number == 0;
+  for (WatchState* watch = request.watch.get(); watch != nullptr;
+       watch = request.ends_watch ? watch->next.get() : nullptr) {
+    discard_watch(*watch);
+  }
+}
+
+void RequestPipeline::discard_watch(WatchState& watch) {
+  watch.is_lost = true;
   for (ShardState& state : shards_) {
     if (ShardCircuit* circuit = state.get_circuit(/*is_internal=*/false).get();
-        circuit != nullptr && circuit->watch == request.watch) {
+        circuit != nullptr && circuit->watch.get() == &watch) {
       circuit->watch.reset();
       circuit->has_stale_watch = true;
     }

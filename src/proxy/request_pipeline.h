@@ -12,6 +12,9 @@ inline constexpr std::string_view kLostReplyError =
     "-UNKNOWN The link to the node failed before the command was confirmed; it may have been "
     "applied\r\n";
 
+// A longer retry may be due to an outdated map. Each new source sends the whole map.
+inline constexpr Duration kMapSourceInterval = 1s;
+
 // A message can announce a change on any shard, which only that shard's primary is sure to have.
 inline bool uses_replicas(const Session& session) {
   return session.allows_replica_reads && !session.has_subscribed;
@@ -36,7 +39,6 @@ class RequestPipeline {
   ~RequestPipeline();
 
   bool is_empty() const { return !first_request_; }
-  bool has_exclusive_request() const { return exclusive_request_ != nullptr; }
   bool has_partial_reply() const { return first_request_ && first_request_->has_partial_reply; }
   bool accepts_requests() const;
   void submit_request(std::unique_ptr<PendingRequest> request);
@@ -84,13 +86,31 @@ class RequestPipeline {
   // Destroys `circuit`. If `is_clean`, none of its unanswered requests has run.
   void abandon_circuit(ShardCircuit& circuit, bool is_clean);
 
+  // For a CrossShardRequest.
+  FrameHeader make_frame_header() const;
+  bool has_tracking() const { return connection_.session.tracking != nullptr; }
+  // Passes the commands that must precede `request` on a circuit of `link` to `send_command`.
+  void send_adoption(const PendingRequest& request, NodeLink& link,
+                     const std::function<void(std::string_view)>& send_command);
+  // Omits MULTI and EXEC if `is_transaction`. The result is valid until the next call.
+  const RequestList& parse_queued_commands(const PendingRequest& request,
+                                           bool is_transaction) const;
+  // Returns null if the watch is lost.
+  ShardCircuit* find_watch_circuit(const WatchState& watch);
+  // Charges the client until release_part_replies. Returns whether the parts of `request` may keep
+  // `total_bytes` of replies.
+  bool charge_part_reply(const PendingRequest& request, size_t byte_count, size_t total_bytes);
+  void release_part_replies(size_t byte_count) { connection_.forwarded_bytes -= byte_count; }
+  std::optional<Error> check_reply_limit(size_t reply_bytes) const;
+
  private:
   struct ShardState {
     ReadPosition position;  // Covers all that the client has seen of the shard.
     // The second is internal, so that the proxy's own transactions never end the client's watch.
     std::array<std::unique_ptr<ShardCircuit>, 2> circuits;
-    uint64_t last_sent_number = 0;    // The highest PendingRequest::number.
-    uint64_t reservation_number = 0;  // It is reserved while this is `reservation_number_`.
+    uint64_t last_sent_number = 0;          // The highest PendingRequest::number.
+    uint64_t reservation_number = 0;        // It is reserved while this is `reservation_number_`.
+    uint64_t delay_reservation_number = 0;  // Likewise. See follows_delayed_sharer.
     // The client's input before it was pipelined behind a request that the primary refused until
     // its timeout.
     uint64_t timed_out_input_offset = 0;
@@ -118,7 +138,6 @@ class RequestPipeline {
                         const ShardCircuit* circuit) const;
   void record_write(const RequestRoute& route, ShardState& state);
   void send_request(PendingRequest& request, ShardCircuit& circuit);
-  void send_adoption(PendingRequest& request, ShardCircuit& circuit, const FrameHeader& header);
   void register_as_waiting();
   std::string_view get_request_bytes(const PendingRequest& request) const;
   // Appends to `requests`, whose arguments may refer to `parser`.
@@ -152,6 +171,20 @@ class RequestPipeline {
   void resolve_doubts();
   void adopt_outcomes(std::string_view reply);
 
+  // request_pipeline_cross_shard.cpp
+  // Returns whether it has given `request` a CrossShardRequest.
+  bool convert_to_cross_shard(PendingRequest& request);
+  void order_by_keys(PendingRequest& request);
+  bool is_ready_to_decide(const PendingRequest& request);
+  // These two return false if the request blocks.
+  std::optional<bool> dispatch_split_request(PendingRequest& request);
+  bool advance_cross_shard_request(PendingRequest& request);
+  bool must_delay_attempt(const PendingRequest& request);
+  bool follows_delayed_sharer(const PendingRequest& request);
+  void reserve_for_cross_shard(const PendingRequest& request);
+  const PendingRequest* find_overtaking_key_use(const PendingRequest& request) const;
+  void finish_cross_shard_request(PendingRequest& request, std::string_view reply);
+
   // request_pipeline_blocking.cpp
   bool has_blocking_request() const { return first_request_ && first_request_->may_block; }
   void handle_blocking_notice(PendingRequest& request, std::string_view notice);
@@ -159,7 +192,7 @@ class RequestPipeline {
                          std::span<const std::string_view> indexes_and_values);
   bool is_waiter_misrouted() const;
   void end_waiter();
-  void invalidate_blocking_read(const PendingRequest& request);
+  void invalidate_untracked_read(const PendingRequest& request);
 
   // request_pipeline_order.cpp
   // Returns a later request that has run or is sent where `request` must precede it, or null.
@@ -169,7 +202,10 @@ class RequestPipeline {
   static bool can_repeat_later_reads(const PendingRequest& request);
   // Discards their replies and circuits. Requires that `request` is the first unanswered one.
   void repeat_later_reads(const PendingRequest& request);
-  bool is_first_unanswered(const PendingRequest& request) const;
+  const PendingRequest& find_first_unanswered() const;  // Requires that there is one.
+  bool is_first_unanswered(const PendingRequest& request) const {
+    return &find_first_unanswered() == &request;
+  }
   // The reservations cover the requests that were passed to reserve_shards since they were cleared.
   void clear_reservations();
   void reserve_shards(PendingRequest& request);
@@ -185,6 +221,8 @@ class RequestPipeline {
   void handle_missing_script(PendingRequest& request, std::string_view reply);
   void finish_request(PendingRequest& request, std::string_view reply);
   void fail_request(PendingRequest& request, std::string_view reply);
+  // Makes the watch count as changed, and its circuit close.
+  void discard_watch(WatchState& watch);
   ByteBuffer take_reply(PendingRequest& request);
   void output_replies();
   size_t count_unsent_bytes() const {
@@ -214,7 +252,9 @@ class RequestPipeline {
   ShardLinks* write_shard_ = nullptr;  // Of the last unanswered write among the reservations.
   bool has_writes_on_several_shards_ = false;  // Or one that is not sent.
   bool is_blocked_ = false;
-  bool is_waiter_ready_ = false;  // The kBlocked request has got its ready notice.
+  uint32_t running_part_count_ = 0;      // Of the cross-shard requests among the reservations.
+  std::unique_ptr<KeyOrder> key_order_;  // While cross-shard requests are recent.
+  bool is_waiter_ready_ = false;         // The kBlocked request has got its ready notice.
   uint64_t released_offset_ = 0;
   // The client's input before this offset had arrived at `blocked_input_time_`.
   uint64_t blocked_input_offset_ = 0;

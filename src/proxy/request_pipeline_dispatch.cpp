@@ -40,6 +40,9 @@ bool RequestPipeline::dispatch_request(PendingRequest& request) {
     register_as_waiting();
     return false;
   }
+  if (request.cross_shard) [[unlikely]] {
+    request.cross_shard->update_plan();
+  }
   const RoutingTable& routes = proxy_.routes;
   const auto lacks_owner = [&](Slot slot) { return routes.find_owner(slot) == nullptr; };
   if (!routes.is_complete() || request.route.has_slot_that(lacks_owner)) [[unlikely]] {
@@ -69,13 +72,22 @@ bool RequestPipeline::dispatch_to_shard(PendingRequest& request, ShardLinks& sha
   const bool is_split = std::ranges::any_of(request.route.other_slots, [&](Slot slot) {
     return proxy_.routes.find_owner(slot) != &shard;
   });
-  request.is_exclusive |= is_split || request.route.changes_catalog ||
+  request.is_exclusive |= is_split || request.has_several_watches() ||
+                          request.route.changes_catalog ||
                           (request.route.has_script && !request.route.slot);
   if (has_exclusive_conflict(request) || may_overtake_watch(request, shard) ||
       (request.route.may_publish && may_message_overtake_write(shard))) [[unlikely]] {
     return false;
   }
-  if (is_reserved(shard)) [[unlikely]] {
+  if ((is_split || request.has_several_watches()) && !request.cross_shard) [[unlikely]] {
+    if (const std::optional<bool> is_unblocked = dispatch_split_request(request)) {
+      return *is_unblocked;
+    }
+  }
+  const bool awaits_parts = request.cross_shard && !is_ready_to_decide(request);
+  if ((is_reserved(shard) && !awaits_parts) ||
+      (request.predecessor_number != 0 &&
+       find_first_unanswered().number <= request.predecessor_number)) [[unlikely]] {
     return request.lets_others_pass();  // It is held.
   }
   if (const PendingRequest* later = find_overtaking_request(request, shard)) [[unlikely]] {
@@ -93,6 +105,9 @@ bool RequestPipeline::dispatch_to_shard(PendingRequest& request, ShardLinks& sha
     ++proxy_.statistics.overtaken_request_count;
     fail_request(request, kOvertakenReply);
     return true;
+  }
+  if (awaits_parts) [[unlikely]] {
+    return advance_cross_shard_request(request);
   }
   if (!proxy_.shared_reads.hot_reads.is_empty() || shared_read_count_ > 0) [[unlikely]] {
     if (const std::optional<bool> result = try_share_read(request, shard)) {
@@ -113,7 +128,9 @@ bool RequestPipeline::dispatch_to_shard(PendingRequest& request, ShardLinks& sha
         is_split &&
         (!request.route.has_script ||
          (request.redirect_slot && proxy_.routes.find_owner(*request.redirect_slot) != &shard));
-    if (is_split_confirmed || request.last_error.starts_with("-CROSSSLOT")) {
+    if (is_split_confirmed ||
+        ((request.route.has_script || request.may_block || request.route.may_publish) &&
+         request.last_error.starts_with("-CROSSSLOT"))) {
       fail_request(request, encode_error(describe_split_keys(request)));
       return true;
     }
@@ -213,19 +230,23 @@ void RequestPipeline::record_write(const RequestRoute& route, ShardState& state)
   route.visit_slots([this](Slot slot) { written_slots_->set(slot.value); });
 }
 
+FrameHeader RequestPipeline::make_frame_header() const {
+  const Session& session = connection_.session;
+  return {.user_index = static_cast<uint16_t>(session.credential_index),
+          .is_resp3 = session.resp_version == RespVersion::kResp3,
+          .is_in_lockstep = connection_.lockstep.is_in_lockstep()};
+}
+
 void RequestPipeline::send_request(PendingRequest& request, ShardCircuit& circuit) {
   ShardState& state = shards_[circuit.shard.index];
   const Session& session = connection_.session;
   const bool is_unordered_script =
       request.route.has_writing_script() && !request.route.may_publish &&
       (!request.route.slot || may_message_overtake_write(circuit.shard));
-  const FrameHeader header{
-      .user_index = static_cast<uint16_t>(session.credential_index),
-      .is_resp3 = session.resp_version == RespVersion::kResp3,
-      .allows_replica_reads = uses_replicas(session),
-      .is_in_lockstep = connection_.lockstep.is_in_lockstep(),
-      .value = is_unordered_script ? kUnorderedScriptValue
-                                   : std::max(state.position, circuit.shard.min_position).value};
+  FrameHeader header = make_frame_header();
+  header.allows_replica_reads = uses_replicas(session);
+  header.value = is_unordered_script ? kUnorderedScriptValue
+                                     : std::max(state.position, circuit.shard.min_position).value;
   proxy_.routes.send_view(circuit.shard, circuit.link);
   request.skipped_reply_count = request.preceding_reply_count;
   if (!request.script_digests.empty()) {
@@ -239,9 +260,13 @@ void RequestPipeline::send_request(PendingRequest& request, ShardCircuit& circui
     request.loads_scripts = request.skipped_reply_count > request.preceding_reply_count;
   }
   if (session.tracking) [[unlikely]] {
-    send_adoption(request, circuit, header);
+    send_adoption(request, circuit.link, [&](std::string_view command) {
+      circuit.send_bytes(header, command);
+      ++request.skipped_reply_count;
+    });
   }
-  circuit.send_bytes(header, get_request_bytes(request));
+  circuit.send_bytes(header, request.cross_shard ? request.cross_shard->encode_decision()
+                                                 : get_request_bytes(request));
   circuit.await_reply(request);
   if (request.may_block && connection_.has_hung_up) [[unlikely]] {
     circuit.send_hangup();
@@ -275,6 +300,9 @@ void RequestPipeline::send_request(PendingRequest& request, ShardCircuit& circui
       circuit.watch->is_lost = true;
     }
     circuit.watch = request.ends_watch ? nullptr : request.watch;
+    if (circuit.watch) {
+      circuit.watch->shard_index = circuit.shard.index;
+    }
     unanswered_watch_ = request.ends_watch ? unanswered_watch_ : &request;
   }
   ++(circuit.was_primary ? proxy_.statistics.primary_request_count
@@ -308,8 +336,8 @@ std::string RequestPipeline::describe_split_keys(const PendingRequest& request) 
   parse_commands(request, parser, requests);
   for (const SlotKey& key : requests.get_all_keys()) {
     const SlotKey& first_key = requests.get_all_keys().front();
-    if (proxy_.routes.find_owner(key.get_slot()) !=
-        proxy_.routes.find_owner(first_key.get_slot())) {
+    if (!request.cross_shard && proxy_.routes.find_owner(key.get_slot()) !=
+                                    proxy_.routes.find_owner(first_key.get_slot())) {
       return format_text("CROSSSLOT Keys '{}' and '{}' are on different shards. {}",
                          sanitize_text(first_key.get_name()), sanitize_text(key.get_name()),
                          kGroupingAdvice);

@@ -24,6 +24,9 @@ const PendingRequest* RequestPipeline::find_overtaking_request(const PendingRequ
   if (request.capture != nullptr) {  // The requests of one round have no order.
     return nullptr;
   }
+  if (request.cross_shard) [[unlikely]] {
+    return find_overtaking_key_use(request);
+  }
   // A script can reach a slot that a later request has used on that slot's former owner.
   const bool may_reach_gained_slot =
       request.route.has_script && shard.gain_version > request.first_map_version;
@@ -77,11 +80,15 @@ void RequestPipeline::clear_reservations() {
   reservation_map_version_ = proxy_.routes.get_version();
   write_shard_ = nullptr;
   has_writes_on_several_shards_ = false;
+  running_part_count_ = 0;
 }
 
 void RequestPipeline::reserve_shards(PendingRequest& request) {
   if (request.state == State::kAnswered) {
     return;
+  }
+  if (request.cross_shard) [[unlikely]] {
+    reserve_for_cross_shard(request);
   }
   const auto reserve_shard = [&](const ShardLinks* shard) {
     if (shard != nullptr && shard != request.shard) [[unlikely]] {
@@ -118,12 +125,12 @@ bool RequestPipeline::has_exclusive_conflict(const PendingRequest& request) cons
   return request.is_exclusive ? !is_first_unanswered(request) : exclusive_request_ != nullptr;
 }
 
-bool RequestPipeline::is_first_unanswered(const PendingRequest& request) const {
+const PendingRequest& RequestPipeline::find_first_unanswered() const {
   const PendingRequest* first_unanswered = first_request_.get();
   while (first_unanswered->state == State::kAnswered) {
     first_unanswered = first_unanswered->next.get();
   }
-  return first_unanswered == &request;
+  return *first_unanswered;
 }
 
 // A WATCH that is unanswered elsewhere can still end up on `shard`, unannounced.

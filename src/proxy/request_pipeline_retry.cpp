@@ -12,9 +12,6 @@
 namespace slotkv {
 namespace {
 
-// A longer retry may be due to an outdated map. Each new source sends the whole map.
-constexpr Duration kMapSourceInterval = 1s;
-
 bool concerns_whole_shard(std::string_view refusal) {
   return refusal.starts_with("-CLUSTERDOWN") && !refusal.starts_with("-CLUSTERDOWN Slot ") &&
          refusal.find(" slot ") == std::string_view::npos;
@@ -103,6 +100,15 @@ void RequestPipeline::mark_as_waiting(PendingRequest& request) {
   request.settled_map_version = UINT64_MAX;
   request.is_refused = false;
   request.queue_time = proxy_.now;
+  if (request.cross_shard) [[unlikely]] {
+    request.cross_shard->handle_refused_decision(request.last_error);
+    if (CrossShardRequest::is_retryable(request.last_error)) {
+      request.last_error.clear();
+      request.refusing_link_id = {};
+      request.retry_time = {};
+      request.is_retried = false;  // The CrossShardRequest has its own timeout for these.
+    }
+  }
 }
 
 // A refusal that concerns only some slots fails no other client's request.

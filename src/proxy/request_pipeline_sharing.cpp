@@ -44,7 +44,7 @@ bool RequestPipeline::is_shareable(const PendingRequest& request) const {
          request.input_bytes > 0 && request.input_bytes <= HotReadTable::kMaxRequestBytes &&
          request.preceding_reply_count == 0 && !request.watch && !request.may_block &&
          !request.discards_reply && !request.is_exclusive && !request.forbids_sharing &&
-         !connection_.session.tracking;
+         !request.cross_shard && !connection_.session.tracking;
 }
 
 std::optional<bool> RequestPipeline::try_share_read(PendingRequest& request, ShardLinks& shard) {

@@ -5,28 +5,27 @@
 
 namespace slotkv {
 
-void RequestPipeline::send_adoption(PendingRequest& request, ShardCircuit& circuit,
-                                    const FrameHeader& header) {
+void RequestPipeline::send_adoption(const PendingRequest& request, NodeLink& link,
+                                    const std::function<void(std::string_view)>& send_command) {
   const Session& session = connection_.session;
   const bool hides_write = request.route.may_write && session.tracking->options.skips_own_writes;
   if (request.may_block || !(request.tracks_reads || hides_write)) {
     return;
   }
   // A link's circuits must be first used in the order in which they were opened.
-  if (!proxy_.tracking_relay->has_channel(session, circuit.link)) {
-    circuit.send_bytes(header, encode_command({"PING"}));
-    ++request.skipped_reply_count;
+  if (!proxy_.tracking_relay->has_channel(session, link)) {
+    send_command(encode_command({"PING"}));
   }
   const std::string command =
-      proxy_.tracking_relay->encode_adoption(session, circuit.link, request.tracks_reads);
+      proxy_.tracking_relay->encode_adoption(session, link, request.tracks_reads);
   if (!command.empty()) {
-    circuit.send_bytes(header, command);
-    ++request.skipped_reply_count;
+    send_command(command);
   }
 }
 
-// Pushes overtake a blocking command, so its keys are invalidated at once instead of being tracked.
-void RequestPipeline::invalidate_blocking_read(const PendingRequest& request) {
+// Pushes overtake a blocking command, and an exported key is not read on its own shard. So the keys
+// of such requests are invalidated at once instead of being tracked.
+void RequestPipeline::invalidate_untracked_read(const PendingRequest& request) {
   if (!request.tracks_reads || connection_.session.tracking == nullptr ||
       connection_.session.is_closing) {
     return;

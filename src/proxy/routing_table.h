@@ -61,6 +61,7 @@ class RoutingTable {
   uint64_t get_version() const { return version_; }
   void increase_version() { ++version_; }
   ShardLinks* find_owner(Slot slot) const { return shards_[owner_indexes_[slot.value]].get(); }
+  ShardLinks& get_shard_at(uint16_t index) const { return *shards_[index]; }
   // A slot that has an owner never loses it.
   std::optional<Slot> find_slot_without_owner() const {
     return first_unowned_index_ < kSlotCount ? std::optional(make_slot(first_unowned_index_))

@@ -16,6 +16,10 @@ ShardCircuit::ShardCircuit(RequestPipeline& owner, ShardLinks& shard_links, Node
       circuit_(&link.open_circuit(*this)) {}
 
 ShardCircuit::~ShardCircuit() {
+  if (borrower_ != nullptr) [[unlikely]] {
+    has_stale_watch = true;
+    borrower_->handle_circuit_closed(/*is_clean=*/false);
+  }
   if (circuit_ == nullptr) {
     return;
   }
@@ -30,8 +34,11 @@ void ShardCircuit::await_reply(PendingRequest& request) {
   last_request_ = &request;
 }
 
-void ShardCircuit::handle_circuit_data(LinkCircuit& /*circuit*/, std::string_view bytes,
+void ShardCircuit::handle_circuit_data(LinkCircuit& circuit, std::string_view bytes,
                                        ReadPosition position) {
+  if (borrower_ != nullptr) [[unlikely]] {
+    return borrower_->handle_circuit_data(circuit, bytes, position);
+  }
   while (!bytes.empty() && first_request_ != nullptr) {
     PendingRequest& request = *first_request_;
     const bool is_first_part = scanner_.is_between_replies();

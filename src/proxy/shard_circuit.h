@@ -32,6 +32,15 @@ class ShardCircuit final : public AutoUnlinkHook, private CircuitReceiver {
     has_hung_up_ = true;
     link.send_hangup(*circuit_);
   }
+  // `borrower` gets the events of the idle circuit until end_loan, or until it is closed.
+  LinkCircuit& lend_circuit(CircuitReceiver& borrower) {
+    borrower_ = &borrower;
+    return *circuit_;
+  }
+  void end_loan(bool is_reusable) {
+    borrower_ = nullptr;
+    has_stale_watch |= !is_reusable;
+  }
   void await_reply(PendingRequest& request);
   void forget_requests() { first_request_ = nullptr; }
   // Returns the oldest unanswered request, or null.
@@ -64,6 +73,7 @@ class ShardCircuit final : public AutoUnlinkHook, private CircuitReceiver {
 
   LinkCircuit* circuit_;         // Null once the node has closed it.
   uint64_t final_write_id_ = 0;  // Its `next_write_id` at that time.
+  CircuitReceiver* borrower_ = nullptr;
   PendingRequest* first_request_ = nullptr;
   PendingRequest* last_request_ = nullptr;
   ReplyScanner scanner_;

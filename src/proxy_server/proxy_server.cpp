@@ -187,7 +187,11 @@ Status run_proxy_server(const ProxyOptions& options) {
       resolve_numeric_endpoint({settings.bind_host, settings.address.client_port}));
   SLOTKV_ASSIGN_OR_RETURN(FileDescriptor socket, bind_socket(address));
   ClientTransport clients(poller, tls.clients, budget.max_client_count);
-  const auto loop = std::make_unique<ProxyLoop>(options.settings, poller, clients, tls.links);
+  ProxySettings proxy_settings = options.settings;
+  const ClockReading clocks = read_clocks();
+  proxy_settings.wall_clock_offset =
+      clocks.wall.time_since_epoch() - clocks.monotonic.time_since_epoch();
+  const auto loop = std::make_unique<ProxyLoop>(proxy_settings, poller, clients, tls.links);
   if (settings.metrics_port != 0) {
     SLOTKV_RETURN_IF_ERROR(
         loop->start_monitoring({settings.metrics_bind_host, settings.metrics_port}));

@@ -98,6 +98,10 @@ def fetch_command_rows(client):
     return {row[0].upper().replace("|", " "): row for row in rows}
 
 
+def may_block(command):
+    return command[0].startswith(("BL", "BR", "BZ")) or "BLOCK" in map(str.upper, command)
+
+
 def compare_random_commands(pair, grammar, seed, command_count):
     print(f"seed={seed}")
     successful_names = set()
@@ -140,6 +144,28 @@ def test_geospatial_commands_match_valkey(shard, start_oracle, connect_pair, pro
     pair = connect_pair(shard.wait_for_primary(), start_oracle("valkey"), protocol)
 
     compare_random_commands(pair, GEO_GRAMMAR, protocol, 3000)
+
+
+@pytest.mark.sanitize
+@pytest.mark.parametrize("protocol", [2, 3])
+@pytest.mark.parametrize(
+    "grammar", [VALKEY_GRAMMAR, STREAM_GRAMMAR, GEO_GRAMMAR], ids=["all", "streams", "geo"]
+)
+def test_commands_across_shards_match_valkey(
+    start_cluster, start_proxy, start_oracle, connect_pair, grammar, protocol
+):
+    proxy = start_proxy(start_cluster(4, {"durability": "replicated"}))
+    pair = connect_pair(proxy, start_oracle("valkey", "--hz", 500), protocol)
+    command_count = COMMAND_COUNT if grammar is VALKEY_GRAMMAR else 3000
+
+    for index, command in enumerate(islice(generate_commands(grammar, protocol), command_count), 1):
+        # The proxy has its own tests for the commands that cover the cluster.
+        if command[0] not in ("RANDOMKEY", "SCAN") and not may_block(command):
+            pair.compare_command(command)
+        if index % CONTENTS_CHECK_INTERVAL == 0:
+            pair.compare_contents()
+
+    assert proxy.get_info("proxy")["proxy_cross_shard_requests"] > command_count / 100
 
 
 @pytest.mark.parametrize("protocol", [2, 3])

@@ -115,8 +115,7 @@ TEST_F(ProxyOperationTest, RandomKeySamplesNoArbitraryShard) {
 TEST_F(ProxyOperationTest, OnlyItsOwnerCountsASlot) {
   ASSERT_EQ(application.run_command({"SET", key, "1"}), "OK");
   const Command count_keys = {"CLUSTER", "COUNTKEYSINSLOT", "1"};
-  EXPECT_THAT(application.run_transaction({{"GET", foreign_key}, count_keys}),
-              StartsWith("-CROSSSLOT"));
+  EXPECT_EQ(application.run_transaction({{"GET", foreign_key}, count_keys}), "[nil, 1]");
   EXPECT_EQ(application.run_transaction({count_keys}), "[1]");
   hold_seed_links();
   application.send_command(count_keys);

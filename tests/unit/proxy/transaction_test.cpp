@@ -7,19 +7,19 @@ namespace {
 
 using ProxyTransactionTest = ProxyTest;
 
-TEST_F(ProxyTransactionTest, SpansSlotsButNotShards) {
+TEST_F(ProxyTransactionTest, SpansSlotsAndShards) {
   EXPECT_EQ(application.run_transaction({{"INCR", key}, {"INCR", other_key}, {"DBSIZE"}}),
             "[1, 1, 2]");
-  const auto names_both_keys =
-      testing::AllOf(StartsWith("-CROSSSLOT"), HasSubstr(key), HasSubstr(foreign_key),
-                     HasSubstr("slotkv cluster group"));
-  EXPECT_THAT(application.run_transaction({{"INCR", key}, {"INCR", foreign_key}}), names_both_keys);
-  EXPECT_THAT(application.run_command({"DEL", key, foreign_key}), names_both_keys);
+  EXPECT_EQ(application.run_transaction({{"INCR", key}, {"INCR", foreign_key}, {"DBSIZE"}}),
+            "[2, 1, 2]");
+  EXPECT_THAT(
+      application.run_transaction({{"INCR", key}, {"INCR", foreign_key}, {"WAIT", "0", "0"}}),
+      StartsWith("-CROSSSLOT"));
   EXPECT_EQ(application.run_command({"WATCH", key}), "OK");
-  EXPECT_THAT(application.run_transaction({{"INCR", foreign_key}}), names_both_keys);
+  EXPECT_EQ(application.run_transaction({{"INCR", foreign_key}}), "[2]");
   EXPECT_THAT(application.run_transaction({{"DBSIZE"}}), StartsWith("-CROSSSLOT"));
-  EXPECT_EQ(application.run_command({"GET", key}), "1");
-  EXPECT_EQ(application.run_command({"GET", foreign_key}), "nil");
+  EXPECT_EQ(application.run_command({"GET", key}), "2");
+  EXPECT_EQ(application.run_command({"GET", foreign_key}), "2");
 }
 
 TEST_F(ProxyTransactionTest, ScriptCountsNoKeysOfAnArbitraryShard) {
@@ -61,7 +61,10 @@ TEST_F(ProxyTransactionTest, EndedWatchAffectsNoLaterTransaction) {
 TEST_F(ProxyTransactionTest, FailsIfItsWatchWasLost) {
   const std::vector<std::function<void()>> losses = {
       [&] { proxy.reset_link(primary); },
-      [&] { EXPECT_THAT(application.run_command({"WATCH", foreign_key}), StartsWith("-CROSS")); },
+      [&] {
+        EXPECT_EQ(application.run_command({"WATCH", foreign_key}), "OK");
+        proxy.reset_link(foreign_primary);
+      },
       [&] { migrate_slot(1); }};
   for (const std::function<void()>& lose_watch : losses) {
     ASSERT_EQ(application.run_command({"WATCH", key}), "OK");
@@ -218,22 +221,21 @@ TEST_F(ProxyTransactionTest, WatchOutlastsCommandsThatCoverTheCluster) {
 }
 
 TEST_F(ProxyTransactionTest, RefusedWatchAffectsNoLaterTransaction) {
-  ASSERT_THAT(application.run_command({"WATCH", key, foreign_key}), StartsWith("-CROSSSLOT"));
-  EXPECT_EQ(application.run_transaction({{"INCR", foreign_key}}), "[1]");
+  for (Machine* machine : cluster.get_shards()[1].machines) {
+    machine->kill_process();
+  }
+  ASSERT_THAT(application.run_command({"WATCH", foreign_key}), StartsWith("-CLUSTERDOWN"));
+  EXPECT_EQ(application.run_transaction({{"INCR", key}}), "[1]");
 
-  for (const Command& command : std::vector<Command>{{"WATCH", key, foreign_key},
-                                                     {"MULTI"},
-                                                     {"INCR", foreign_key},
-                                                     {"EXEC"},
-                                                     {"WATCH", key, foreign_key},
-                                                     {"WATCH", foreign_key}}) {
-    application.send_command(command);
-  }
-  for (const char* expected : {"-CROSSSLOT", "OK", "QUEUED", "[2]", "-CROSSSLOT", "OK"}) {
-    EXPECT_THAT(application.receive_text(), StartsWith(expected));
-  }
-  ASSERT_EQ(other_application.run_command({"INCR", foreign_key}), "3");
-  EXPECT_EQ(application.run_transaction({{"INCR", foreign_key}}), "nil");
+  application.send_command({"WATCH", foreign_key});
+  application.send_command({"WATCH", key});
+  EXPECT_THAT(application.receive_text(), StartsWith("-CLUSTERDOWN"));
+  EXPECT_EQ(application.receive_text(), "OK");
+  EXPECT_EQ(application.run_transaction({{"INCR", key}}), "[2]");
+
+  // One of its keys is not watched, so the transaction must not run.
+  application.run_command({"WATCH", foreign_key, key});
+  EXPECT_EQ(application.run_transaction({{"INCR", key}}), "nil");
 }
 
 TEST_F(ProxyTransactionTest, PipelinedEvalshaRunsInOrderAfterTheNodeHasLostTheScript) {

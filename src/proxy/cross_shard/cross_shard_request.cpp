@@ -1,0 +1,329 @@
+#include "proxy/cross_shard/cross_shard_request.h"
+
+#include "proxy/request_pipeline.h"
+
+namespace slotkv {
+namespace {
+
+constexpr size_t kDeciderIndex = TransactionPlan::kDeciderIndex;
+constexpr uint8_t kMaxFailedReadCount = 2;
+// An earlier request of the pipeline may indirectly wait for the locks of an undecided attempt.
+constexpr Duration kMaxVotedDuration = 100ms;
+
+bool is_array_reply(std::string_view reply) {
+  return reply.starts_with('*') && !reply.starts_with("*-");
+}
+
+}  // namespace
+
+void CrossShardServices::run_timers() {
+  for (CrossShardRequest& request : running_requests) {
+    request.run_timers();
+  }
+  releases.run_timers();
+}
+
+CrossShardRequest::CrossShardRequest(ProxyServices& proxy, RequestPipeline& pipeline,
+                                     PendingRequest& request, const RequestList& requests,
+                                     KeyLayout layout)
+    : proxy_(proxy),
+      pipeline_(pipeline),
+      request_(request),
+      layout_(std::move(layout)),
+      plan_(layout_.create_plan(requests)),
+      is_transaction_(std::exchange(request.preceding_reply_count, 0) > 0),
+      may_skip_locks_(!request.route.may_write && !layout_.reaches_whole_shard),
+      start_time_us_((proxy.now.time_since_epoch() + proxy.settings.wall_clock_offset) / 1us),
+      map_version_(proxy.routes.get_version()) {
+  for (auto watch = std::move(request.watch); watch != nullptr; watch = watch->next) {
+    watches_.push_back(watch);
+  }
+  request.ends_watch = false;
+  request.route.allows_replica = false;
+  set_route();
+  ++proxy.statistics.cross_shard_request_count;
+}
+
+CrossShardRequest::~CrossShardRequest() { end_attempt(phase_ == Phase::kDeciding); }
+
+// The pipeline orders and retries the request like one that has only the decider's keys.
+void CrossShardRequest::set_route() {
+  RequestRoute& route = request_.route;
+  route.slot = layout_.decider_slot;
+  route.other_slots.clear();
+  for (const KeyLayout::Key& key : layout_.keys) {
+    if (key.placement.shard_index == layout_.decider_index) {
+      route.add_slot(key.slot);
+    }
+  }
+}
+
+void CrossShardRequest::update_plan() {
+  if (phase_ != Phase::kIdle && phase_ != Phase::kVoted) {
+    return;
+  }
+  if (std::exchange(map_version_, proxy_.routes.get_version()) != map_version_ &&
+      layout_.has_changed_owner(proxy_.routes)) [[unlikely]] {
+    end_attempt();
+    layout_.update_owners(proxy_.routes);
+    is_plan_outdated_ = true;
+    request_.is_exclusive = true;  // Its uses in the KeyOrder are outdated.
+  }
+  if (std::exchange(is_plan_outdated_, false)) [[unlikely]] {
+    plan_ = layout_.create_plan(pipeline_.parse_queued_commands(request_, is_transaction_));
+    set_route();
+  }
+  if (phase_ == Phase::kVoted && has_lost_watch(layout_.decider_index)) [[unlikely]] {
+    fail_watch();
+  }
+}
+
+bool CrossShardRequest::has_lost_watch(std::optional<ShardIndex> shard_index) const {
+  return std::ranges::any_of(watches_, [&](const std::shared_ptr<WatchState>& watch) {
+    return (!shard_index || watch->shard_index == shard_index) &&
+           pipeline_.find_watch_circuit(*watch) == nullptr;
+  });
+}
+
+ShardLinks* CrossShardRequest::find_unusable_shard() const {
+  for (const TransactionPlan::Part& part : plan_.get_parts()) {
+    ShardLinks& shard = proxy_.routes.get_shard_at(part.shard_index);
+    if (shard.primary == nullptr || !shard.primary->serves_shard(shard.id)) [[unlikely]] {
+      return &shard;
+    }
+  }
+  return nullptr;
+}
+
+void CrossShardRequest::start_attempt() {
+  if (has_lost_watch()) [[unlikely]] {
+    return fail_watch();
+  }
+  for (const std::shared_ptr<WatchState>& watch : watches_) {
+    plan_.add_part(watch->shard_index);
+  }
+  const size_t part_count = plan_.get_parts().size();
+  if (part_count > kMaxTransactionShardCount) [[unlikely]] {
+    return fail_request(encode_error(
+        format_text("CROSSSLOT The request has keys on {} shards, which exceeds the limit of {}",
+                    part_count, kMaxTransactionShardCount)));
+  }
+  if (!is_linked()) {
+    proxy_.cross_shard.running_requests.push_back(*this);
+  }
+  TransactionId& last_id = proxy_.cross_shard.last_id;
+  id_ = last_id = {last_id.origin, last_id.sequence + 1};
+  parts_.clear();
+  for (const TransactionPlan::Part& part : plan_.get_parts()) {
+    parts_.emplace_back(static_cast<PartObserver&>(*this),
+                        proxy_.routes.get_shard_at(part.shard_index));
+  }
+  part_states_.assign(part_count, {});
+  has_dropped_reply_ = false;
+  reply_.clear();
+  const size_t contested_index = std::ranges::find(plan_.get_parts(), contested_shard_index_,
+                                                   &TransactionPlan::Part::shard_index) -
+                                 plan_.get_parts().begin();
+  if (may_skip_locks_ && failed_read_count_ < kMaxFailedReadCount) {
+    phase_ = Phase::kReading;
+    PartHeader header = make_header(PartKind::kRead);
+    header.needs_validation = true;
+    // Reading the decider separately costs a round trip, but then its keys may change at any rate.
+    const bool evaluates = plan_.has_exports() || failed_read_count_ > 0;
+    for (size_t index = evaluates ? kDeciderIndex + 1 : 0; index < part_count; ++index) {
+      send_part(index, header);
+    }
+  } else if (contested_index != kDeciderIndex && contested_index < part_count) {
+    phase_ = Phase::kQueueing;
+    PartHeader header = make_header(PartKind::kPrepare);
+    header.holds_no_locks = true;
+    send_part(contested_index, std::move(header));
+  } else {
+    send_prepares();
+  }
+  advance_phase();
+}
+
+void CrossShardRequest::send_prepares() {
+  phase_ = Phase::kPreparing;
+  PartHeader header = make_header(PartKind::kPrepare);
+  header.holds_no_locks = parts_.size() == 2;
+  for (size_t index = kDeciderIndex + 1; index < parts_.size(); ++index) {
+    if (!part_states_[index].is_sent) {
+      send_part(index, header);
+    }
+  }
+}
+
+PartHeader CrossShardRequest::make_header(PartKind kind) const {
+  return {.kind = kind,
+          .id = id_,
+          .decider_id = parts_[kDeciderIndex].get_shard().id,
+          .start_time_us = start_time_us_,
+          .timeout = timeout_,
+          .is_guarded = !is_transaction_ || !watches_.empty() || layout_.has_assertion,
+          .observes_watches = !watches_.empty()};
+}
+
+void CrossShardRequest::add_votes(PartHeader& header) const {
+  std::ranges::transform(part_states_.begin() + kDeciderIndex + 1, part_states_.end(),
+                         std::back_inserter(header.votes), &PartState::vote);
+}
+
+std::string_view CrossShardRequest::encode_part(size_t part_index, PartHeader& header) const {
+  const TransactionPlan::Part& part = plan_.get_parts()[part_index];
+  std::string_view commands;
+  if (header.kind != PartKind::kValidate) {
+    commands = part.commands.get_view();
+    for (const TransactionPlan::ExportedKey& key : part.exported_keys) {
+      header.exports.push_back({key.name, key.may_write});
+    }
+  }
+  ByteBuffer& encoded_part = proxy_.cross_shard.encoded_part;
+  encoded_part.clear();
+  if (encoded_part.capacity() > kSmallBufferBytes) [[unlikely]] {
+    encoded_part = {};
+  }
+  append_part_request(encoded_part, header, commands);
+  return encoded_part.get_view();
+}
+
+// A part that cannot be sent has an empty reply, like one whose circuit is lost.
+void CrossShardRequest::send_part(size_t part_index, PartHeader header) {
+  PartCircuit& part = parts_[part_index];
+  part.clear_reply();
+  part_states_[part_index] = {.is_sent = true};
+  const auto watch = std::ranges::find(watches_, part.get_shard().index, &WatchState::shard_index);
+  ShardCircuit* watch_circuit =
+      watch != watches_.end() ? pipeline_.find_watch_circuit(**watch) : nullptr;
+  if (watch != watches_.end() && watch_circuit == nullptr) {
+    return;
+  }
+  NodeLink* link = part.open_circuit(proxy_.routes, watch_circuit);
+  if (link == nullptr) [[unlikely]] {
+    return;
+  }
+  const FrameHeader frame_header = pipeline_.make_frame_header();
+  if (pipeline_.has_tracking() && header.kind != PartKind::kValidate) [[unlikely]] {
+    pipeline_.send_adoption(request_, *link, [&](std::string_view command) {
+      part.send_request(frame_header, command);
+    });
+  }
+  part.send_request(frame_header, encode_part(part_index, header));
+  ++unanswered_part_count_;
+  ++proxy_.statistics.primary_request_count;
+}
+
+bool CrossShardRequest::admit_reply_bytes(size_t byte_count) {
+  reply_bytes_ += byte_count;
+  has_dropped_reply_ |= !pipeline_.charge_part_reply(request_, byte_count, reply_bytes_);
+  return !has_dropped_reply_;
+}
+
+void CrossShardRequest::handle_part_end() {
+  if (--unanswered_part_count_ == 0) {
+    advance_phase();
+    if (unanswered_part_count_ == 0) {
+      pipeline_.defer_advance();
+    }
+  }
+}
+
+// Each phase awaits all of its parts, because closing a circuit would end its watches.
+void CrossShardRequest::advance_phase() {
+  while (unanswered_part_count_ == 0 && check_replies()) {
+    if (phase_ == Phase::kQueueing) {
+      send_prepares();
+    } else if (phase_ == Phase::kPreparing) {
+      std::ranges::for_each(parts_, &PartCircuit::close_circuit);
+      phase_ = Phase::kVoted;
+      vote_time_ = proxy_.now;
+      return;
+    } else if (phase_ == Phase::kValidating) {
+      end_attempt(/*keeps_locks=*/true);
+      phase_ = Phase::kFinished;
+      return;
+    } else if (!part_states_[kDeciderIndex].is_sent) {
+      phase_ = Phase::kEvaluating;
+      PartHeader header = make_header(PartKind::kRead);
+      add_votes(header);
+      send_part(kDeciderIndex, std::move(header));
+    } else {
+      merge_replies(part_states_[kDeciderIndex].replies);
+      part_states_[kDeciderIndex].is_sent = phase_ == Phase::kReading;
+      phase_ = Phase::kValidating;
+      for (size_t index = 0; index < parts_.size(); ++index) {
+        if (part_states_[index].is_sent) {
+          send_part(index, make_header(PartKind::kValidate));
+        }
+      }
+    }
+  }
+}
+
+void CrossShardRequest::merge_replies(std::string_view decider_replies) {
+  boost::container::small_vector<std::string_view, 4> part_replies;
+  std::ranges::transform(part_states_, std::back_inserter(part_replies), &PartState::replies);
+  part_replies[kDeciderIndex] = decider_replies;
+  reply_.prepare_append(reply_bytes_ + decider_replies.size());
+  if (is_transaction_) {
+    ReplyWriter(reply_, RespVersion::kResp2).write_array_header(plan_.count_commands());
+  }
+  plan_.merge_replies({part_replies.data(), part_replies.size()}, reply_);
+}
+
+std::string_view CrossShardRequest::encode_decision() {
+  phase_ = Phase::kDeciding;
+  PartHeader header = make_header(PartKind::kDecide);
+  header.holds_no_locks = parts_.size() == 1;
+  add_votes(header);
+  return encode_part(kDeciderIndex, header);
+}
+
+void CrossShardRequest::finish_with_reply(std::string_view reply) {
+  const bool is_decided = phase_ == Phase::kDeciding;
+  if (is_decided && is_array_reply(reply)) [[likely]] {
+    merge_replies(reply.substr(reply.find('\n') + 1));
+    end_attempt(/*keeps_locks=*/true);
+    phase_ = Phase::kFinished;
+  } else if (is_decided && reply.starts_with("-UNKNOWN")) {
+    end_attempt(/*keeps_locks=*/true);
+    fail_request(reply);
+  } else if (phase_ != Phase::kFinished) {
+    fail_request(is_decided ? translate_error(kDeciderIndex, reply) : reply);
+  }
+}
+
+void CrossShardRequest::suspend_attempt() {
+  end_attempt();
+  ++proxy_.statistics.cross_shard_retry_count;
+  pipeline_.defer_advance();
+}
+
+void CrossShardRequest::end_attempt(bool keeps_locks) {
+  for (size_t index = 0; index < part_states_.size(); ++index) {
+    PartCircuit& part = parts_[index];
+    const std::string_view reply = part.get_reply();
+    const bool may_hold_keys = part.is_awaiting_reply() || reply.empty() || is_array_reply(reply) ||
+                               reply.starts_with("-UNKNOWN");
+    part.close_circuit();
+    if (!keeps_locks && part_states_[index].is_sent && may_hold_keys) {
+      proxy_.cross_shard.releases.send_release(part.get_shard(), id_,
+                                               pipeline_.make_frame_header());
+    }
+  }
+  part_states_.clear();
+  unanswered_part_count_ = 0;
+  pipeline_.release_part_replies(std::exchange(reply_bytes_, 0));
+  phase_ = Phase::kIdle;
+}
+
+void CrossShardRequest::run_timers() {
+  if (unanswered_part_count_ > 0) {
+    std::ranges::for_each(parts_, &PartCircuit::check_primary);
+  } else if (phase_ == Phase::kVoted && proxy_.now - vote_time_ >= kMaxVotedDuration) {
+    suspend_attempt();
+  }
+}
+
+}  // namespace slotkv

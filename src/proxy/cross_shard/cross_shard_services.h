@@ -1,0 +1,29 @@
+#pragma once
+
+#include "commands/request_list.h"
+#include "protocol/request_parser.h"
+#include "proxy/cross_shard/cross_shard_request.h"
+#include "proxy/cross_shard/release_sender.h"
+#include "util/auto_unlink_list.h"
+
+namespace slotkv {
+
+// What all cross-shard requests of a proxy share.
+struct CrossShardServices {
+  CrossShardServices(const RoutingTable& routes, const MonotonicTime& now)
+      : releases(routes, now) {}
+
+  bool has_timers() const { return !running_requests.empty() || !releases.is_idle(); }
+  void run_timers();
+
+  TransactionId last_id;
+  HotKeySketch hot_keys;
+  ReleaseSender releases;
+  AutoUnlinkList<CrossShardRequest> running_requests;  // From their first attempt on.
+  // Working memory.
+  RequestParser parser;
+  RequestList requests;
+  ByteBuffer encoded_part;
+};
+
+}  // namespace slotkv

@@ -1,0 +1,154 @@
+#include "proxy/cross_shard/key_layout.h"
+
+namespace slotkv {
+namespace {
+
+// Such a command succeeds only on a small value, which is cheap to export.
+bool is_counter_update(const CommandSpec& command) {
+  return command.name.starts_with("incr") || command.name.starts_with("decr");
+}
+
+// Returns the slot whose owner must run `request` itself.
+std::optional<Slot> find_pinned_slot(const Request& request, Slot first_slot) {
+  const CommandFlags flags = request.command->flags;
+  if (flags.has_slot_argument) {
+    return parse_slot(request.arguments[2]);
+  }
+  if (flags.is_pubsub && !request.keys.empty()) {
+    return request.keys.front().get_slot();
+  }
+  return flags.is_keyspace_wide ? std::optional(first_slot) : std::nullopt;
+}
+
+bool can_span_shards(const Request& request) {
+  const CommandSpec& command = *request.command;
+  return !command.name.starts_with("wait") && !command.flags.changes_catalog &&
+         !std::holds_alternative<TransactionControl>(command.handler) &&
+         !(command.flags.is_pubsub && request.keys.size() > 1);
+}
+
+// Prefers the hottest written key, and then the first one.
+std::optional<Slot> select_decider_slot(const RequestList& requests, HotKeySketch& sketch,
+                                        std::span<KeyLayout::Key> keys) {
+  std::optional<Slot> first_written_slot;
+  boost::container::small_vector<uint64_t, 16> written_hashes;
+  boost::container::small_vector<uint64_t, 4> counter_hashes;
+  for (size_t index = 0; index < requests.size(); ++index) {
+    const Request request = requests.get_request(index);
+    if (request.keys.empty() || !request.command->may_change_state()) {
+      continue;
+    }
+    first_written_slot = first_written_slot.value_or(request.keys.front().get_slot());
+    std::ranges::transform(request.keys, std::back_inserter(written_hashes), &SlotKey::get_hash);
+    if (is_counter_update(*request.command)) {
+      counter_hashes.push_back(written_hashes.back());
+    }
+  }
+  if (written_hashes.empty() || keys.size() > kMaxRecordedKeyCount) {
+    return first_written_slot;
+  }
+  std::ranges::sort(written_hashes);
+  written_hashes.erase(std::ranges::unique(written_hashes).begin(), written_hashes.end());
+  const std::optional<uint64_t> hottest_hash =
+      sketch.record_transaction({written_hashes.data(), written_hashes.size()});
+  if (!hottest_hash) {
+    return first_written_slot;
+  }
+  for (KeyLayout::Key& key : keys) {
+    key.is_shared = std::ranges::count(counter_hashes, key.hash) > 0 && sketch.is_hot(key.hash);
+    key.placement.runs_on_decider |= key.is_shared;
+  }
+  return std::ranges::find(keys, *hottest_hash, &KeyLayout::Key::hash)->slot;
+}
+
+}  // namespace
+
+std::optional<KeyLayout> KeyLayout::create_layout(const RequestList& requests,
+                                                  const RoutingTable& routes, Slot default_slot,
+                                                  HotKeySketch& sketch) {
+  std::optional<KeyLayout> layout(std::in_place);
+  const std::span<const SlotKey> all_keys = requests.get_all_keys();
+  const Slot first_slot = all_keys.empty() ? default_slot : all_keys.front().get_slot();
+  std::optional<Slot> pinned_slot;
+  for (size_t index = 0; index < requests.size(); ++index) {
+    const Request request = requests.get_request(index);
+    const std::optional<Slot> slot = find_pinned_slot(request, first_slot);
+    if (!can_span_shards(request) ||
+        (slot && pinned_slot && routes.find_owner(*slot) != routes.find_owner(*pinned_slot))) {
+      return std::nullopt;
+    }
+    pinned_slot = pinned_slot ? pinned_slot : slot;
+    // Only the decider can publish a script's messages, or serve its undeclared keys.
+    const bool is_script = request.command->is_script();
+    layout->reaches_whole_shard |= is_script || request.command->flags.is_keyspace_wide;
+    layout->has_assertion |= request.command->name == "assert";
+    for (const SlotKey& key : request.keys) {
+      layout->keys.push_back({key.get_hash(), key.get_slot(), {.runs_on_decider = is_script}});
+    }
+  }
+  const std::optional<Slot> preferred_slot =
+      select_decider_slot(requests, sketch, {layout->keys.data(), layout->keys.size()});
+  layout->is_decider_pinned = pinned_slot.has_value();
+  layout->decider_slot = pinned_slot.value_or(preferred_slot.value_or(first_slot));
+  layout->update_owners(routes);
+  return layout;
+}
+
+bool KeyLayout::has_changed_owner(const RoutingTable& routes) const {
+  return routes.find_owner(decider_slot)->index != decider_index ||
+         std::ranges::any_of(keys, [&](const Key& key) {
+           return routes.find_owner(key.slot)->index != key.placement.shard_index;
+         });
+}
+
+void KeyLayout::update_owners(const RoutingTable& routes) {
+  decider_index = routes.find_owner(decider_slot)->index;
+  for (Key& key : keys) {
+    key.placement.shard_index = routes.find_owner(key.slot)->index;
+  }
+}
+
+bool KeyLayout::has_shared_export() const {
+  return std::ranges::any_of(keys, [this](const Key& key) {
+    return key.is_shared && key.placement.shard_index != decider_index;
+  });
+}
+
+void KeyLayout::export_shard(ShardIndex shard_index) {
+  for (Key& key : keys) {
+    key.placement.runs_on_decider |= key.placement.shard_index == shard_index;
+  }
+}
+
+bool KeyLayout::move_decider(ShardIndex shard_index) {
+  const auto key = std::ranges::find(
+      keys, shard_index, [](const Key& element) { return element.placement.shard_index; });
+  if (is_decider_pinned || key == keys.end()) {
+    return false;
+  }
+  decider_slot = key->slot;
+  decider_index = shard_index;
+  return true;
+}
+
+TransactionPlan KeyLayout::create_plan(const RequestList& requests) const {
+  boost::container::small_vector<KeyPlacement, 32> placements;
+  std::ranges::transform(keys, std::back_inserter(placements), &Key::placement);
+  return {requests, {placements.data(), placements.size()}, decider_index};
+}
+
+uint64_t KeyLayout::record_uses(KeyOrder& order, uint64_t number, bool uses_circuit) const {
+  uint64_t predecessor = reaches_whole_shard ? order.add_whole_shard_use(number, decider_index) : 0;
+  for (const Key& key : keys) {
+    if (uses_circuit && key.placement.shard_index == decider_index) {
+      predecessor = std::max(predecessor, order.add_circuit_use(number, key.hash));
+    } else {
+      predecessor =
+          std::max({predecessor, order.add_remote_part(number, key.placement.shard_index),
+                    order.add_remote_use(number, key.hash, key.is_shared ? decider_index : 0)});
+    }
+  }
+  return predecessor;
+}
+
+}  // namespace slotkv

@@ -1,0 +1,50 @@
+#pragma once
+
+#include "proxy/cross_shard/hot_key_sketch.h"
+#include "proxy/cross_shard/key_order.h"
+#include "proxy/cross_shard/transaction_plan.h"
+#include "proxy/routing_table.h"
+
+namespace slotkv {
+
+// A request with more keys is neither in the HotKeySketch nor in a KeyOrder.
+inline constexpr size_t kMaxRecordedKeyCount = 256;
+
+// The keys of a cross-shard request, and the choice of its decider. It is the input of each
+// TransactionPlan of that request.
+struct KeyLayout {
+  struct Key {
+    uint64_t hash = 0;
+    Slot slot;
+    KeyPlacement placement;
+    // A hot counter. If it is exported, transactions with the same decider share its lock.
+    bool is_shared = false;
+  };
+
+  // Returns nothing if `requests` have a command that cannot run beside another shard's. The slots
+  // of `requests` must have owners. `default_slot` is that of the decider if they have no key.
+  static std::optional<KeyLayout> create_layout(const RequestList& requests,
+                                                const RoutingTable& routes, Slot default_slot,
+                                                HotKeySketch& sketch);
+
+  bool has_changed_owner(const RoutingTable& routes) const;
+  void update_owners(const RoutingTable& routes);
+  bool has_shared_export() const;
+  // Makes all commands with a key of the shard run on the decider.
+  void export_shard(ShardIndex shard_index);
+  // Returns false if the decider is pinned, or if the shard has no key.
+  bool move_decider(ShardIndex shard_index);
+  TransactionPlan create_plan(const RequestList& requests) const;
+  // Returns the request's predecessor. If `uses_circuit`, the decider's part is sent only on the
+  // client's circuit.
+  uint64_t record_uses(KeyOrder& order, uint64_t number, bool uses_circuit) const;
+
+  boost::container::small_vector<Key, 16> keys;  // In the order of RequestList::get_all_keys.
+  Slot decider_slot;
+  ShardIndex decider_index = 0;
+  bool is_decider_pinned = false;    // A command covers or names the decider's shard.
+  bool reaches_whole_shard = false;  // A command can use keys of the decider that it does not name.
+  bool has_assertion = false;
+};
+
+}  // namespace slotkv

@@ -1,0 +1,53 @@
+#pragma once
+
+#include <boost/unordered/unordered_flat_map.hpp>
+#include <cstdint>
+
+namespace slotkv {
+
+// Orders the requests of a pipeline that has cross-shard requests. The client's circuit to a shard
+// orders the keys of single-shard requests and of deciders. Any other use of a key is *remote*, and
+// must not overlap with an earlier or later request that has the same key.
+//
+// Requests are named by PendingRequest::number. A request starts once all requests through its
+// *predecessor* are answered. Each add function returns the predecessor for one use, or zero.
+class KeyOrder {
+ public:
+  // The keys of the requests through `last_unrecorded_number` are unknown.
+  explicit KeyOrder(uint64_t last_unrecorded_number)
+      : last_unrecorded_number_(last_unrecorded_number) {}
+
+  uint64_t add_circuit_use(uint64_t number, uint64_t key_hash);
+  // Consecutive uses with the same non-zero `sharing_decider` overlap, because each runs on that
+  // shard, in the order of its circuit.
+  uint64_t add_remote_use(uint64_t number, uint64_t key_hash, uint16_t sharing_decider = 0);
+  // For a request that can reach any key of the shard, and for a remote part on that shard.
+  uint64_t add_whole_shard_use(uint64_t number, uint16_t shard_index);
+  uint64_t add_remote_part(uint64_t number, uint16_t shard_index);
+  // For a single-shard request with too many keys to record.
+  uint64_t add_unrecorded_request(uint64_t number) {
+    last_unrecorded_number_ = number;
+    return last_remote_number_;
+  }
+
+  uint64_t get_last_remote_number() const { return last_remote_number_; }
+  // Takes amortized constant time.
+  void remove_answered_uses(uint64_t first_unanswered_number);
+
+ private:
+  static constexpr size_t kMinRemovalSize = 64;
+
+  struct Uses {
+    uint64_t last_number = 0;
+    uint64_t last_remote_number = 0;
+    uint64_t sharing_predecessor = 0;  // The last use before those with `sharing_decider`.
+    uint16_t sharing_decider = 0;
+  };
+
+  boost::unordered_flat_map<uint64_t, Uses> uses_;  // By key hash or shard index.
+  size_t removal_size_ = kMinRemovalSize;
+  uint64_t last_unrecorded_number_;
+  uint64_t last_remote_number_ = 0;
+};
+
+}  // namespace slotkv

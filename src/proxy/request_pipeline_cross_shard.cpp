@@ -1,0 +1,281 @@
+// The requests of a RequestPipeline whose keys are on several shards. See CrossShardRequest and
+// KeyOrder, and journal/cross-shard-coordinator.md.
+
+#include "execution/executor.h"
+#include "proxy/request_pipeline.h"
+
+namespace slotkv {
+namespace {
+
+using Phase = CrossShardRequest::Phase;
+
+// A request waits for earlier ones that have this many parts on circuits of their own.
+constexpr size_t kMaxRunningPartCount = 512;
+// The replies of parts get no backpressure, so a client with this much output starts no attempt.
+constexpr size_t kMaxOutputBytes = 3 * kMiB;
+// After this many requests without a remote use, a pipeline stops recording keys.
+constexpr uint64_t kKeyOrderRequestCount = 1024;
+
+}  // namespace
+
+const RequestList& RequestPipeline::parse_queued_commands(const PendingRequest& request,
+                                                          bool is_transaction) const {
+  RequestParser& parser = proxy_.cross_shard.parser;
+  RequestList& requests = proxy_.cross_shard.requests;
+  parser.release_arguments();
+  requests.clear();
+  std::vector<std::string_view>& arguments = requests.get_argument_sink();
+  const std::string_view all_bytes = get_request_bytes(request);
+  for (std::string_view bytes = all_bytes; !bytes.empty();) {
+    const size_t old_count = arguments.size();
+    const bool is_first = bytes.size() == all_bytes.size();
+    bytes.remove_prefix(
+        parser.parse_request(bytes, proxy_.settings.common.requests, arguments).request_bytes);
+    if (is_transaction && (is_first || bytes.empty())) {  // MULTI or EXEC.
+      arguments.resize(old_count);
+    } else if (arguments.size() > old_count) {
+      requests.finish_request(KeyHasher(0));
+    }
+  }
+  return requests;
+}
+
+bool RequestPipeline::convert_to_cross_shard(PendingRequest& request) {
+  const RoutingTable& routes = proxy_.routes;
+  const bool has_several_watches = request.has_several_watches();
+  if (request.route.other_slots.empty() && !has_several_watches) [[likely]] {
+    return false;
+  }
+  const ShardLinks* shard = routes.find_owner(*request.route.slot);
+  const auto is_foreign = [&](Slot slot) { return routes.find_owner(slot) != shard; };
+  if ((!has_several_watches && !request.route.has_slot_that(is_foreign)) || request.may_block ||
+      request.route.has_slot_that([&](Slot slot) { return routes.find_owner(slot) == nullptr; })) {
+    return false;
+  }
+  const RequestList& requests = parse_queued_commands(request, request.preceding_reply_count > 0);
+  // The route can also have the slot of a script's undeclared key.
+  if (!has_several_watches && request.redirect_slot &&
+      std::ranges::none_of(requests.get_all_keys(), is_foreign, &SlotKey::get_slot)) {
+    return false;
+  }
+  std::optional<KeyLayout> layout =
+      KeyLayout::create_layout(requests, routes, *request.route.slot, proxy_.cross_shard.hot_keys);
+  if (!layout) {
+    return false;
+  }
+  // The parts of a request with watches need the client's circuits to themselves.
+  request.is_exclusive |= request.watch || layout->keys.size() > kMaxRecordedKeyCount;
+  request.refusing_link_id = {};
+  request.last_error.clear();
+  request.cross_shard =
+      std::make_unique<CrossShardRequest>(proxy_, *this, request, requests, *std::move(layout));
+  return true;
+}
+
+void RequestPipeline::order_by_keys(PendingRequest& request) {
+  const uint64_t first_number = find_first_unanswered().number;
+  if (key_order_ && (first_number == request.number ||
+                     key_order_->get_last_remote_number() + kKeyOrderRequestCount < first_number)) {
+    key_order_.reset();
+  }
+  if (request.is_exclusive || request.capture != nullptr || !(key_order_ || request.cross_shard)) {
+    return;
+  }
+  if (!key_order_) {
+    key_order_ = std::make_unique<KeyOrder>(request.number - 1);
+  }
+  KeyOrder& order = *key_order_;
+  order.remove_answered_uses(first_number);
+  uint64_t& predecessor = request.predecessor_number;
+  if (const CrossShardRequest* coordinator = request.cross_shard.get()) {
+    predecessor = coordinator->get_layout().record_uses(order, request.number,
+                                                        !coordinator->may_skip_locks());
+    return;
+  }
+  const RequestList& requests = parse_queued_commands(request, request.preceding_reply_count > 0);
+  if (requests.get_all_keys().size() > kMaxRecordedKeyCount) {
+    predecessor = order.add_unrecorded_request(request.number);
+    return;
+  }
+  for (const SlotKey& key : requests.get_all_keys()) {
+    predecessor = std::max(predecessor, order.add_circuit_use(request.number, key.get_hash()));
+  }
+  if (request.route.slot && (request.route.reaches_unnamed_keys() || request.watch)) {
+    if (const ShardLinks* shard = proxy_.routes.find_owner(*request.route.slot)) {
+      predecessor = std::max(predecessor, order.add_whole_shard_use(request.number, shard->index));
+    }
+  }
+}
+
+bool RequestPipeline::is_ready_to_decide(const PendingRequest& request) {
+  return request.cross_shard->get_phase() == Phase::kVoted && !follows_delayed_sharer(request);
+}
+
+// For a request whose slots or watches have come apart since it was submitted, or that has a
+// command which cannot span shards. Returns nothing if a node must confirm that.
+std::optional<bool> RequestPipeline::dispatch_split_request(PendingRequest& request) {
+  if (request.watch && !request.ends_watch) {  // Like a watch whose keys move afterwards.
+    discard_watch(*request.watch);
+    finish_request(request, "+OK\r\n");
+    return true;
+  }
+  if (convert_to_cross_shard(request)) {
+    return dispatch_request(request);
+  }
+  if (request.has_several_watches()) {
+    fail_request(request, encode_error(describe_split_keys(request)));
+    return true;
+  }
+  return std::nullopt;
+}
+
+bool RequestPipeline::advance_cross_shard_request(PendingRequest& request) {
+  CrossShardRequest& coordinator = *request.cross_shard;
+  if (coordinator.get_phase() == Phase::kVoted) {
+    coordinator.suspend_attempt();
+  }
+  if (coordinator.get_phase() == Phase::kIdle && !must_delay_attempt(request)) {
+    if (ShardLinks* shard = coordinator.find_unusable_shard()) [[unlikely]] {
+      return wait_for_route(request, shard);
+    }
+    coordinator.start_attempt();
+    if (coordinator.get_phase() == Phase::kIdle || coordinator.get_phase() == Phase::kVoted) {
+      defer_advance();
+    }
+  }
+  if (coordinator.get_phase() == Phase::kFinished) {
+    finish_request(request, {});
+    return true;
+  }
+  return !request.is_exclusive && !request.route.may_publish;
+}
+
+bool RequestPipeline::must_delay_attempt(const PendingRequest& request) {
+  const CrossShardRequest& coordinator = *request.cross_shard;
+  const bool is_first = &request == first_request_.get();
+  if (proxy_.now < coordinator.get_retry_time() ||
+      connection_.output.size() + (is_first ? 0 : connection_.forwarded_bytes) >= kMaxOutputBytes)
+      [[unlikely]] {
+    register_as_waiting();
+    return true;
+  }
+  return running_part_count_ >= kMaxRunningPartCount || follows_delayed_sharer(request);
+}
+
+// An earlier request that has yet to lock a shared counter may have to wait until all sharers have
+// finished. The later ones must not be among those, because they wait for it.
+bool RequestPipeline::follows_delayed_sharer(const PendingRequest& request) {
+  const KeyLayout& layout = request.cross_shard->get_layout();
+  return get_state(proxy_.routes.get_shard_at(layout.decider_index)).delay_reservation_number ==
+             reservation_number_ &&
+         layout.has_shared_export();
+}
+
+void RequestPipeline::reserve_for_cross_shard(const PendingRequest& request) {
+  has_writes_on_several_shards_ |= request.route.may_write;
+  const CrossShardRequest& coordinator = *request.cross_shard;
+  const Phase phase = coordinator.get_phase();
+  if (phase == Phase::kVoted || phase == Phase::kDeciding) {
+    return;
+  }
+  running_part_count_ += phase != Phase::kIdle ? coordinator.get_parts().size() : 0;
+  const KeyLayout& layout = coordinator.get_layout();
+  if ((phase == Phase::kIdle || coordinator.has_failed_attempt()) && layout.has_shared_export()) {
+    get_state(proxy_.routes.get_shard_at(layout.decider_index)).delay_reservation_number =
+        reservation_number_;
+  }
+}
+
+// Only an attempt that follows a sent decision, or has other shards than planned, can be overtaken.
+const PendingRequest* RequestPipeline::find_overtaking_key_use(
+    const PendingRequest& request) const {
+  if (request.circuit_number == 0 && !request.is_exclusive) [[likely]] {
+    return nullptr;
+  }
+  const auto& keys = request.cross_shard->get_layout().keys;
+  const auto has_slot = [&](Slot slot) {
+    return std::ranges::count(keys, slot, &KeyLayout::Key::slot) > 0;
+  };
+  const auto has_key = [&](const SlotKey& key) {
+    return std::ranges::count(keys, key.get_hash(), &KeyLayout::Key::hash) > 0;
+  };
+  for (const PendingRequest* later = request.next.get(); later != nullptr;
+       later = later->next.get()) {
+    if (later->shard == nullptr) {
+      continue;
+    }
+    const bool is_on_used_shard = std::ranges::any_of(keys, [&](const KeyLayout::Key& key) {
+      return key.placement.shard_index == later->shard->index;
+    });
+    if (request.route.reaches_unnamed_keys() || later->route.reaches_unnamed_keys()
+            ? is_on_used_shard || later->route.has_slot_that(has_slot)
+            : (is_on_used_shard || later->route.has_slot_that(has_slot)) &&
+                  std::ranges::any_of(parse_queued_commands(*later, false).get_all_keys(),
+                                      has_key)) {
+      return later;
+    }
+  }
+  return nullptr;
+}
+
+void RequestPipeline::finish_cross_shard_request(PendingRequest& request, std::string_view reply) {
+  if (request.cross_shard->get_phase() == Phase::kDeciding &&
+      CrossShardRequest::is_retryable(reply)) [[unlikely]] {
+    request.last_error = reply;
+    return mark_as_waiting(request);
+  }
+  const std::unique_ptr<CrossShardRequest> coordinator = std::move(request.cross_shard);
+  coordinator->finish_with_reply(reply);
+  // A replica that has a prepare waits for its outcome, so the client reads its own writes there.
+  for (const PartCircuit& part : coordinator->get_parts()) {
+    ShardState& state = get_state(part.get_shard());
+    state.position = std::max(state.position, part.get_position());
+    state.has_written |= request.route.may_write && written_slots_;
+  }
+  if (request.route.may_write && written_slots_) {
+    for (const KeyLayout::Key& key : coordinator->get_layout().keys) {
+      written_slots_->set(key.slot.value);
+    }
+  }
+  for (const std::shared_ptr<WatchState>& watch : coordinator->get_watches()) {
+    discard_watch(*watch);
+  }
+  finish_request(request, coordinator->get_reply());
+  if (coordinator->has_exports()) {
+    invalidate_untracked_read(request);
+  }
+  if (!request.route.may_write) {
+    request.shard = nullptr;  // repeat_later_reads must leave it alone.
+  }
+}
+
+ShardCircuit* RequestPipeline::find_watch_circuit(const WatchState& watch) {
+  const ShardLinks* shard = proxy_.routes.find_owner(watch.slot);
+  if (watch.is_lost || shard == nullptr || shard->index != watch.shard_index) {
+    return nullptr;
+  }
+  ShardCircuit* circuit = get_state(*shard).get_circuit(/*is_internal=*/false).get();
+  return circuit != nullptr && circuit->watch.get() == &watch &&
+                 circuit->number == watch.circuit_number && &circuit->link == shard->primary &&
+                 !circuit->is_refusing && !circuit->has_stale_watch
+             ? circuit
+             : nullptr;
+}
+
+bool RequestPipeline::charge_part_reply(const PendingRequest& request, size_t byte_count,
+                                        size_t total_bytes) {
+  connection_.forwarded_bytes += byte_count;
+  if (total_bytes < kSmallBufferBytes) [[likely]] {
+    return true;
+  }
+  proxy_.clients.charge_output(connection_);
+  return !check_reply_limit(total_bytes) &&
+         (connection_.forwarded_bytes < kMaxOutputBytes || is_first_unanswered(request));
+}
+
+std::optional<Error> RequestPipeline::check_reply_limit(size_t reply_bytes) const {
+  const size_t max_bytes = proxy_.settings.common.clients.max_output_bytes / 2;
+  return reply_bytes > max_bytes ? std::optional(make_reply_limit_error(max_bytes)) : std::nullopt;
+}
+
+}  // namespace slotkv

@@ -1,0 +1,232 @@
+// Requests whose keys are on several shards.
+
+#include "unit/proxy/proxy_fixture.h"
+
+namespace slotkv::simulation {
+namespace {
+
+class CrossShardRequestTest : public ProxyTest {
+ protected:
+  void send_transaction(const std::vector<Command>& commands) {
+    application.send_command({"MULTI"});
+    for (const Command& command : commands) {
+      application.send_command(command);
+    }
+    application.send_command({"EXEC"});
+  }
+  std::string receive_transaction() {
+    std::string reply = application.receive_text();
+    while (reply == "OK" || reply == "QUEUED") {
+      reply = application.receive_text();
+    }
+    return reply;
+  }
+  std::string read_both_keys() { return other_application.run_command({"MGET", key, foreign_key}); }
+
+  const std::string other_foreign_key = make_key(kForeignSlot + 1);
+};
+
+TEST_F(CrossShardRequestTest, MultiKeyCommandsSpanShards) {
+  EXPECT_EQ(application.run_command({"MSET", key, "a", foreign_key, "b"}), "OK");
+  EXPECT_EQ(application.run_command({"MGET", foreign_key, other_key, key}), "[b, nil, a]");
+  EXPECT_EQ(application.run_command({"EXISTS", key, foreign_key, key, other_key}), "3");
+  EXPECT_EQ(application.run_command({"MSETNX", other_key, "c", foreign_key, "d"}), "0");
+  EXPECT_EQ(application.run_command({"RENAME", foreign_key, other_key}), "OK");
+  EXPECT_EQ(application.run_command({"COPY", key, foreign_key}), "1");
+  EXPECT_EQ(application.run_command({"MGET", foreign_key, other_key, key}), "[a, b, a]");
+  EXPECT_EQ(application.run_command({"DEL", key, foreign_key, other_key, other_foreign_key}), "3");
+  EXPECT_EQ(application.run_command({"DBSIZE"}), "0");
+  EXPECT_EQ(get_statistics().cross_shard_retry_count, 0);
+}
+
+TEST_F(CrossShardRequestTest, ScriptUsesItsDeclaredKeys) {
+  const std::string source = "for _, key in ipairs(KEYS) do redis.call('INCR', key) end return 7";
+  EXPECT_EQ(application.run_command({"EVAL", source, "2", key, foreign_key}), "7");
+  const std::string digest = application.run_command({"SCRIPT", "LOAD", source});
+  EXPECT_EQ(application.run_command({"EVALSHA", digest, "2", foreign_key, key}), "7");
+  EXPECT_THAT(application.run_command({"EVALSHA", std::string(40, '0'), "2", foreign_key, key}),
+              StartsWith("-NOSCRIPT"));
+  EXPECT_THAT(
+      application.run_command({"EVAL", "redis.call('DEL', KEYS[1]) redis.call('DEL', unpack(ARGV))",
+                               "2", key, foreign_key, other_key, other_foreign_key}),
+      StartsWith("-CROSSSLOT The script uses undeclared"));
+  EXPECT_EQ(application.run_command(
+                {"EVAL_RO", "return redis.call('MGET', unpack(KEYS))", "2", key, foreign_key}),
+            "[2, 2]");
+}
+
+TEST_F(CrossShardRequestTest, ErrorRollsBackAllShardsAndNamesTheFirstFailedCommand) {
+  for (const auto& [first, second] : {std::pair(key, foreign_key), std::pair(foreign_key, key)}) {
+    EXPECT_THAT(application.run_transaction({{"INCR", first}, {"INCR", second}, {"LPOP", second}}),
+                StartsWith("-EXECABORT Transaction rolled back: command 3 (LPOP): WRONGTYPE"));
+    EXPECT_THAT(application.run_transaction({{"INCR", second}, {"INCR", first}, {"LPOP", second}}),
+                StartsWith("-EXECABORT Transaction rolled back: command 3 (LPOP): WRONGTYPE"));
+    for (const char* name : {"INCR", "GET"}) {
+      EXPECT_THAT(application.run_transaction(
+                      {{name, first}, {"ASSERT", first, "EQ", "x"}, {"ASSERT", second, "EXISTS"}}),
+                  StartsWith("-EXECABORT Transaction rolled back: command 2 (ASSERT)"));
+    }
+  }
+  EXPECT_EQ(read_both_keys(), "[nil, nil]");
+}
+
+TEST_F(CrossShardRequestTest, AnyChangedWatchFailsTheTransaction) {
+  const std::vector<Command> commands = {{"INCR", key}, {"INCR", foreign_key}};
+  for (const std::string& changed_key : {other_key, other_foreign_key}) {
+    for (const auto& queued : std::vector<std::vector<Command>>{
+             commands, {{"INCR", key}}, {{"GET", key}}, {{"ASSERT", foreign_key, "EXISTS"}}, {}}) {
+      ASSERT_EQ(application.run_command({"WATCH", other_key, other_foreign_key}), "OK");
+      other_application.run_command({"INCR", changed_key});
+      EXPECT_EQ(application.run_transaction(queued), "nil");
+    }
+  }
+  ASSERT_EQ(application.run_command({"WATCH", key, foreign_key}), "OK");
+  EXPECT_EQ(application.run_transaction(commands), "[1, 1]");
+  EXPECT_EQ(application.run_transaction({{"INCR", key}}), "[2]");
+  EXPECT_EQ(application.run_transaction({{"INCR", foreign_key}}), "[2]");
+}
+
+TEST_F(CrossShardRequestTest, CommandBetweenWatchAndMultiIgnoresAndKeepsTheWatches) {
+  ASSERT_EQ(application.run_command({"WATCH", other_key, other_foreign_key}), "OK");
+  other_application.run_command({"INCR", other_key});
+  EXPECT_EQ(application.run_command({"MSET", key, "1", foreign_key, "1"}), "OK");
+  EXPECT_EQ(application.run_transaction({{"INCR", foreign_key}}), "nil");
+
+  ASSERT_EQ(application.run_command({"WATCH", other_key, other_foreign_key}), "OK");
+  EXPECT_EQ(application.run_command({"MSET", key, "2", foreign_key, "2"}), "OK");
+  EXPECT_EQ(application.run_transaction({{"INCR", foreign_key}}), "[3]");
+
+  ASSERT_EQ(application.run_command({"WATCH", key, foreign_key}), "OK");
+  ASSERT_EQ(application.run_command({"UNWATCH"}), "OK");
+  other_application.run_command({"INCR", foreign_key});
+  EXPECT_EQ(application.run_transaction({{"INCR", foreign_key}}), "[5]");
+}
+
+TEST_F(CrossShardRequestTest, PipelineKeepsTheOrderOfEachKey) {
+  for (int index = 0; index < 20; ++index) {
+    application.send_command({"INCR", foreign_key});
+    send_transaction(
+        {{"INCR", index % 2 ? key : foreign_key}, {"INCR", index % 2 ? foreign_key : key}});
+    application.send_command({"MGET", key, foreign_key});
+    application.send_command({"INCR", key});
+  }
+  for (int index = 0; index < 20; ++index) {
+    const int count = 2 * index + 1;
+    EXPECT_EQ(application.receive_text(), std::to_string(count));
+    EXPECT_EQ(receive_transaction(), index % 2 ? format_text("[{}, {}]", count, count + 1)
+                                               : format_text("[{}, {}]", count + 1, count));
+    EXPECT_EQ(application.receive_text(), format_text("[{}, {}]", count, count + 1));
+    EXPECT_EQ(application.receive_text(), std::to_string(count + 1));
+  }
+}
+
+TEST_F(CrossShardRequestTest, PipelinedCheckoutsOnTwoHotCountersOverlap) {
+  constexpr int kCheckoutCount = 200;
+  const auto run_checkouts = [&](int first_number, int count) {
+    const Duration start_time = world.get_elapsed();
+    for (int number = first_number; number < first_number + count; ++number) {
+      send_transaction({{"SET", make_key(kForeignSlot, std::to_string(number)), "sold"},
+                        {"INCR", key},
+                        {"DECR", foreign_key}});
+    }
+    for (int number = first_number; number < first_number + count; ++number) {
+      EXPECT_EQ(receive_transaction(), format_text("[OK, {}, -{}]", number, number));
+    }
+    return world.get_elapsed() - start_time;
+  };
+  run_checkouts(1, 10);
+  const Duration single_duration = run_checkouts(11, 1);
+  EXPECT_LT(run_checkouts(12, kCheckoutCount), kCheckoutCount / 10 * single_duration);
+}
+
+TEST_F(CrossShardRequestTest, ConflictsAreRetriedInsideTheProxy) {
+  std::vector<BlockingClient> clients;
+  for (int index = 0; index < 8; ++index) {
+    const std::string value = std::to_string(index);
+    clients.push_back(proxy.connect());
+    clients.back().send_command(
+        {"MSET", index % 2 ? key : foreign_key, value, index % 2 ? foreign_key : key, value});
+    clients.back().send_command({"MGET", key, foreign_key});
+  }
+  for (BlockingClient& writer : clients) {
+    EXPECT_EQ(writer.receive_text(), "OK");
+    EXPECT_THAT(writer.receive_text(),
+                testing::MatchesRegex("\\[(0, 0|1, 1|2, 2|3, 3|4, 4|5, 5|6, 6|7, 7)\\]"));
+  }
+  EXPECT_GT(get_statistics().cross_shard_retry_count, 0);
+}
+
+TEST_F(CrossShardRequestTest, ReplicaReadsShowTheConnectionsOwnWrites) {
+  ASSERT_EQ(application.run_command({"READONLY"}), "OK");
+  for (int index = 0; index < 20; ++index) {
+    const std::string value = std::to_string(index);
+    ASSERT_EQ(application.run_command({"MSET", key, value, foreign_key, value}), "OK");
+    EXPECT_EQ(application.run_command({"GET", foreign_key}), value);
+    EXPECT_EQ(application.run_command({"GET", key}), value);
+  }
+  EXPECT_GT(get_statistics().replica_request_count, 0);
+}
+
+TEST_F(CrossShardRequestTest, LargeKeyDecidesAndTwoExceedTheLimit) {
+  const std::string value(kMaxExportBytes + 1, 'x');
+  ASSERT_EQ(application.run_command({"RPUSH", foreign_key, value, "a"}), "2");
+  ASSERT_EQ(application.run_command({"RPUSH", key, "b"}), "1");
+  EXPECT_EQ(application.run_command({"LMOVE", key, foreign_key, "LEFT", "RIGHT"}), "b");
+  ASSERT_EQ(application.run_command({"RPUSH", key, value}), "1");
+  EXPECT_THAT(application.run_command({"LMOVE", foreign_key, key, "RIGHT", "RIGHT"}),
+              testing::AllOf(StartsWith("-CROSSSLOT"), HasSubstr("1048576 bytes")));
+  EXPECT_EQ(application.run_transaction({{"LLEN", key}, {"LLEN", foreign_key}}), "[1, 3]");
+}
+
+TEST_F(CrossShardRequestTest, LostReplyOfTheDeciderIsRecovered) {
+  send_transaction({{"INCR", key}, {"INCR", foreign_key}});
+  proxy.set_link_reading(primary, false);
+  world.run_for(20ms);
+  ASSERT_EQ(client.run_command({"GET", key}), "1");
+  proxy.reset_link(primary);
+  EXPECT_EQ(receive_transaction(), "[1, 1]");
+  EXPECT_EQ(get_statistics().recovered_reply_count, 1);
+  EXPECT_EQ(read_both_keys(), "[1, 1]");
+}
+
+TEST_F(CrossShardRequestTest, LostVoteIsRetried) {
+  send_transaction({{"INCR", key}, {"INCR", foreign_key}});
+  proxy.set_link_reading(foreign_primary, false);
+  world.run_for(20ms);
+  foreign_primary.kill_process();
+  EXPECT_EQ(receive_transaction(), "[1, 1]");
+  EXPECT_EQ(read_both_keys(), "[1, 1]");
+}
+
+TEST_F(CrossShardRequestTest, ShardThatIsDownFailsTheRequestAndLocksNothing) {
+  for (Machine* machine : cluster.get_shards()[1].machines) {
+    machine->kill_process();
+  }
+  EXPECT_THAT(application.run_command({"MSET", key, "1", foreign_key, "1"}),
+              StartsWith("-CLUSTERDOWN"));
+  EXPECT_THAT(application.run_command({"MSET", foreign_key, "1", key, "1"}),
+              StartsWith("-CLUSTERDOWN"));
+  EXPECT_EQ(application.run_command({"INCR", key}), "1");
+}
+
+TEST_F(CrossShardRequestTest, MigrationSeparatesAndJoinsTheKeysOfAPipeline) {
+  for (int count = 0; count < 400;) {
+    start_migration(2);
+    for (const int end = count + 200; count < end; ++count) {
+      send_transaction({{"INCR", key}, {"INCR", other_key}});
+      world.run_for(2ms);
+    }
+    world.run_for(2s);
+  }
+  for (int count = 1; count <= 400; ++count) {
+    ASSERT_EQ(receive_transaction(), format_text("[{}, {}]", count, count));
+  }
+  EXPECT_GT(get_statistics().cross_shard_request_count, 0);
+}
+
+TEST_F(CrossShardRequestTest, ClientCannotSendAPart) {
+  EXPECT_THAT(application.run_command({"TXN", "", ""}), HasSubstr("not available through a proxy"));
+}
+
+}  // namespace
+}  // namespace slotkv::simulation

@@ -1,0 +1,116 @@
+// The parts of cross-shard requests that need no cluster.
+
+#include "proxy/cross_shard/transaction_plan.h"
+
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+#include "proxy/cross_shard/hot_key_sketch.h"
+#include "proxy/cross_shard/key_order.h"
+#include "transaction/part_protocol.h"
+#include "util/random.h"
+
+namespace slotkv {
+namespace {
+
+using Commands = std::vector<std::vector<std::string_view>>;
+
+// The first character of a key is the index of its shard. Shard 1 decides.
+TransactionPlan create_plan(const Commands& commands) {
+  RequestList requests;
+  for (const auto& arguments : commands) {
+    std::ranges::copy(arguments, std::back_inserter(requests.get_argument_sink()));
+    requests.finish_request(KeyHasher(0));
+  }
+  std::vector<KeyPlacement> placements;
+  for (const SlotKey& key : requests.get_all_keys()) {
+    placements.push_back({static_cast<ShardIndex>(key.get_name().front() - '0')});
+  }
+  return {requests, placements, 1};
+}
+
+void expect_part(const TransactionPlan::Part& part, const Commands& commands,
+                 std::string_view exports = "") {
+  ByteBuffer expected;
+  for (const auto& arguments : commands) {
+    append_part_command(expected, arguments);
+  }
+  EXPECT_EQ(part.commands.get_view(), expected.get_view());
+  std::string actual_exports;
+  for (const TransactionPlan::ExportedKey& key : part.exported_keys) {
+    actual_exports += key.name + (key.may_write ? ":write " : ":read ");
+  }
+  EXPECT_EQ(actual_exports, exports);
+}
+
+std::string merge_replies(const TransactionPlan& plan, std::vector<std::string_view> replies) {
+  ByteBuffer output;
+  plan.merge_replies(replies, output);
+  return std::string(output.get_view());
+}
+
+TEST(TransactionPlanTest, IndependentCommandsRunOnTheirShards) {
+  const TransactionPlan plan = create_plan(
+      {{"MSET", "2a", "x", "1a", "y", "2a", "z"}, {"PING"}, {"RENAME", "3a", "3b"}, {"GET", "2a"}});
+  ASSERT_EQ(plan.get_parts().size(), 3);
+  expect_part(plan.get_parts()[0], {{"MSET", "1a", "y"}, {"PING"}});
+  expect_part(plan.get_parts()[1], {{"MSET", "2a", "x", "2a", "z"}, {"GET", "2a"}});
+  expect_part(plan.get_parts()[2], {{"RENAME", "3a", "3b"}});
+  EXPECT_EQ(plan.find_command_index(1, 1), 3);
+  EXPECT_EQ(plan.find_command_index(0, 1), 1);
+  EXPECT_FALSE(plan.has_all_commands_through(1, 0));
+  EXPECT_EQ(merge_replies(plan, {"+OK\r\n+PONG\r\n", "+OK\r\n$1\r\nz\r\n", "+OK\r\n"}),
+            "+OK\r\n+PONG\r\n+OK\r\n$1\r\nz\r\n");
+}
+
+TEST(TransactionPlanTest, ExportsEveryKeyThatIsConnectedToAnotherShard) {
+  const TransactionPlan plan = create_plan({{"SUNION", "2c", "2a"},
+                                            {"SMOVE", "2a", "1a", "member"},
+                                            {"EXISTS", "2a", "2b"},
+                                            {"INCR", "2b"}});
+  ASSERT_EQ(plan.get_parts().size(), 2);
+  expect_part(plan.get_parts()[0],
+              {{"SUNION", "2c", "2a"}, {"SMOVE", "2a", "1a", "member"}, {"EXISTS", "2a"}});
+  expect_part(plan.get_parts()[1], {{"EXISTS", "2b"}, {"INCR", "2b"}}, "2c:read 2a:write ");
+}
+
+TEST(TransactionPlanTest, MergesRepliesInTheOrderOfTheKeys) {
+  const TransactionPlan plan = create_plan({{"MGET", "2a", "1a", "2b"},
+                                            {"DEL", "1a", "2a", "2b"},
+                                            {"XREAD", "STREAMS", "2a", "1a", "1b", "0", "0", "0"}});
+  EXPECT_EQ(merge_replies(plan, {"*1\r\n$1\r\ny\r\n:1\r\n*-1\r\n*1\r\n+b\r\n",
+                                 "*2\r\n$1\r\nx\r\n$-1\r\n:2\r\n*1\r\n+a\r\n"}),
+            "*3\r\n$1\r\nx\r\n$1\r\ny\r\n$-1\r\n:3\r\n*2\r\n+a\r\n+b\r\n");
+}
+
+TEST(HotKeySketchTest, FindsTheMostFrequentKeyAndFollowsAChange) {
+  HotKeySketch sketch;
+  Random random(1);
+  EXPECT_EQ(sketch.record_transaction(std::array{random(), random()}), std::nullopt);
+  for (int change_count = 0; change_count < 4; ++change_count) {
+    const uint64_t hot_hash = random();
+    const uint64_t warm_hash = random();
+    for (int index = 0; index < 20000; ++index) {
+      sketch.record_transaction(std::array{random(), hot_hash, index % 2 ? warm_hash : random()});
+    }
+    EXPECT_EQ(sketch.record_transaction(std::array{warm_hash, hot_hash}), hot_hash);
+    EXPECT_TRUE(sketch.is_hot(warm_hash));
+    EXPECT_FALSE(sketch.is_hot(random()));
+  }
+}
+
+TEST(KeyOrderTest, OnlyRemoteUsesWait) {
+  constexpr uint64_t kKeyHash = 1234567;
+  KeyOrder order(0);
+  EXPECT_EQ(order.add_circuit_use(1, kKeyHash), 0);
+  EXPECT_EQ(order.add_circuit_use(2, kKeyHash), 0);
+  EXPECT_EQ(order.add_remote_use(3, kKeyHash, /*sharing_decider=*/1), 2);
+  EXPECT_EQ(order.add_remote_use(4, kKeyHash, /*sharing_decider=*/1), 2);
+  EXPECT_EQ(order.add_remote_use(5, kKeyHash, /*sharing_decider=*/2), 4);
+  EXPECT_EQ(order.add_circuit_use(6, kKeyHash), 5);
+  EXPECT_EQ(order.add_remote_use(7, kKeyHash, /*sharing_decider=*/2), 6);
+  EXPECT_EQ(order.add_remote_use(8, kKeyHash + 1), 0);
+}
+
+}  // namespace
+}  // namespace slotkv
