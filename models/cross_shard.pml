@@ -3,10 +3,10 @@
 // Every transaction increments one key on each participant. `logical_value` is that key in the
 // serial order: it changes when the decider commits, or when the participant commits a local write.
 //
-// The decider releases only committed output, so its steps are atomic. Participant 0 has speculative
-// and committed state, and a failover discards the former. The others commit each step at once. A
-// sent vote or outbox record may arrive at any later time, repeatedly or never, which includes a
-// dead proxy. Timeouts fire at any time.
+// The decider releases only committed output, so its steps are atomic. Participant 0 has
+// speculative and committed state, and a failover discards the former. The other commits each step
+// at once. A sent vote or outbox record may arrive at any later time, repeatedly or never, which
+// includes a dead proxy. Timeouts fire at any time.
 //
 // It checks that a transaction commits at most once and on serial values, that single-shard reads
 // and writes, handoffs, backups and read-only transactions see those values, and that an idle
@@ -74,7 +74,7 @@ typedef Participant {
   byte acknowledged_sequence;
   Vote votes[TRANSACTION_COUNT];
 
-  // The decider's outbox. Sequence numbers start at 1. Those through `trimmed_sequence` are deleted.
+  // The decider's outbox, numbered from 1. The outcomes through `trimmed_sequence` are deleted.
   Outcome outbox[TRANSACTION_COUNT + SPARE_RECORD_COUNT + 1];
   byte last_sequence;
   byte trimmed_sequence;
@@ -194,7 +194,7 @@ inline answer_timeout_query(p, t) {
   fi
 }
 
-// Sets `input_value` to `initial_value`, updated by the commits in the outbox of `p` after `sequence`.
+// Sets `input_value` to `initial_value`, updated by the outbox's commits after `sequence`.
 inline replay_outbox(p, initial_value, sequence) {
   input_value = initial_value;
   for (i : P(p).trimmed_sequence + 1 .. P(p).last_sequence) {
