@@ -1,5 +1,7 @@
 #include "cli/backup/cluster_cut.h"
 
+#include "cli/backup/pending_commits.h"
+#include "cli/cluster/node_state.h"
 #include "rdb/rdb_writer.h"
 #include "storage/key_reader.h"
 #include "transfer/control_records.h"
@@ -108,6 +110,22 @@ void merge_catalog_records(const Keyspace& state, ScriptCatalog& catalog) {
   }
 }
 
+// A decider may have handed off its last slot. One that was removed has committed no open prepare.
+Status add_pending_effects(const ControlStates& states, const ClusterMap& map, ClusterCut& cut,
+                           std::set<ShardId>& required_shard_ids) {
+  for (const ShardId decider_id : list_missing_deciders(states)) {
+    if (!map.is_shard_removed(decider_id)) {
+      required_shard_ids.insert(decider_id);
+      return make_error("shard {} has the outcomes of prepared transactions",
+                        abbreviate_id(decider_id));
+    }
+  }
+  for (auto& [shard_id, shard_cut] : cut) {
+    shard_cut.pending_effects = collect_pending_effects(states, shard_id);
+  }
+  return {};
+}
+
 }  // namespace
 
 Result<ClusterCut> take_cluster_cut(ShardCopies& copies, Milliseconds max_pause) {
@@ -126,12 +144,14 @@ Result<ClusterCut> take_cluster_cut(ShardCopies& copies, Milliseconds max_pause)
   return cut;
 }
 
-Status assign_cut_slots(const ShardCopies& copies, ClusterCut& cut,
+Status assign_cut_slots(const ShardCopies& copies, const ClusterMap& map, ClusterCut& cut,
                         std::set<ShardId>& required_shard_ids) {
   std::vector<SlotLocation> locations(kSlotCount);
   const auto catalog = std::make_shared<ScriptCatalog>();
+  ControlStates states;
   for (const auto& [shard_id, copy] : copies) {
-    SLOTKV_ASSIGN_OR_RETURN(const auto state, copy.build_control_state(cut.at(shard_id).offset));
+    std::unique_ptr<Keyspace>& state = states[shard_id];
+    SLOTKV_ASSIGN_OR_RETURN(state, copy.build_control_state(cut.at(shard_id).offset));
     JobTable jobs(*state);
     for (const auto& [name, value] : state->get_records()) {
       jobs.reload_record(name);
@@ -141,6 +161,7 @@ Status assign_cut_slots(const ShardCopies& copies, ClusterCut& cut,
     add_slot_locations(shard_id, *state, jobs, locations);
     cut.at(shard_id).slot_groups = collect_slot_groups(*state, jobs);
   }
+  SLOTKV_RETURN_IF_ERROR(add_pending_effects(states, map, cut, required_shard_ids));
   SlotSet missing_slots;
   for (size_t index = 0; index < kSlotCount; ++index) {
     const SlotLocation& location = locations[index];
@@ -164,7 +185,8 @@ Status assign_cut_slots(const ShardCopies& copies, ClusterCut& cut,
 }
 
 Result<BackupFile> write_shard_file(FileSystem& directory, ShardId shard_id, const ShardCut& cut,
-                                    const EffectSpool& spool) {
+                                    EffectSpool& spool) {
+  SLOTKV_RETURN_IF_ERROR(spool.replace_suffix(cut.offset, cut.pending_effects));
   BackupFile file{format_text("shard-{:016x}.rdb", shard_id.value), shard_id, cut.slots,
                   cut.snapshot_time};
   SLOTKV_RETURN_IF_ERROR(directory.remove_file(file.name));
@@ -197,7 +219,7 @@ Result<BackupFile> write_shard_file(FileSystem& directory, ShardId shard_id, con
     }
     return {};
   };
-  SLOTKV_RETURN_IF_ERROR(spool.visit_partitions(cut.offset, write_partition));
+  SLOTKV_RETURN_IF_ERROR(spool.visit_partitions(spool.get_end_offset(), write_partition));
   writer.finish_snapshot();
   const ByteBuffer last_bytes = writer.take_output();
   file.checksum = format_rdb_checksum(last_bytes.get_view());

@@ -7,6 +7,7 @@
 #include "cli/backup/backup_manifest.h"
 #include "cli/backup/shard_copy.h"
 #include "commands/scripts/script_catalog.h"
+#include "topology/cluster_map.h"
 
 namespace slotkv::cli {
 
@@ -20,6 +21,7 @@ struct ShardCut {
   std::map<Slot, StagingId> staged_slots;
   std::shared_ptr<const ScriptCatalog> catalog;  // Merged from all shards.
   std::vector<SlotGroup> slot_groups;            // Includes those that the shard is handing off.
+  std::string pending_effects;  // Of the committed transactions that the shard has yet to apply.
 };
 using ClusterCut = std::map<ShardId, ShardCut>;
 
@@ -28,12 +30,13 @@ using ClusterCut = std::map<ShardId, ShardCut>;
 Result<ClusterCut> take_cluster_cut(ShardCopies& copies, Milliseconds max_pause);
 
 // Gives each slot to its owner at the cut, which every copy must have spooled. Fails if a slot has
-// none among `copies`, and adds the absent owners to `required_shard_ids`.
-Status assign_cut_slots(const ShardCopies& copies, ClusterCut& cut,
+// none among `copies`, or if a prepare's decider is in `map` but not among them, and adds the
+// absent shards to `required_shard_ids`.
+Status assign_cut_slots(const ShardCopies& copies, const ClusterMap& map, ClusterCut& cut,
                         std::set<ShardId>& required_shard_ids);
 
 // Writes and syncs the RDB file of one shard.
 Result<BackupFile> write_shard_file(FileSystem& directory, ShardId shard_id, const ShardCut& cut,
-                                    const EffectSpool& spool);
+                                    EffectSpool& spool);
 
 }  // namespace slotkv::cli

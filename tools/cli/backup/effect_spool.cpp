@@ -10,11 +10,11 @@ namespace {
 constexpr size_t kMaxEncodedEffectBytes = 2 * kMaxValueBytes + 2 * kMaxKeyBytes;
 constexpr size_t kReplayBatchBytes = 64 * kKiB;
 
-// Calls `visitor` with the sequence index and bytes of each record whose tag is below `end_tag`, in
+// Calls `visitor` with the sequence index and each record whose tag is below `end_tag`, in
 // the order of the tags. They must be unique, and increase within each sequence.
 Status merge_sequences(const RecordSpool& spool, const std::set<size_t>& sequences,
                        uint64_t end_tag,
-                       const std::function<Status(size_t, std::string_view)>& visitor) {
+                       const std::function<Status(size_t, const SpoolRecord&)>& visitor) {
   struct Input {
     size_t sequence;
     RecordReader reader;
@@ -37,7 +37,7 @@ Status merge_sequences(const RecordSpool& spool, const std::set<size_t>& sequenc
   while (inputs_by_tag.begin()->first < end_tag) {
     Input& input = *inputs_by_tag.extract(inputs_by_tag.begin()).mapped();
     while (input.record.tag < inputs_by_tag.begin()->first) {
-      SLOTKV_RETURN_IF_ERROR(visitor(input.sequence, input.record.bytes));
+      SLOTKV_RETURN_IF_ERROR(visitor(input.sequence, input.record));
       SLOTKV_RETURN_IF_ERROR(input.read_next_record());
     }
     inputs_by_tag.emplace(input.record.tag, &input);
@@ -69,6 +69,13 @@ Status EffectSpool::append_bytes(std::string_view bytes) {
   return {};
 }
 
+Status EffectSpool::replace_suffix(uint64_t offset, std::string_view effects) {
+  SLOTKV_CHECK(offset <= end_offset_);
+  replaced_offsets_ = {offset, end_offset_};
+  incomplete_effect_.clear();
+  return append_bytes(effects);
+}
+
 size_t EffectSpool::select_key_sequence(std::string_view key) const {
   return kFirstKeySequence +
          std::hash<std::string_view>()(key) % (spool_.count_sequences() - kFirstKeySequence);
@@ -84,7 +91,8 @@ Status EffectSpool::append_effect(const Effect& effect, std::string_view bytes) 
   size_t sequence = kStructuralSequence;
   if (effect.has_key()) {
     sequence = select_key_sequence(effect.key);
-  } else if (effect.kind == EffectKind::kSetRecord || effect.kind == EffectKind::kDeleteRecord) {
+  } else if (effect.kind == EffectKind::kSetRecord || effect.kind == EffectKind::kDeleteRecord ||
+             effect.kind == EffectKind::kChangeTransactions) {
     sequence = kRecordSequence;
   }
   return spool_.append_record(sequence,
@@ -121,9 +129,11 @@ Result<std::unique_ptr<Keyspace>> EffectSpool::replay_sequences(const std::set<s
   }
   auto keyspace = std::make_unique<Keyspace>(std::random_device()());
   ByteBuffer batch;
-  const auto add_effect = [&](size_t sequence, std::string_view bytes) -> Status {
-    if (sequence == kStructuralSequence || filter(bytes)) {
-      batch.append(bytes);
+  const auto add_effect = [&](size_t sequence, const SpoolRecord& record) -> Status {
+    const bool is_replaced =
+        record.tag >= replaced_offsets_.first && record.tag < replaced_offsets_.second;
+    if (!is_replaced && (sequence == kStructuralSequence || filter(record.bytes))) {
+      batch.append(record.bytes);
     }
     if (batch.size() >= kReplayBatchBytes) {
       SLOTKV_RETURN_IF_ERROR(keyspace->apply_effects(batch.get_view()));

@@ -25,12 +25,15 @@ class EffectSpool {
   Status open_file(const std::filesystem::path& directory);
   // `bytes` may end inside an effect.
   Status append_bytes(std::string_view bytes);
+  // Replaces the effects from `offset` on with the whole `effects`. Call it at most once.
+  Status replace_suffix(uint64_t offset, std::string_view effects);
   // The size of the whole effects so far.
   uint64_t get_end_offset() const { return end_offset_; }
   // Whether any effect so far has written a field deadline.
   RdbContents get_contents() const { return contents_; }
 
-  // Returns a keyspace with the slot statuses and control records at `end_offset`, and no keys.
+  // Returns a keyspace with the slot statuses, control records and transactions at `end_offset`,
+  // and no keys.
   Result<std::unique_ptr<Keyspace>> build_control_state(uint64_t end_offset) const;
   // Each key of the state at `end_offset` is in exactly one of the visited keyspaces.
   Status visit_partitions(uint64_t end_offset, const PartitionVisitor& visitor) const;
@@ -52,6 +55,7 @@ class EffectSpool {
 
   RecordSpool spool_;  // The effects, tagged with their offsets.
   uint64_t end_offset_ = 0;
+  std::pair<uint64_t, uint64_t> replaced_offsets_;  // Half-open. Replays skip these effects.
   RdbContents contents_;
   ByteBuffer incomplete_effect_;
   std::set<std::string, std::less<>> renamed_keys_;

@@ -60,12 +60,16 @@ class BackupWriter {
         return make_error("timed out after {} s: {}", cluster_.get_timeout() / 1s, describe_wait());
       }
       SLOTKV_RETURN_IF_ERROR(poll_copies());
+      if (needs_map_) {
+        cut.reset();  // A shard that a later map lists as removed may have had outcomes at the cut.
+      }
       if (!start_copies()) {
         cut.reset();
       } else if (!cut) {
         cut = try_cut();
       } else if (is_spooled(*cut)) {
-        const Status status = assign_cut_slots(copies_, *cut, required_shard_ids_);
+        const Status status =
+            assign_cut_slots(copies_, cluster_.get_map(), *cut, required_shard_ids_);
         if (status) {
           return *std::move(cut);
         }
