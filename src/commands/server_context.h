@@ -56,6 +56,8 @@ class ShardControl {
   virtual void retire_shard() = 0;
   // On a primary: stores or deletes kRetiringRecordName.
   virtual void set_retiring(bool is_retiring) = 0;
+  // On a primary. See transaction/broken_transactions.h.
+  virtual void clear_broken_transactions() = 0;
   // See SpareNode.
   virtual Status become_spare(std::string_view encoded_map) = 0;
   // See MembershipCheck.

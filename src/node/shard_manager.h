@@ -12,6 +12,7 @@
 #include "node/spare_node.h"
 #include "node/suspension_arbiter.h"
 #include "node/topology_publisher.h"
+#include "transaction/broken_transactions.h"
 
 namespace slotkv {
 
@@ -55,6 +56,7 @@ class ShardManager final : public ShardControl {
   }
   void retire_shard() override { topology_.retire_shard(); }
   void set_retiring(bool is_retiring) override { topology_.set_retiring(is_retiring); }
+  void clear_broken_transactions() override { delete_broken_transactions(keyspace_); }
   Status become_spare(std::string_view encoded_map) override {
     return spare_.join_cluster(encoded_map);
   }

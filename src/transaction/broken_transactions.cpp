@@ -50,6 +50,12 @@ std::vector<BrokenTransaction> list_broken_transactions(const Keyspace& keyspace
   return transactions;
 }
 
+void delete_broken_transactions(Keyspace& keyspace) {
+  for (size_t index = 0; keyspace.get_records().contains(make_record_name(index)); ++index) {
+    keyspace.delete_record(make_record_name(index));
+  }
+}
+
 void abandon_prepare(Keyspace& keyspace, TransactionId id, BreakReason reason) {
   const PrepareRecord& record = keyspace.get_transactions().find_prepare(id)->record;
   BrokenTransaction transaction{reason, record.decider_id, id};

@@ -35,6 +35,7 @@ struct BrokenTransaction {
 
 void record_broken_transaction(Keyspace& keyspace, const BrokenTransaction& transaction);
 std::vector<BrokenTransaction> list_broken_transactions(const Keyspace& keyspace);
+void delete_broken_transactions(Keyspace& keyspace);
 // Removes the prepare `id`, which must exist, and records it as broken.
 void abandon_prepare(Keyspace& keyspace, TransactionId id, BreakReason reason);
 // Precedes the loss of `slots` in a recovery.

@@ -74,6 +74,7 @@ class CommandLine {
     define_remove_shard(cluster);
     define_replace_node(cluster);
     define_cluster_recover(cluster);
+    define_broken_transactions(cluster);
     define_spare_commands(cluster);
     define_rebalance(cluster);
     define_failover(cluster);
@@ -471,6 +472,14 @@ class CommandLine {
     command.add_flag("--dry-run", recovery_.plan.is_dry_run, "Print the plan and change nothing");
   }
 
+  void define_broken_transactions(CLI::App& parent) {
+    add_seeded_command(
+        parent, "broken-transactions",
+        "List the cross-shard transactions that a recovery could not keep whole", 30s,
+        [this](auto& cluster) { return run_broken_transactions(cluster, clears_lists_); })
+        .add_flag("--clear", clears_lists_, "Delete the entries that are printed");
+  }
+
   void define_shard_recover(CLI::App& parent) {
     CLI::App& command = add_node_command(
         parent, "recover", "Restart a shard from its reachable members. This can lose writes", 120s,
@@ -649,6 +658,7 @@ class CommandLine {
   bool is_json_ = false;
   bool is_verbose_ = false;
   bool is_fenced_ = false;
+  bool clears_lists_ = false;
   bool cancels_removal_ = false;
   RecoverOptions recovery_;
   RebalanceOptions rebalance_;

@@ -236,6 +236,7 @@ Status run_cluster_recover(ClusterClient& cluster, const RecoverOptions& options
   }
   print_line("{} of {} shards are serving.", shards.size() - plan.skipped_ids.size(),
              shards.size());
+  SLOTKV_RETURN_IF_ERROR(print_broken_transactions(cluster, shards));
   if (plan.skipped_ids.empty() || options.drops_retained) {
     SLOTKV_RETURN_IF_ERROR(finish_retained_copies(cluster, shards, options.drops_retained));
   }
@@ -272,6 +273,7 @@ Status run_shard_recover(ClusterClient& cluster, const Endpoint& endpoint,
   }
   print_line("Shard {} is serving from the newest log of its reachable members.",
              abbreviate_id(node.shard_id));
+  SLOTKV_RETURN_IF_ERROR(print_broken_transactions(cluster, shards));
   if (const Status status = check_no_lost_slots(plan); !status) {
     print_warning("{}", status.get_error().message);
   }

@@ -445,6 +445,7 @@ Status run_recreate(ClusterClient& cluster, std::string_view shard_selector,
   // A recovered shard may have waited for the lost one.
   if (ShardStates shards; partition.other_lost_ids.empty()) {
     SLOTKV_RETURN_IF_ERROR(run_slot_plan(cluster, shards, {}));
+    SLOTKV_RETURN_IF_ERROR(print_broken_transactions(cluster, shards));
   }
   // The lost shard's own map decides how many witnesses it needs, and may lack newer shards.
   if (!partition.other_lost_ids.empty()) {
