@@ -10,7 +10,7 @@ from pathlib import Path
 from typing import Any
 
 from checker.history import read_history
-from checker.report import CheckOptions, Report, check_history
+from checker.report import CheckOptions, Report, check_history, measure_coverage
 from checker.resp import Reply
 from checker.scripts import ROLLBACK_ERROR_CODE, SCRIPT_TIMEOUT_ERROR
 from harness import (
@@ -40,6 +40,8 @@ READ_COMMANDS = {
     "zset": ["ZRANGE", "0", "-1", "WITHSCORES"],
 }
 DOCUMENTED_ERRORS = {"ASK", "CLUSTERDOWN", "CROSSSLOT", "EXECABORT", "MOVED", "READONLY", "UNKNOWN"}
+# With proxies, and so with cross-shard transactions. None of these requests was applied.
+PROXY_ERRORS = frozenset({"LOCKED", "TRYAGAIN", "TXCONFLICT", "TXSTALE"})
 CONNECTION_ERRORS = {
     "BrokenPipeError",
     "ConnectionError",
@@ -77,6 +79,18 @@ class CheckedLoad:
 
     def wait_until_started(self) -> None:
         wait_until(lambda: self._history_path.stat().st_size > 100_000, "the recorder is running")
+
+    def wait_for_coverage(self, *names: str) -> None:
+        """Waits until the history so far has an operation of each of the report's categories."""
+
+        def has_coverage() -> bool:
+            prefix_path = self._history_path.with_suffix(".prefix")
+            prefix_path.write_text(self._history_path.read_text().rpartition("\n")[0])
+            coverage = measure_coverage(read_history([prefix_path]))
+            prefix_path.unlink()
+            return all(coverage[name] > 0 for name in names)
+
+        wait_until(has_coverage, f"the history has {names}", timeout=120)
 
     def finish(self, additional_errors: frozenset[str] = frozenset()) -> LoadResult:
         """Stops the load and checks its replies and the final state. All faults must have ended."""

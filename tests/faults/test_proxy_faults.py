@@ -6,6 +6,7 @@ import signal
 import time
 from collections import Counter
 
+from faults.checked_load import PROXY_ERRORS
 from faults.node_faults import NODE_FAULTS, FaultTarget, wait_for_write
 from harness import wait_until
 
@@ -55,7 +56,7 @@ def test_history_through_failing_proxies_has_no_violation(
         timeout=120,
     )
 
-    coverage = load.finish(additional_errors=frozenset({"TRYAGAIN"})).history.coverage
+    coverage = load.finish(additional_errors=PROXY_ERRORS).history.coverage
     for name in ("proxy_writes", "proxy_replica_reads", "proxy_unknown", "watched_writes"):
         assert coverage[name] > 0, name
 

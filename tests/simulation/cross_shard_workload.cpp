@@ -3,7 +3,9 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <set>
 
+#include "storage/transaction_table.h"
 #include "util/log.h"
 
 namespace slotkv::simulation {
@@ -16,8 +18,9 @@ constexpr size_t kMaxAccessCount = 4;
 constexpr size_t kMaxPipelineDepth = 3;
 
 // These promise that nothing was applied.
-constexpr auto kRefusalCodes = std::to_array<std::string_view>(
-    {"CLUSTERDOWN", "TRYAGAIN", "LOCKED", "CROSSSLOT", "EXECABORT", "OOM", "NOREPLICAS"});
+constexpr auto kRefusalCodes =
+    std::to_array<std::string_view>({"CLUSTERDOWN", "TRYAGAIN", "CROSSSLOT", "EXECABORT", "OOM",
+                                     "NOREPLICAS", "TXCONFLICT", "TXSTALE", "LOCKED"});
 
 bool has_writes(const std::vector<RegisterAccess>& accesses) {
   return std::ranges::any_of(accesses, &RegisterAccess::is_write);
@@ -146,10 +149,11 @@ void CrossShardWorkload::send_requests(Client& client,
     if (watched) {
       transaction.accesses.push_back(*watched);
     }
-    request.is_cross_shard = std::ranges::any_of(accesses, [&](const RegisterAccess& access) {
-      return cluster_.find_owner(slots_[access.register_index]) !=
-             cluster_.find_owner(slots_[accesses.front().register_index]);
-    });
+    std::set<const Machine*> owners{nullptr};
+    for (const RegisterAccess& access : accesses) {
+      owners.insert(cluster_.find_owner(slots_[access.register_index]));
+    }
+    request.is_cross_shard = owners.size() > 2;
     std::ranges::move(build_commands(request), std::back_inserter(commands));
   }
   client.is_waiting = true;
@@ -275,6 +279,18 @@ Status CrossShardWorkload::check_quiescence() {
   for (ProxyFaults& faults : proxies_) {
     if (faults.get_proxy().has_unanswered_requests()) {
       return make_error("a proxy has unanswered cross-shard requests");
+    }
+  }
+  // check_convergence compares the replicas' tables with these.
+  for (const Shard& shard : cluster_.get_shards()) {
+    const Machine& primary = *Cluster::find_primary(shard);
+    const TransactionTable& table = primary.get_services().keyspace.get_transactions();
+    if (table.has_prepares() || table.count_outcomes() > 0 ||
+        table.get_reserved_bytes() + table.get_outbox_bytes() > 0) {
+      return make_error(
+          "{} has prepare_count={} outcome_count={} reserved_bytes={} outbox_bytes={}",
+          primary.get_name(), table.get_prepares().size(), table.count_outcomes(),
+          table.get_reserved_bytes(), table.get_outbox_bytes());
     }
   }
   return {};

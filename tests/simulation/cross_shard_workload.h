@@ -15,7 +15,8 @@ class CrossShardWorkload final : public Actor {
   // There are registers in each of `moving_slots`, and in the pinned slot of each shard.
   CrossShardWorkload(Cluster& cluster, Duration end_time, const std::vector<Slot>& moving_slots);
 
-  // Fails while a request is unanswered, or a node has a prepared transaction or an outbox record.
+  // Requires a converged cluster. Fails while a request is unanswered, or a node has a prepared
+  // transaction or an outbox record.
   Status check_quiescence();
   // Requires quiescence. Advances the simulation.
   void check_transactions(const ClockToleranceLog& clock_tolerances);

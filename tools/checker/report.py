@@ -54,6 +54,14 @@ def check_history(history: History, options: CheckOptions) -> Report:
     ]
     if not options.has_unrecorded_moves:
         violations += find_ownership_violations(History(operations, moves))
+    coverage = measure_coverage(history)
+    return Report(
+        violations, coverage, Counter(_classify_error(op.error) for op in operations if op.error)
+    )
+
+
+def measure_coverage(history: History) -> Counter[str]:
+    operations = history.operations
     coverage = Counter(map(_classify_operation, operations))
     coverage.update(f"script_{_classify_operation(op)}" for op in operations if op.is_script)
     coverage.update(f"proxy_{_classify_operation(op)}" for op in operations if op.is_proxied)
@@ -71,10 +79,8 @@ def check_history(history: History, options: CheckOptions) -> Report:
         if any(access.watched_version is not None for access in op.accesses)
     )
     coverage["listed_holds"] = sum(len(operation.listed_registers) for operation in operations)
-    coverage["slot_moves"] = len(moves)
-    return Report(
-        violations, coverage, Counter(_classify_error(op.error) for op in operations if op.error)
-    )
+    coverage["slot_moves"] = len(history.moves)
+    return coverage
 
 
 def _widen_intervals(records: list[Record], margin: float) -> list[Record]:

@@ -55,7 +55,7 @@ bool ClusterClient::handle_routing_error(Operation& operation, std::string_view 
   } else if (is_unavailable_error(error)) {
     suspect_node(node);
   } else {
-    return code == "TRYAGAIN";
+    return code == "TRYAGAIN" || code == "LOCKED" || code == "TXCONFLICT" || code == "TXSTALE";
   }
   if (std::exchange(operation.route, Route::kPrimary) == Route::kReplica) {
     ++statistics_[operation.is_write() ? Metric::kReplicaWritesRefused
