@@ -139,12 +139,16 @@ def measure_opening(options: argparse.Namespace, system: System) -> None:
         for index in (0, OVERLOAD_START_SECONDS - 1, -1)
     )
     totals = report["totals"]
+    generator_share = (
+        totals["generator_cpu_us"] / 1e6 / len(timeline) / len(options.generator_cores)
+    )
     print(
         f"{system.name}: capacity {capacity:,.0f}/s; overload: served {served_rate / capacity:.0%},"
         f" shed {shed_rate / capacity:.0%}, {compute_timely_share(overload):.2%} of checkouts"
         f" within {CHECKOUT_LIMIT_MS} ms; checkout p99 {first_p99:.1f} ms in the first second,"
         f" {normal_p99:.1f} before the overload, {recovered_p99:.1f} from {RECOVERY_SECONDS} s"
         f" after it; {totals['failed_operations'] + totals['unknown_operations']} failed,"
+        f" generators {generator_share:.0%} busy,"
         f" {totals['unsent_operations']} unsent, {totals['reconnects']} reconnects,"
         f" {'an' if report['has_election'] else 'no'} election",
         flush=True,

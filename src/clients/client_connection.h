@@ -52,6 +52,12 @@ struct TimeAccount {
   Duration used_time{};
 };
 
+// The input before `end_offset` had arrived at `time`. See LoadShedder.
+struct QueuedInput {
+  uint64_t end_offset = 0;
+  MonotonicTime time;
+};
+
 // Why a connection's next request has not run yet. Offsets count the connection's input bytes.
 struct RequestWait {
   // A wait for kOutput is caused by the client, and its socket fails if the client has left.
@@ -136,6 +142,7 @@ struct ClientConnection {
   std::optional<MonotonicTime> blocked_since;  // A send has left output, which remains.
   std::optional<MonotonicTime> unauthenticated_since;
 
+  QueuedInput queued_input;
   RequestWait wait;
   Session session;
 };

@@ -164,7 +164,7 @@ bool ClientMemoryLimiter::is_sender_idle(const ClientConnection& connection,
       connection.is_reading ? connection.last_input_time
                             : std::max(connection.last_input_time, connection.last_send_time);
   return awaits_input(connection) && now_ - start_time >= duration &&
-         !control_.has_unread_input(connection);
+         control_.count_unread_bytes(connection) == 0;
 }
 
 void ClientMemoryLimiter::evict_stalled_connections(
@@ -243,7 +243,8 @@ bool ClientMemoryLimiter::select_extra_readers(std::vector<ClientConnection*> co
   }
   const auto reader = connections_.find(preferred_reader_id_);
   if (!has_input_pressure() || now_ < stall_search_deadline_ || reader == connections_.end() ||
-      now_ - turn_start_time_ < kClientStallTimeout || control_.has_unread_input(*reader->second)) {
+      now_ - turn_start_time_ < kClientStallTimeout ||
+      control_.count_unread_bytes(*reader->second) > 0) {
     return false;
   }
   free_bytes = std::min(free_bytes,
@@ -254,7 +255,7 @@ bool ClientMemoryLimiter::select_extra_readers(std::vector<ClientConnection*> co
   const size_t share_bytes = free_bytes;
   bool has_blocked_request = false;
   for (const ClientConnection* connection : connections) {
-    if (!awaits_input(*connection) || !control_.has_unread_input(*connection)) {
+    if (!awaits_input(*connection) || control_.count_unread_bytes(*connection) == 0) {
       continue;
     }
     const size_t missing_bytes = count_missing_bytes(*connection);

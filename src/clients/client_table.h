@@ -6,6 +6,7 @@
 #include "clients/authentication_deadlines.h"
 #include "clients/client_memory_limiter.h"
 #include "clients/import_flow_controller.h"
+#include "clients/load_shedder.h"
 #include "commands/command_table.h"
 #include "commands/server_context.h"
 #include "pubsub/tracking_table.h"
@@ -28,6 +29,7 @@ class ClientTable final : private ConnectionControl {
     now_ = now;
     memory_.set_time(now);
     import_flow_.set_time(now);
+    load_shedder_.set_time(now);
   }
 
   ClientConnection& get_connection(ClientId id);
@@ -80,6 +82,7 @@ class ClientTable final : private ConnectionControl {
 
   const ClientMemoryLimiter& get_memory_limiter() const { return memory_; }
   ImportFlowController& get_import_flow() { return import_flow_; }
+  LoadShedder& get_load_shedder() { return load_shedder_; }
   void charge_output(ClientConnection& connection) { memory_.charge_output(connection); }
 
   // Includes `connection`, whose buffers or state have changed, in the next flush.
@@ -140,8 +143,8 @@ class ClientTable final : private ConnectionControl {
   void send_output_parts(ClientConnection& connection);
   void update_buffers(ClientConnection& connection);
   void release_capacity(ByteBuffer& buffer, size_t expected_bytes = 0) const;
-  bool has_unread_input(const ClientConnection& connection) override {
-    return !connection.is_closed && io_.has_unread_input(connection.session.id);
+  size_t count_unread_bytes(const ClientConnection& connection) override {
+    return connection.is_closed ? 0 : io_.count_unread_bytes(connection.session.id);
   }
   void evict_unauthenticated(ClientConnection& connection);
   void evict_connection(ClientConnection& connection, std::string_view buffer_kind,
@@ -161,6 +164,7 @@ class ClientTable final : private ConnectionControl {
   ConnectionList<&ClientConnection::update_hook> updated_;
   ClientMemoryLimiter memory_{settings_.clients, connections_, *this};
   ImportFlowController import_flow_{settings_.clients, connections_, *this};
+  LoadShedder load_shedder_{settings_.clients, *this};
   AuthenticationDeadlines unauthenticated_{settings_.clients};
   SubscriptionTable subscriptions_{
       KeyHasher(statistics_.run_id).hash_bytes(settings_.cluster_secret)};

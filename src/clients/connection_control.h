@@ -23,7 +23,7 @@ class ConnectionControl {
   // Whether `connection` should be read may have changed.
   virtual void schedule_update(ClientConnection& connection) = 0;
   // See ClientIo.
-  virtual bool has_unread_input(const ClientConnection& connection) = 0;
+  virtual size_t count_unread_bytes(const ClientConnection& connection) = 0;
   // Releases the connection's buffers and their charges, but does not destroy it yet. `error` is
   // the reply to its next request.
   virtual void evict_connection(ClientConnection& connection, std::string_view buffer_kind,

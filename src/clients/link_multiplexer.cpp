@@ -264,8 +264,8 @@ void MultiplexedClientIo::set_client_reading(ClientId id, bool is_enabled) {
                  : sockets_.set_client_reading(id, is_enabled);
 }
 
-bool MultiplexedClientIo::has_unread_input(ClientId id) {
-  return !is_link_id(id) && sockets_.has_unread_input(id);
+size_t MultiplexedClientIo::count_unread_bytes(ClientId id) {
+  return is_link_id(id) ? 0 : sockets_.count_unread_bytes(id);
 }
 
 void MultiplexedClientIo::close_client(ClientId id) {

@@ -260,14 +260,16 @@ void LinkServer::set_client_reading(ClientId id, bool is_enabled) {
 }
 
 // A proxy forwards only complete requests, so a paused circuit stalls only if its link does.
-bool LinkServer::has_unread_input(ClientId id) {
+size_t LinkServer::count_unread_bytes(ClientId id) {
   if (!is_circuit_id(id)) {
-    return sockets_.has_unread_input(id);
+    return sockets_.count_unread_bytes(id);
   }
   const CircuitAddress address = get_address(id);
   const Circuit& circuit = address.get_circuit();
-  return !circuit.is_reading && (circuit.uncredited_bytes >= kMinCreditBytes ||
-                                 state_.now - address.link.last_input_time < kClientStallTimeout);
+  const bool has_input =
+      !circuit.is_reading && (circuit.uncredited_bytes >= kMinCreditBytes ||
+                              state_.now - address.link.last_input_time < kClientStallTimeout);
+  return has_input ? 1 : 0;
 }
 
 void LinkServer::return_credit(CircuitAddress address) {

@@ -50,7 +50,7 @@ class LinkServer final : public ClientIo {
   size_t send_to_client(ClientId id, std::string_view bytes) override;
   size_t send_parts_to_client(ClientId id, std::span<const std::string_view> parts) override;
   void set_client_reading(ClientId id, bool is_enabled) override;
-  bool has_unread_input(ClientId id) override;
+  size_t count_unread_bytes(ClientId id) override;
   void close_client(ClientId id) override;
 
  private:

@@ -22,6 +22,12 @@ class RequestList {
     return {command, arguments, get_all_keys().subspan(previous.key_end)};
   }
 
+  void remove_last_request() {
+    boundaries_.pop_back();
+    arguments_.resize(boundaries_.back().argument_end);
+    keys_.erase(keys_.begin() + static_cast<ptrdiff_t>(boundaries_.back().key_end), keys_.end());
+  }
+
   size_t size() const { return boundaries_.size() - 1; }
 
   // The result is valid until the list changes.

@@ -40,6 +40,7 @@ struct Session {
   ReplyMode reply_mode = ReplyMode::kOn;
   PermissionSet permissions = {};
   bool allows_replica_reads = false;  // READONLY.
+  bool accepts_shedding = false;      // CLIENT CAPA overload.
   bool is_closing = false;            // Close once the replies so far are sent.
   bool is_link = false;               // Its input is a proxy's frames.
   bool is_multiplexed = false;        // Closing passes it to the LinkMultiplexer.

@@ -26,6 +26,11 @@ struct ClientLimits {
   size_t max_unauthenticated_count = 4000;
   Duration authentication_timeout = 10s;
   size_t idle_timeout_seconds = 0;  // Zero keeps idle connections.
+  Duration shed_delay = 10ms;
+  // Keeps transactions fast under overload for clients that cannot send CLIENT CAPA. It is off
+  // because several deep pipelines look like overload, and their programs may not expect errors.
+  // Turn it on where all clients handle OVERLOADED (journal/load-shedding.md).
+  bool sheds_all_clients = false;
   size_t max_input_bytes = 256 * kMiB;
   size_t max_queued_transaction_bytes = 128 * kMiB;  // Queued commands and watched keys.
   size_t max_output_bytes = 256 * kMiB;              // Held and unsent replies.

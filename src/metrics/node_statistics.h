@@ -88,6 +88,7 @@ struct NodeStatistics {
   uint64_t output_bytes = 0;
   uint64_t request_count = 0;
   uint64_t lockstep_request_count = 0;  // See LockstepDetector.
+  uint64_t shed_request_count = 0;      // See LoadShedder.
   uint64_t batch_count = 0;
   uint64_t redirect_count = 0;
   uint64_t barrier_wait_count = 0;

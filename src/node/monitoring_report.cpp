@@ -207,6 +207,8 @@ void add_connection_metrics(const NodeServices& node, PrometheusText& text) {
   text.add_counter("evicted_connections_total",
                    "Connections closed at a buffer limit or the authentication timeout.",
                    statistics.evicted_connection_count);
+  text.add_counter("shed_requests_total", "Requests answered with OVERLOADED.",
+                   statistics.shed_request_count);
   text.add_counter("pubsub_delivered_messages_total",
                    "Messages and keyspace events written to subscribers.",
                    statistics.pubsub.delivered_message_count);

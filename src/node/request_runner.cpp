@@ -97,6 +97,9 @@ void RequestRunner::fill_window() {
 bool RequestRunner::parse_requests(ClientConnection& connection) {
   const bool is_authenticated = connection.session.is_authenticated();
   const RequestLimits& limits = is_authenticated ? node_.settings.requests : kUnauthenticatedLimits;
+  LoadShedder& shedder = clients_.get_load_shedder();
+  const Duration delay = shedder.is_enabled(connection.session) ? shed_requests(connection) : 0ms;
+  bool is_in_multi = false;
   connection.parser.release_arguments();
   connection.session.last_request_time = node_.now.monotonic;
   for (std::string_view input = connection.input.get_view(); !input.empty();) {
@@ -109,7 +112,18 @@ bool RequestRunner::parse_requests(ClientConnection& connection) {
     if (result.status == ParseStatus::kIncomplete) {
       break;
     }
-    prefetch_keys(window_requests_.finish_request(node_.keyspace.get_hasher()));
+    const Request request = window_requests_.finish_request(node_.keyspace.get_hasher());
+    if (shedder.is_late(delay) && request.command != nullptr) [[unlikely]] {
+      // The turn ends before the next request to shed.
+      if (!is_in_multi && result.status == ParseStatus::kComplete &&
+          shedder.should_shed(connection.session, request.command, delay)) {
+        window_requests_.remove_last_request();
+        return false;
+      }
+      is_in_multi =
+          request.command->name == "multi" || (is_in_multi && request.command->name != "exec");
+    }
+    prefetch_keys(request);
     if (result.status == ParseStatus::kInvalid) {
       request_sizes_.push_back(0);
       break;
@@ -163,6 +177,8 @@ void RequestRunner::run_window() {
     }
     if ((index < turn.end_index || turn.has_more_requests) && !connection.has_backlog()) {
       scheduler_.enqueue_connection(connection);
+    } else if (!connection.has_backlog()) {
+      clients_.get_load_shedder().record_empty_queue(connection, connection.input_offset);
     }
     if (connection.input.size() >= kMinPartialSourceBytes && !connection.has_backlog() &&
         starts_with_source_command(connection.input.get_view())) [[unlikely]] {
@@ -263,6 +279,7 @@ void RequestRunner::run_request(ClientConnection& connection, const Request& req
     connection.wait.ends_at_hangup =
         connection.session.blocked || result.wait_reason == WaitReason::kPause ||
         (request.may_block() && result.wait_reason != WaitReason::kOutput);
+    LoadShedder::record_wait(connection, result.wait_reason);
     wait_queue_.park_connection(connection, result.wait_reason, end_offset);
     return;
   }

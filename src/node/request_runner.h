@@ -58,6 +58,10 @@ class RequestRunner {
   // Closes the connection with `error`, or makes it wait until its held replies are released.
   void report_fatal_error(ClientConnection& connection, std::string_view error);
 
+  // request_runner_shedding.cpp. Sheds the first requests of `connection` if they are late, and
+  // returns the queueing delay of the next one, or zero if nothing may be shed.
+  Duration shed_requests(ClientConnection& connection);
+
   // request_runner_waiters.cpp
   // Unless it `honors_reservations`, the waiters of proxies keep no elements from later waiters.
   void serve_waiters(bool honors_reservations = true);
@@ -85,6 +89,7 @@ class RequestRunner {
   KeyWaitQueues& key_queues_ = node_.keyspace.get_wait_queues();
   KeyWaitQueues& lock_queues_;
   RequestList waiter_requests_;
+  std::vector<std::string_view> shed_arguments_;
   // The waiters that run_waiter has left waiting for something other than a key, in that order.
   std::vector<ClientId> deferred_waiter_ids_;
   KeyPrefetcher prefetcher_ = node_.keyspace.make_prefetcher();

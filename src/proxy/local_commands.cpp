@@ -91,6 +91,7 @@ void execute_info(ProxyServices& proxy, Arguments arguments, ReplyWriter& reply)
   info.add_field("total_net_output_bytes", statistics.output_bytes);
   info.add_field("rejected_connections", statistics.rejected_connection_count);
   info.add_field("evicted_clients", statistics.evicted_connection_count);
+  info.add_field("shed_requests", statistics.shed_request_count);
   visit_pubsub_fields(proxy.clients.get_subscriptions(), statistics.pubsub,
                       [&](std::string_view name, uint64_t value) { info.add_field(name, value); });
   info.begin_section("Replication");

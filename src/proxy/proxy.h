@@ -66,8 +66,8 @@ class Proxy final : public ClientReceiver, private ClientIo, private ClientDirec
       sockets_.set_client_reading(id, is_enabled);
     }
   }
-  bool has_unread_input(ClientId id) override {
-    return !disconnected_client_ids_.contains(id) && sockets_.has_unread_input(id);
+  size_t count_unread_bytes(ClientId id) override {
+    return disconnected_client_ids_.contains(id) ? 0 : sockets_.count_unread_bytes(id);
   }
   void close_client(ClientId id) override;
   std::vector<ClientSummary> list_clients() const override { return connections_.list_clients(); }

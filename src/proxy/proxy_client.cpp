@@ -57,6 +57,7 @@ bool ProxyClient::run_requests(RequestList& requests, ByteBuffer& scratch) {
   }
   if (is_unblocked) {
     reset_stall_timer();
+    proxy_.clients.get_load_shedder().record_empty_queue(connection_, parse_offset_);
   } else if (!stall_start_time_ || finished_request_count_ != initial_request_count) {
     stall_start_time_ = proxy_.now;
   }
@@ -147,7 +148,26 @@ bool ProxyClient::run_request(const Request& request, size_t request_bytes, Repl
     queue_command(request, request_bytes, reply);
     return true;
   }
+  if (should_shed(request, request_bytes)) [[unlikely]] {
+    ++proxy_.client_statistics.shed_request_count;
+    reply.write_encoded(LoadShedder::kOverloadedReply);
+    return true;
+  }
   return run_command(request, request_bytes, reply);
+}
+
+// A request queues in the client's input if the proxy is overloaded, and else at the nodes.
+bool ProxyClient::should_shed(const Request& request, size_t request_bytes) {
+  LoadShedder& shedder = proxy_.clients.get_load_shedder();
+  if (!shedder.is_enabled(connection_.session) || watch_) {
+    return false;
+  }
+  const Duration input_delay = shedder.measure_delay(connection_, parse_offset_ + request_bytes);
+  const Duration pipeline_delay = delay_estimator_.estimate_delay(
+      pipeline_.count_unanswered_requests(), pipeline_.count_answered_requests(), proxy_.now);
+  // The second includes the round trip and the commit, which take about a third of it.
+  return shedder.should_shed(connection_.session, request.command,
+                             std::max(input_delay, pipeline_delay * 2 / 3));
 }
 
 bool ProxyClient::run_command(const Request& request, size_t request_bytes, ReplyWriter& reply) {

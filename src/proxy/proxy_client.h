@@ -3,6 +3,7 @@
 #include "proxy/command_policy.h"
 #include "proxy/node_broadcast.h"
 #include "proxy/operation_runner.h"
+#include "proxy/pipeline_delay_estimator.h"
 
 namespace slotkv {
 
@@ -39,6 +40,7 @@ class ProxyClient {
   bool run_blocking_command(const Request& request, size_t request_bytes);
   bool run_broadcast(const Request& request, ReplyWriter& reply);
 
+  bool should_shed(const Request& request, size_t request_bytes);
   void run_local_command(const Request& request, ReplyWriter& reply);
   void reject_command(const Request& request, const Error& error, ReplyWriter& reply);
   void queue_command(const Request& request, size_t request_bytes, ReplyWriter& reply);
@@ -68,6 +70,7 @@ class ProxyClient {
   MonotonicTime operation_start_time_;
   std::optional<MonotonicTime> stall_start_time_;  // Since when its next request cannot start.
   std::unique_ptr<NodeBroadcast> broadcast_;
+  PipelineDelayEstimator delay_estimator_;
   RequestPipeline pipeline_;
 };
 

@@ -41,6 +41,8 @@ class RequestPipeline {
   bool is_empty() const { return !first_request_; }
   bool has_partial_reply() const { return first_request_ && first_request_->has_partial_reply; }
   bool accepts_requests() const;
+  uint64_t count_unanswered_requests() const { return request_count_; }
+  uint64_t count_answered_requests() const { return last_request_number_ - request_count_; }
   void submit_request(std::unique_ptr<PendingRequest> request);
   // Outputs `bytes` after the replies of all submitted requests.
   void append_output(std::string_view bytes);

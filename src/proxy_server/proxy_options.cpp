@@ -40,6 +40,8 @@ constexpr auto kCommonFlags = std::to_array<CommonFlag>({
     {"max-unauthenticated-clients"},
     {"auth-timeout-ms"},
     {"timeout"},
+    {"shed-delay-ms"},
+    {"shed-all-clients"},
     {"max-input-memory", "Limit on the unanswered requests of all clients together"},
     {"max-output-memory", "Limit on the unsent replies of all clients together"},
     {"max-transaction-memory", "Limit on the size of one transaction"},

@@ -48,8 +48,8 @@ class ClientIo {
   virtual size_t send_parts_to_client(ClientId id, std::span<const std::string_view> parts) = 0;
   // Backpressure. Reading is enabled for a new connection.
   virtual void set_client_reading(ClientId id, bool is_enabled) = 0;
-  // Whether the client may have sent bytes that have not been passed to the receiver.
-  virtual bool has_unread_input(ClientId /*id*/) { return false; }
+  // Estimates the bytes that the client has sent and that have not been passed to the receiver.
+  virtual size_t count_unread_bytes(ClientId /*id*/) { return 0; }
   // Called exactly once for each connection. No input for `id` may follow.
   virtual void close_client(ClientId id) = 0;
   // Replaces close_client for a proxy's connection that is to carry links to all nodes of the

@@ -11,7 +11,10 @@ from harness.onsale import OnsaleRun
 from harness.programs import REPOSITORY_ROOT, find_optional_program, get_program, run_program
 from harness.waiting import has_reply, wait_until
 
+OVERLOADED_MESSAGE = "OVERLOADED Not applied; retry later"
+
 __all__ = [
+    "OVERLOADED_MESSAGE",
     "REPOSITORY_ROOT",
     "SLOT_COUNT",
     "Agent",

@@ -143,8 +143,8 @@ bool ProxyMachine::has_unanswered_requests() const {
   });
 }
 
-bool ProxyMachine::has_unread_input(ClientId id) {
-  return process_->sockets.at(id)->count_unread_bytes() > 0;
+size_t ProxyMachine::count_unread_bytes(ClientId id) {
+  return process_->sockets.at(id)->count_unread_bytes();
 }
 
 void ProxyMachine::close_client(ClientId id) {

@@ -139,8 +139,8 @@ void Server::set_client_reading(ClientId id, bool is_enabled) {
   process_->connections.at(id).socket->set_server_reading(is_enabled);
 }
 
-bool Server::has_unread_input(ClientId id) {
-  return process_->connections.at(id).socket->count_unread_bytes() > 0;
+size_t Server::count_unread_bytes(ClientId id) {
+  return process_->connections.at(id).socket->count_unread_bytes();
 }
 
 void Server::close_client(ClientId id) {

@@ -273,8 +273,13 @@ void execute_setinfo(ConnectionContext& context, ReplyWriter& reply) {
   reply.write_ok();
 }
 
-// CLIENT CAPA capability [capability ...]. No capability applies in cluster mode.
-void execute_capa(ConnectionContext& /*context*/, ReplyWriter& reply) { reply.write_ok(); }
+// CLIENT CAPA capability [capability ...]. As in Valkey, unknown ones are ignored.
+void execute_capa(ConnectionContext& context, ReplyWriter& reply) {
+  for (const std::string_view capability : context.arguments.subspan(2)) {
+    context.session.accepts_shedding |= equals_ignoring_case(capability, "overload");
+  }
+  reply.write_ok();
+}
 
 // CLIENT REPLY ON | OFF | SKIP
 void execute_reply(ConnectionContext& context, ReplyWriter& reply) {
@@ -346,7 +351,7 @@ void execute_outcomes(ServerContext& context, ReplyWriter& reply) {
 constexpr CommandFlags kOutcomesFlags{.forbids_transaction = true, .reads_replicated_state = true};
 
 constexpr auto kCommands = std::to_array<CommandSpec>({
-    {"client|capa", -3, execute_capa, {}, {}, "Accepted for compatibility. Has no effect."},
+    {"client|capa", -3, execute_capa, {}, {}, "With `overload`, accepts OVERLOADED errors."},
     {"client|getname", 2, execute_getname, {}, {}, "Returns the name of the connection."},
     {"client|id", 2, execute_id, {}, {}, "Returns the ID of the connection."},
     {"client|info", 2, execute_info, {}, {}, "Describes the connection."},

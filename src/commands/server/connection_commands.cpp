@@ -153,6 +153,7 @@ void execute_reset(ConnectionContext& context, ReplyWriter& reply) {
   session.resp_version = RespVersion::kResp2;
   session.reset_user(context.settings.credentials);
   session.allows_replica_reads = false;
+  session.accepts_shedding = false;
   if (session.reply_mode == ReplyMode::kOff) {  // CLIENT REPLY SKIP still applies to this reply.
     session.reply_mode = ReplyMode::kOn;
   }

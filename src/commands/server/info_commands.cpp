@@ -150,6 +150,7 @@ void add_stats_section(const NodeServices& node, InfoText& info) {
   info.add_number("keyspace_hits", statistics.keyspace_hit_count);
   info.add_number("keyspace_misses", statistics.keyspace_miss_count);
   info.add_number("evicted_clients", statistics.evicted_connection_count);
+  info.add_number("shed_requests", statistics.shed_request_count);
   visit_pubsub_fields(node.control.get_subscriptions(), statistics.pubsub,
                       [&](std::string_view name, uint64_t value) { info.add_number(name, value); });
   info.add_number("pubsub_feeds", node.feeds.count_sessions());

@@ -117,10 +117,10 @@ void ClientTransport::set_client_reading(ClientId id, bool is_enabled) {
   set_interest_flag(id, connection, EPOLLIN, is_enabled && !connection.has_input_ended);
 }
 
-bool ClientTransport::has_unread_input(ClientId id) {
+size_t ClientTransport::count_unread_bytes(ClientId id) {
   int byte_count = 0;
   ::ioctl(connections_.at(id).stream.get_socket().get(), FIONREAD, &byte_count);
-  return byte_count > 0;
+  return byte_count;
 }
 
 void ClientTransport::close_client(ClientId id) {
