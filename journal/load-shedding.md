@@ -1,0 +1,52 @@
+# Load shedding
+
+## Problem
+
+At four times its capacity a shard only queued: 1% of checkouts finished within 50 ms, and p99 was still 3.6 s two seconds after an overload of 3 s.
+A checkout shares its connection with the reads before it, so no scheduling among connections can help it.
+
+## Who may be shed
+
+| Option | Verdict |
+|---|---|
+| Everyone, by a detector of open-loop traffic | Not built. Once a socket is full, twenty bulk readers and an open-loop crowd send the same bytes at the same times. Any detector would break some program that works with 0.3.0 |
+| A server setting alone | A batch job during the on-sale would get errors too |
+| **`CLIENT CAPA overload`, plus a setting for libraries without a connect hook** | Chosen. Older servers accept and ignore the capability |
+
+The cost is that an unchanged application on default settings gets no protection.
+
+The error has its own code, because cluster clients retry `TRYAGAIN`, and reload their maps after `CLUSTERDOWN`. Later commands of a pipeline still run.
+Failing them too would fail the checkouts of unrelated callers on a multiplexed connection.
+
+Transactions are never shed. Their queued commands have been parsed and copied by the time of `EXEC`, and if shedding could not keep up, a last
+tier would leave no goodput. Transfers needed no change: `TransferScheduler` already yields when its loop is 90% busy, which precedes any queue.
+
+## Measuring the delay
+
+Most of a backlog is in the socket, without timestamps. The shedder notes the end of a connection's input, including `FIONREAD`, serves for
+`shed-delay-ms`, and sheds the rest up to that mark. A full socket hides more in the client, so a late connection stays late while its socket has 32 KiB, for
+at most ten delays. The state is per node and not per server, since a busy neighbor shows up as delay anyway.
+
+A proxy's requests queue at the nodes, up to 4,096 for each client. The age of the oldest would signal too late, after four times as much has been
+admitted (calculated). It uses the unanswered requests divided by the recent reply rate. With fixed samples of 20 ms, a test with slow reads needed up to 37 s to
+see an error. We suspected the node's coalesced replies, extended samples to the next reply and lengthened the test's pipelines; it then took under 7 s.
+
+## Steps
+
+Single runs of 4 s on reserved cores of a loaded VM, with the log on tmpfs.
+
+| Setup | Design | Served/s | Checkouts within 50 ms | p99 of the last second, ms |
+|---|---|---|---|---|
+| Three nodes on one core, 1.3 million/s offered | No shedding (3 s) | 713,000 | 1% | 2,163 |
+| | Shed when a request's turn comes | 557,000 | 5% | 1,262 |
+| | Also stay late while the socket is full | 533,000 | 14% | 795 |
+| The primary on its own core with all reads, 2 million/s offered | The same | 392,000 | 47% | 219 |
+| | **Shed before hashing and prefetching, with one held reply for each run** | 643,000 | 98% | 23 |
+
+The first setup probably left the primary too little of its core even for shedding, and was not repeated with the final design. Hashing and prefetching keys
+had a quarter of the samples in the fourth row. In the last row, the late checkouts are those of the first second: 100 ms pass before shedding starts.
+
+Serving 90% of the peak beside three times as many errors needs an error to cost 3% of an operation. A direct client's request must still be received and parsed.
+The closed-loop peak also has four times the share of checkouts that the overload offers, so "served" compares different mixes.
+
+Not built: shedding for pools with one request per connection, whose cost is the system calls and whose queue is in the client.
