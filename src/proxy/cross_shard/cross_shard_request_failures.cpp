@@ -191,7 +191,8 @@ void CrossShardRequest::schedule_retry(ShardLinks& shard, std::string_view error
     if (may_skip_locks_ && !plan_.has_exports() && failed_read_count_ == 1) {
       is_plan_outdated_ = layout_.move_decider(shard.index);
     }
-  } else if (has_code(error, kStaleVoteCode)) {
+  } else if (has_code(error, kStaleVoteCode) && error.find("has timed out") != error.npos) {
+    // No other cause may lengthen the time for which a dead proxy's locks last.
     timeout_ = std::min(2 * timeout_, kMaxPrepareTimeout);
   } else {
     retry_time_ = proxy_.now + kRefusalRetryDelay;
