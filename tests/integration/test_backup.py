@@ -4,6 +4,7 @@ import itertools
 import json
 import random
 import re
+import tempfile
 import time
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
@@ -23,6 +24,7 @@ from harness.keys import execute_in_batches
 from harness.operations import get_shard_values, run_operation
 from harness.programs import get_program
 from harness.reference_servers import REFERENCE_NAMES
+from harness.transactions import get_transaction_gauges, wait_until_transactions_released
 from harness.transfers import ImportSource, migrate_slots, resume_handoffs, set_slot_migrating
 
 
@@ -109,6 +111,65 @@ def test_backup_is_consistent_under_transactions_and_migrations(cluster, load_ba
         balances.add(tuple(int(contents[account][1]) for account in accounts))
     assert len(balances) > 1
     assert set(map(sum, balances)) == {0}
+
+
+def test_backup_has_a_commit_that_the_participant_has_not_applied(
+    start_cluster, start_proxy, load_backup, tmp_path
+):
+    cluster = start_cluster(2, fault_injection=True)
+    decider, participant = cluster.shards
+    order_key, hold_key, seat_key = make_key(0), make_key(16000, "hold"), make_key(16001, "seat")
+    buyer_key = make_key(16002, "buyer")
+    with start_proxy(cluster).connect() as client:
+        client.execute("MSET", order_key, "open", hold_key, "buyer")
+        wait_until_transactions_released(cluster)
+        cluster.network.cut_links(decider.nodes, participant.nodes)
+        cluster.network.cut_links(participant.nodes, decider.nodes)
+        assert client.execute_transaction(
+            ["SET", order_key, "paid"],
+            ["RENAME", hold_key, seat_key],
+            ["COPY", order_key, buyer_key],
+        ) == ["OK", "OK", 1]
+
+    run_backup(cluster, tmp_path)
+
+    assert get_transaction_gauges(participant.wait_for_primary())["prepared_transactions"] == 1
+    values = {key: contents[1] for key, contents in load_backup(tmp_path).items()}
+    assert values == {order_key: "paid", seat_key: "buyer", buyer_key: "paid"}
+
+
+def test_backup_has_only_whole_cross_shard_transactions(
+    start_cluster, start_proxy, load_backup, tmp_path
+):
+    cluster = start_cluster(3)
+    proxy = start_proxy(cluster)
+    accounts = [make_key(slot, "account") for slot in range(0, 16384, 80)]
+    directions = itertools.cycle([cluster.shards[:2], cluster.shards[1::-1]])
+
+    def transfer_amounts():
+        commands = []
+        for _ in range(10):
+            payer, *payees = random.sample(accounts, 3)
+            commands += [["MULTI"], ["DECRBY", payer, 2], *(["INCR", key] for key in payees)]
+            if random.random() < 0.2:  # Some prepares are released.
+                commands.append(["ASSERT", random.choice(accounts), "ABSENT"])
+            commands.append(["EXEC"])
+        with proxy.connect() as client:
+            client.execute_pipeline(commands)
+
+    def move_slots():
+        migrate_slots(*next(directions), range(1000))
+
+    with proxy.connect() as client:
+        client.execute("MSET", *itertools.chain(*((account, 0) for account in accounts)))
+    balances = set()
+    with repeat_in_background(transfer_amounts, transfer_amounts, move_slots):
+        while len(balances) < 5:
+            directory = Path(tempfile.mkdtemp(dir=tmp_path))
+            run_backup(cluster, directory)
+            contents = load_backup(directory)
+            balances.add(tuple(int(contents[account][1]) for account in accounts))
+            assert set(map(sum, balances)) == {0}
 
 
 def test_backup_is_one_cut_over_all_shards(cluster, load_backup, tmp_path):

@@ -14,9 +14,14 @@ constexpr size_t kMaxPendingRequests = 12;
 bool is_expected_error(const Reply& reply, const FeatureSet& features) {
   constexpr std::array<std::string_view, 5> kCodes{"MOVED", "ASK", "CROSSSLOT", "CLUSTERDOWN",
                                                    "UNKNOWN"};
+  const bool is_lock_error = reply.has_error_code("LOCKED") || reply.has_error_code("TXCONFLICT") ||
+                             reply.has_error_code("TXSTALE");
   return reply.has_error_code("ASSERTFAILED") ||
          (features.contains(Feature::kLowMemory) && reply.text.find("OOM ") != std::string::npos) ||
          (reply.has_error_code("TRYAGAIN") && features.contains(Feature::kProxy)) ||
+         // A cross-shard workload locks keys, and so does a proxy's request for a split group.
+         (is_lock_error &&
+          (features.contains(Feature::kProxy) || features.contains(Feature::kCrossShard))) ||
          (reply.has_error_code("NOREPLICAS") && features.contains(Feature::kForcedRecovery)) ||
          std::ranges::count(kCodes, client::get_error_code(reply.text)) > 0 ||
          (reply.text.starts_with("EXECABORT Transaction rolled back") &&
@@ -125,6 +130,7 @@ Operation& DataClient::create_operation(const KeyGroup& group, bool is_write) {
                                   : generate_table_read(random_, *generator_, group);
     if (proxy_ != nullptr) {
       std::erase(operation.commands, Command{"CLUSTER", "MYSLOTS"});  // Only nodes have it.
+      require_one_shard(group, operation.commands);
     }
   } else {
     operation.commands =

@@ -76,7 +76,7 @@ constexpr auto kFeatures = std::to_array<FeatureSpec>({
     {kEmptyCommonLog, "empty-common-log"},
     {kCorruptCommonLog, "corrupt-common-log"},
     {kResetBesideDeadPeer, "reset-beside-dead-peer", 0.25},
-    {kCrossShard, "cross-shard", 0},
+    {kCrossShard, "cross-shard", 0.3},
 });
 static_assert(kFeatures.size() == static_cast<size_t>(kCount));
 

@@ -61,6 +61,12 @@ std::vector<Command> generate_table_read(Random& random, CommandGenerator& gener
   return commands;
 }
 
+void require_one_shard(const KeyGroup& group, std::vector<Command>& commands) {
+  // A script can reach undeclared keys only on its own shard.
+  Command& guard = *std::ranges::find(commands, make_slot_guard(group));
+  guard.insert(guard.begin(), {"EVAL", "return redis.call(unpack(ARGV))", "0"});
+}
+
 std::vector<Command> list_table_key_reads(const KeyGroup& group) {
   std::vector<Command> commands;
   for (const std::string& key : CommandGenerator::list_keys(group)) {

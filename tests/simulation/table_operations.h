@@ -21,4 +21,9 @@ std::vector<Command> list_table_key_reads(const KeyGroup& group);
 std::vector<Command> wrap_table_commands(Random& random, const KeyGroup& group,
                                          std::vector<Command> commands);
 
+// Makes a proxy refuse the result of generate_table_write or generate_table_read while `group` is
+// split. The reference has one clock and one keyspace, but each part of a cross-shard transaction
+// has its own.
+void require_one_shard(const KeyGroup& group, std::vector<Command>& commands);
+
 }  // namespace slotkv::simulation

@@ -38,6 +38,7 @@ TEST(ScenarioTest, SelectedFeaturesTakeEffect) {
   EXPECT_EQ(activities.fault_count, 0);
   EXPECT_GT(measure_coverage({kProxy}).proxied_operation_count, 0);
   EXPECT_GT(measure_coverage({kProxy, kQueue}).delivered_job_count, 0);
+  EXPECT_GT(measure_coverage({kCrossShard}).cross_shard_transaction_count, 100);
   EXPECT_GT(measure_coverage({kUpgrade}).upgraded_shard_count, 0);
   EXPECT_GT(measure_coverage({kForcedRecovery}).forced_recovery_count, 0);
 }
