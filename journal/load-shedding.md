@@ -50,3 +50,17 @@ Serving 90% of the peak beside three times as many errors needs an error to cost
 The closed-loop peak also has four times the share of checkouts that the overload offers, so "served" compares different mixes.
 
 Not built: shedding for pools with one request per connection, whose cost is the system calls and whose queue is in the client.
+
+## Result
+
+One shard at four times its closed-loop peak, single runs. None had an election, a failed operation or a violation.
+
+| Setup | Overload | Peak/s | Served | Checkouts within 50 ms | p99 of the ramp; from 2 s after the overload, ms |
+|---|---|---|---|---|---|
+| Direct, all reads on the primary | 60 s | 617,000 | 83% | 99.8% | 3.0; 6.8 |
+| Direct, 70% of reads on replicas, seven generators | 8 s | 1,075,000 | 240% | 98.3% | 4.7; 5.7 |
+| The same with three generators, which were saturated | 8 s | 1,046,000 | 97% | 7.4% | 2.3; 30.7 |
+| Two proxies that count half of the pipeline's delay | 15 s | 459,000 | 120% | 96.4% | 2.8; 4.3 |
+| **Two proxies that count two thirds of it** | 15 s | 479,000 | 129% | 98.8% | 3.5; 11.8 |
+
+The replicas have spare capacity at the closed-loop peak, which explains the 240%.
