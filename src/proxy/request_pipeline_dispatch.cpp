@@ -338,8 +338,9 @@ std::string RequestPipeline::describe_split_keys(const PendingRequest& request) 
     const SlotKey& first_key = requests.get_all_keys().front();
     if (!request.cross_shard && proxy_.routes.find_owner(key.get_slot()) !=
                                     proxy_.routes.find_owner(first_key.get_slot())) {
-      return format_text("CROSSSLOT Keys '{}' and '{}' are on different shards. {}",
+      return format_text("CROSSSLOT Keys '{}' and '{}' are on different shards, which {} cannot span. {}",
                          sanitize_text(first_key.get_name()), sanitize_text(key.get_name()),
+                         request.may_block ? "a blocking command" : "a command of this request",
                          kGroupingAdvice);
     }
   }

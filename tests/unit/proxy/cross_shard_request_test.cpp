@@ -224,6 +224,43 @@ TEST_F(CrossShardRequestTest, MigrationSeparatesAndJoinsTheKeysOfAPipeline) {
   EXPECT_GT(get_statistics().cross_shard_request_count, 0);
 }
 
+TEST_F(CrossShardRequestTest, BlockingCommandIsRefusedOutsideATransaction) {
+  ASSERT_EQ(application.run_command({"RPUSH", foreign_key, "job"}), "1");
+  const Command command = {"BLPOP", key, foreign_key, "0"};
+  EXPECT_THAT(application.run_command(command),
+              testing::AllOf(StartsWith("-CROSSSLOT"), HasSubstr(key), HasSubstr(foreign_key),
+                             HasSubstr("blocking command")));
+  EXPECT_EQ(application.run_transaction({command}), format_text("[[{}, job]]", foreign_key));
+}
+
+TEST_F(CrossShardRequestTest, ClientThatDoesNotReadOccupiesBoundedMemory) {
+  constexpr int kRequestCount = 60;
+  const std::string value(kMiB / 2, 'x');
+  for (int index = 0; index < kRequestCount; ++index) {
+    const std::string name = std::to_string(index);
+    ASSERT_EQ(application.run_command(
+                  {"MSET", make_key(1, name), value, make_key(kForeignSlot, name), value}),
+              "OK");
+  }
+  const ClientId application_id{std::stoull(application.run_command({"CLIENT", "ID"}))};
+  application.get_socket().set_client_reading(false);
+  for (int index = 0; index < kRequestCount; ++index) {
+    const std::string name = std::to_string(index);
+    application.send_command({"MGET", make_key(1, name), make_key(kForeignSlot, name)});
+  }
+  size_t max_bytes = 0;
+  for (int step_count = 0; step_count < 2000; ++step_count) {
+    world.run_for(500us);
+    const ClientConnection& connection = proxy.get_services().clients.get_connection(application_id);
+    max_bytes = std::max(max_bytes, connection.output.size() + connection.forwarded_bytes);
+  }
+  EXPECT_THAT(max_bytes, testing::AllOf(testing::Gt(kMiB), testing::Lt(12 * kMiB)));
+  application.get_socket().set_client_reading(true);
+  for (int index = 0; index < kRequestCount; ++index) {
+    EXPECT_EQ(application.receive_text().size(), 2 * value.size() + 4);
+  }
+}
+
 TEST_F(CrossShardRequestTest, ClientCannotSendAPart) {
   EXPECT_THAT(application.run_command({"TXN", "", ""}), HasSubstr("not available through a proxy"));
 }

@@ -71,6 +71,22 @@ TEST_F(TrackingTest, ProxyClearsOnlyTheCachesThatDependOnASilentNode) {
   EXPECT_THAT(other_reader.take_texts(), IsEmpty());
 }
 
+TEST_F(TrackingTest, CrossShardRequestsTrackAndInvalidateEveryKey) {
+  for (const std::string& request :
+       {format_text("MGET {} {}", key, foreign_key), format_text("LCS {} {}", key, foreign_key),
+        format_text("MULTI\r\nINCR {}\r\nMGET {} {}\r\nEXEC", other_key, key, foreign_key)}) {
+    RecordingSubscriber reader(world, proxy, "HELLO 3");
+    reader.send_request("CLIENT TRACKING ON\r\n" + request);
+    world.run_for(100ms);
+    ASSERT_EQ(application.run_command({"MSET", key, "1", foreign_key, "1"}), "OK");
+    const std::vector<std::string> texts = reader.take_texts(200ms);
+    for (const std::string& name : {key, foreign_key}) {
+      EXPECT_THAT(texts, Contains(testing::AllOf(StartsWith("[invalidate"), HasSubstr(name))))
+          << request;
+    }
+  }
+}
+
 TEST_F(TrackingTest, SlowReplyDelaysAnInvalidationOnlyBriefly) {
   RecordingSubscriber reader = start_reader(proxy, "", "GET " + key);
   proxy.set_link_reading(foreign_primary, false);
