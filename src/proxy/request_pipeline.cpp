@@ -162,6 +162,9 @@ void RequestPipeline::advance() {
   if (doubt_count_ > 0) [[unlikely]] {
     resolve_doubts();
   } else if (waiting_count_ > 0) {
+    if (key_order_) {
+      output_replies();  // find_first_unanswered would skip them for each held request.
+    }
     dispatch_waiting_requests();
   }
   output_replies();

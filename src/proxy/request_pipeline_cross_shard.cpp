@@ -100,7 +100,11 @@ void RequestPipeline::order_by_keys(PendingRequest& request) {
   for (const SlotKey& key : requests.get_all_keys()) {
     predecessor = std::max(predecessor, order.add_circuit_use(request.number, key.get_hash()));
   }
-  if (request.route.slot && (request.route.reaches_unnamed_keys() || request.watch)) {
+  bool reaches_unnamed_keys = request.route.reaches_unnamed_keys() || request.watch;
+  for (size_t index = 0; index < requests.size(); ++index) {
+    reaches_unnamed_keys |= may_have_key_pattern(requests.get_request(index));
+  }
+  if (request.route.slot && reaches_unnamed_keys) {
     if (const ShardLinks* shard = proxy_.routes.find_owner(*request.route.slot)) {
       predecessor = std::max(predecessor, order.add_whole_shard_use(request.number, shard->index));
     }

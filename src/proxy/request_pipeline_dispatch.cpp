@@ -84,10 +84,12 @@ bool RequestPipeline::dispatch_to_shard(PendingRequest& request, ShardLinks& sha
       return *is_unblocked;
     }
   }
+  if (request.predecessor_number != 0 &&
+      find_first_unanswered().number > request.predecessor_number) [[unlikely]] {
+    request.predecessor_number = 0;
+  }
   const bool awaits_parts = request.cross_shard && !is_ready_to_decide(request);
-  if ((is_reserved(shard) && !awaits_parts) ||
-      (request.predecessor_number != 0 &&
-       find_first_unanswered().number <= request.predecessor_number)) [[unlikely]] {
+  if ((is_reserved(shard) && !awaits_parts) || request.predecessor_number != 0) [[unlikely]] {
     return request.lets_others_pass();  // It is held.
   }
   if (const PendingRequest* later = find_overtaking_request(request, shard)) [[unlikely]] {
@@ -338,10 +340,10 @@ std::string RequestPipeline::describe_split_keys(const PendingRequest& request) 
     const SlotKey& first_key = requests.get_all_keys().front();
     if (!request.cross_shard && proxy_.routes.find_owner(key.get_slot()) !=
                                     proxy_.routes.find_owner(first_key.get_slot())) {
-      return format_text("CROSSSLOT Keys '{}' and '{}' are on different shards, which {} cannot span. {}",
-                         sanitize_text(first_key.get_name()), sanitize_text(key.get_name()),
-                         request.may_block ? "a blocking command" : "a command of this request",
-                         kGroupingAdvice);
+      return format_text(
+          "CROSSSLOT Keys '{}' and '{}' are on different shards, which {} cannot span. {}",
+          sanitize_text(first_key.get_name()), sanitize_text(key.get_name()),
+          request.may_block ? "a blocking command" : "a command of this request", kGroupingAdvice);
     }
   }
   return format_text(

@@ -289,6 +289,8 @@ void CrossShardRequest::finish_with_reply(std::string_view reply) {
   } else if (is_decided && reply.starts_with("-UNKNOWN")) {
     end_attempt(/*keeps_locks=*/true);
     fail_request(reply);
+  } else if (is_decided && reply.starts_with("-CROSSSLOT") && !command_error_.empty()) {
+    fail_request(command_error_);  // Only the exports of handle_failed_command have caused it.
   } else if (phase_ != Phase::kFinished) {
     fail_request(is_decided ? translate_error(kDeciderIndex, reply) : reply);
   }

@@ -14,7 +14,7 @@ std::optional<Slot> find_pinned_slot(const Request& request, Slot first_slot) {
   if (flags.has_slot_argument) {
     return parse_slot(request.arguments[2]);
   }
-  if (flags.is_pubsub && !request.keys.empty()) {
+  if ((flags.is_pubsub && !request.keys.empty()) || may_have_key_pattern(request)) {
     return request.keys.front().get_slot();
   }
   return flags.is_keyspace_wide ? std::optional(first_slot) : std::nullopt;
@@ -63,6 +63,13 @@ std::optional<Slot> select_decider_slot(const RequestList& requests, HotKeySketc
 
 }  // namespace
 
+bool may_have_key_pattern(const Request& request) {
+  return request.command->name.starts_with("sort") &&
+         std::ranges::any_of(request.arguments.subspan(2), [](std::string_view argument) {
+           return argument.find('*') != std::string_view::npos;
+         });
+}
+
 std::optional<KeyLayout> KeyLayout::create_layout(const RequestList& requests,
                                                   const RoutingTable& routes, Slot default_slot,
                                                   HotKeySketch& sketch) {
@@ -80,16 +87,17 @@ std::optional<KeyLayout> KeyLayout::create_layout(const RequestList& requests,
     pinned_slot = pinned_slot ? pinned_slot : slot;
     // Only the decider can publish a script's messages, or serve its undeclared keys.
     const bool is_script = request.command->is_script();
-    layout->reaches_whole_shard |= is_script || request.command->flags.is_keyspace_wide;
+    layout->reaches_whole_shard |= is_script || (slot && !request.command->flags.is_pubsub);
     layout->has_assertion |= request.command->name == "assert";
     for (const SlotKey& key : request.keys) {
       layout->keys.push_back({key.get_hash(), key.get_slot(), {.runs_on_decider = is_script}});
     }
   }
-  const std::optional<Slot> preferred_slot =
-      select_decider_slot(requests, sketch, {layout->keys.data(), layout->keys.size()});
   layout->is_decider_pinned = pinned_slot.has_value();
-  layout->decider_slot = pinned_slot.value_or(preferred_slot.value_or(first_slot));
+  // A command that reaches unnamed keys cannot run beside exported ones, so none is shared then.
+  const std::span keys(layout->keys.data(), layout->keys.size());
+  layout->decider_slot =
+      pinned_slot ? *pinned_slot : select_decider_slot(requests, sketch, keys).value_or(first_slot);
   layout->update_owners(routes);
   return layout;
 }

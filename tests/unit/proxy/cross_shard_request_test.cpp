@@ -251,7 +251,8 @@ TEST_F(CrossShardRequestTest, ClientThatDoesNotReadOccupiesBoundedMemory) {
   size_t max_bytes = 0;
   for (int step_count = 0; step_count < 2000; ++step_count) {
     world.run_for(500us);
-    const ClientConnection& connection = proxy.get_services().clients.get_connection(application_id);
+    const ClientConnection& connection =
+        proxy.get_services().clients.get_connection(application_id);
     max_bytes = std::max(max_bytes, connection.output.size() + connection.forwarded_bytes);
   }
   EXPECT_THAT(max_bytes, testing::AllOf(testing::Gt(kMiB), testing::Lt(12 * kMiB)));
@@ -259,6 +260,22 @@ TEST_F(CrossShardRequestTest, ClientThatDoesNotReadOccupiesBoundedMemory) {
   for (int index = 0; index < kRequestCount; ++index) {
     EXPECT_EQ(application.receive_text().size(), 2 * value.size() + 4);
   }
+}
+
+TEST_F(CrossShardRequestTest, CommandWithUnnamedKeysRunsBesideHotCountersAndFailures) {
+  const std::string list_key = make_key(kForeignSlot + 1, "list");
+  ASSERT_EQ(application.run_command({"RPUSH", list_key, "a"}), "1");
+  ASSERT_EQ(application.run_command({"SET", make_key(kForeignSlot + 1, "a"), "value"}), "OK");
+  const Command sort = {"SORT", list_key, "ALPHA", "GET", make_key(kForeignSlot + 1, "*")};
+  for (int count = 3; count < 30; count += 3) {
+    application.run_transaction({{"INCR", key}, {"INCR", foreign_key}});
+    EXPECT_EQ(application.run_transaction({{"INCR", key}, {"INCR", foreign_key}, {"RANDOMKEY"}}),
+              format_text("[{0}, {0}, {1}]", count - 1, key));
+    EXPECT_EQ(application.run_transaction({{"INCR", key}, {"INCR", foreign_key}, sort}),
+              format_text("[{0}, {0}, [value]]", count));
+  }
+  EXPECT_THAT(application.run_transaction({{"INCR", key}, {"RANDOMKEY"}, {"LPOP", foreign_key}}),
+              StartsWith("-EXECABORT Transaction rolled back: command 3 (LPOP): WRONGTYPE"));
 }
 
 TEST_F(CrossShardRequestTest, ClientCannotSendAPart) {
