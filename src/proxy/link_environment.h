@@ -20,6 +20,8 @@ class LinkObserver {
                                                      uint64_t server_id) = 0;
   // The result of get_flush_time has decreased. `is_new` says that there was no output before.
   virtual void schedule_flush(ServerConnection& connection, bool is_new) = 0;
+  // The result of needs_timers has become true, and `link` is in no list.
+  virtual void activate_link(NodeLink& link) = 0;
   // The result of is_usable has changed.
   virtual void handle_usability_change(NodeLink& link) = 0;
   // The result of get_departures has changed.

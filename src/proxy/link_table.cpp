@@ -6,6 +6,8 @@ namespace slotkv {
 namespace {
 
 constexpr Duration kRemovalInterval = 1s;
+// All links are visited at this interval, and the active ones in each maintenance.
+constexpr Duration kSweepInterval = 100ms;
 constexpr Duration kMinTickedDuration = 20ms;
 
 }  // namespace
@@ -22,7 +24,11 @@ LinkTable::LinkTable(const ProxySettings& settings, ProxyStatistics& statistics,
 }
 
 NodeLink& LinkTable::get_link(const Endpoint& endpoint) {
-  return links_.try_emplace(endpoint, environment_, endpoint).first->second;
+  const auto [entry, is_new] = links_.try_emplace(endpoint, environment_, endpoint);
+  if (is_new) {
+    activate_link(entry->second);
+  }
+  return entry->second;
 }
 
 ServerConnection& LinkTable::open_connection(NodeLink& link) {
@@ -83,7 +89,7 @@ void LinkTable::schedule_flush(ServerConnection& connection, bool is_new) {
 }
 
 void LinkTable::handle_usability_change(NodeLink& link) {
-  has_route_changed_ = true;
+  has_route_changed_ = has_shard_usability_changed_ = true;
   if (&link == subscribed_link_ && !link.is_ready()) {
     subscribed_link_ = nullptr;
   }
@@ -95,7 +101,7 @@ void LinkTable::handle_departure_change() {
 }
 
 Status LinkTable::handle_map_update(const MapUpdate& update) {
-  has_route_changed_ = true;
+  has_route_changed_ = has_shard_usability_changed_ = true;
   ++environment_.statistics.map_update_count;
   return routes_.merge_update(update);
 }
@@ -103,14 +109,41 @@ Status LinkTable::handle_map_update(const MapUpdate& update) {
 void LinkTable::maintain_links() {
   if (environment_.now >= next_removal_time_) {
     next_removal_time_ = environment_.now + kRemovalInterval;
-    remove_unlisted_links();
-    disconnect_wrong_nodes();
+    if (const uint64_t record_count = routes_.count_merged_records();
+        std::exchange(checked_record_count_, record_count) != record_count ||
+        may_have_unlisted_link_) {
+      remove_unlisted_links();
+    }
+    if (std::ranges::any_of(links_, [](const auto& entry) { return entry.second.is_alias(); })) {
+      disconnect_wrong_nodes();
+    }
     remove_closed_connections();
   }
-  for (auto& [endpoint, link] : links_) {
+  if (environment_.now >= next_sweep_time_) {
+    next_sweep_time_ = environment_.now + kSweepInterval;
+    has_shard_usability_changed_ = true;  // No event reports that a link has run out of circuits.
+    for (auto& [endpoint, link] : links_) {
+      if (!link.is_linked()) {
+        link.run_timers();
+      }
+    }
+  }
+  run_link_timers();
+  if (std::exchange(has_shard_usability_changed_, false)) {
+    update_outage_times();
+  }
+  select_subscription();
+}
+
+void LinkTable::run_link_timers() {
+  for (NodeLink& link : active_links_) {
     link.run_timers();
     link.connect_if_due();
   }
+  active_links_.remove_if(std::not_fn(&NodeLink::needs_timers));
+}
+
+void LinkTable::update_outage_times() {
   for (const auto& [id, shard] : routes_.get_shards()) {
     if (shard->primary != nullptr && shard->primary->serves_shard(id)) {
       shard->unusable_since.reset();
@@ -118,7 +151,6 @@ void LinkTable::maintain_links() {
       shard->unusable_since = environment_.now;
     }
   }
-  select_subscription();
 }
 
 // A link stays until its last requests are answered.
@@ -130,9 +162,13 @@ void LinkTable::remove_unlisted_links() {
       endpoints.insert(node.address.get_client_endpoint());
     }
   }
+  may_have_unlisted_link_ = false;
   for (auto entry = links_.begin(); entry != links_.end();) {
     NodeLink& link = entry->second;
-    if (endpoints.contains(entry->first) || (link.is_usable() && link.has_open_copiers())) {
+    if (endpoints.contains(entry->first)) {
+      ++entry;
+    } else if (link.is_usable() && link.has_open_circuits()) {
+      may_have_unlisted_link_ = true;
       ++entry;
     } else {
       link.disconnect("the node has left the cluster");

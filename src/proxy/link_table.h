@@ -57,6 +57,7 @@ class LinkTable final : public LinkReceiver, private LinkObserver {
                                              uint64_t server_id) override;
   void schedule_flush(ServerConnection& connection, bool is_new) override;
   void handle_usability_change(NodeLink& link) override;
+  void activate_link(NodeLink& link) override { active_links_.push_back(link); }
   void handle_departure_change() override;
   void handle_denied_user() override { has_denied_user_ = true; }
   Status handle_map_update(const MapUpdate& update) override;
@@ -64,6 +65,8 @@ class LinkTable final : public LinkReceiver, private LinkObserver {
   NodeLink& get_link(const Endpoint& endpoint);
   ServerConnection* find_connection(LinkId id);
   void remove_closed_connections();
+  void run_link_timers();
+  void update_outage_times();
   void remove_unlisted_links();
   void disconnect_wrong_nodes();
   void select_subscription();
@@ -71,6 +74,7 @@ class LinkTable final : public LinkReceiver, private LinkObserver {
   LinkEnvironment environment_;
   Random random_;
   std::map<Endpoint, NodeLink> links_;
+  AutoUnlinkList<NodeLink> active_links_;  // Includes all for which needs_timers is true.
   // These three may have closed connections.
   boost::unordered_flat_map<LinkId, std::unique_ptr<ServerConnection>> connections_;
   boost::unordered_flat_map<uint64_t, ServerConnection*> connections_by_server_;
@@ -82,6 +86,10 @@ class LinkTable final : public LinkReceiver, private LinkObserver {
   bool has_route_changed_ = false;
   bool has_denied_user_ = false;
   bool is_subscription_distrusted_ = false;
+  bool has_shard_usability_changed_ = true;
+  bool may_have_unlisted_link_ = false;
+  uint64_t checked_record_count_ = 0;  // See RoutingTable::count_merged_records.
+  MonotonicTime next_sweep_time_;
   MonotonicTime next_removal_time_;
   MonotonicTime subscription_time_;
   RoutingTable routes_;

@@ -40,6 +40,7 @@ LinkCircuit& NodeLink::open_circuit(CircuitReceiver& owner) {
   free_circuits.pop_back();
   min_idle_count_ = std::min(min_idle_count_, idle_circuits_.size());
   circuit.owner = &owner;
+  request_timers();
   return circuit;
 }
 
@@ -146,9 +147,16 @@ void NodeLink::send_frame(FrameHeader header, std::string_view payload) {
 void NodeLink::send_ping() {
   const MonotonicTime now = environment_.now;
   ping_time_ = now;
+  request_timers();
   send_frame(
       {.kind = FrameKind::kPing, .value = static_cast<uint64_t>(now.time_since_epoch().count())});
   connection_->request_immediate_flush();
+}
+
+void NodeLink::request_timers() {
+  if (!is_linked()) {
+    environment_.observer.activate_link(*this);
+  }
 }
 
 void NodeLink::connect_if_due() {
@@ -205,7 +213,7 @@ void NodeLink::run_timers() {
   if (now - trim_time_ >= kTrimInterval) {
     close_unused_circuits();
   }
-  const Duration ping_interval = !has_open_copiers() ? kUnusedPingInterval
+  const Duration ping_interval = !has_open_circuits() ? kUnusedPingInterval
                                  : now - last_request_time_ < kIdlePingInterval ? kBusyPingInterval
                                                                                 : kIdlePingInterval;
   if (!ping_time_ &&
@@ -436,6 +444,7 @@ void NodeLink::disconnect(std::string_view reason) {
   id_ = {};
   state_ = State::kDisconnected;
   backoff_.record_failure(environment_.now);
+  request_timers();
   for (LinkCircuit& circuit : circuits_) {
     if (CircuitReceiver* owner = std::exchange(circuit.owner, nullptr)) {
       owner->handle_circuit_closed(/*is_clean=*/false);

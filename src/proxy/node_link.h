@@ -8,6 +8,7 @@
 
 #include "protocol/link_records.h"
 #include "proxy/server_connection.h"
+#include "util/auto_unlink_list.h"
 #include "util/read_position.h"
 #include "util/retry_backoff.h"
 
@@ -63,7 +64,7 @@ struct ViewVersion {
 };
 
 // The proxy's end of its link to the node at one endpoint. It reconnects by itself.
-class NodeLink {
+class NodeLink : public AutoUnlinkHook {
  public:
   NodeLink(const LinkEnvironment& environment, Endpoint endpoint)
       : environment_(environment), endpoint_(std::move(endpoint)) {}
@@ -98,7 +99,7 @@ class NodeLink {
     return 2 *
            (round_trip_ + (connection_ != nullptr ? connection_->get_tick_interval() : Duration{}));
   }
-  bool has_open_copiers() const { return count_open_circuits() > 0; }
+  bool has_open_circuits() const { return count_open_circuits() > 0; }
   size_t count_unsent_bytes() const { return output_.size(); }
   // The Script::id of each script that the node is known to have.
   boost::unordered_flat_set<uint64_t>& get_loaded_scripts() { return loaded_scripts_; }
@@ -155,6 +156,8 @@ class NodeLink {
   void connect_if_due();
   // The node is known to run, so the next attempt need not wait.
   void clear_backoff() { backoff_.clear_failures(); }
+  // Whether a timer of milliseconds may be running. Those of an idle link take seconds.
+  bool needs_timers() const { return !is_ready() || ping_time_ || has_open_circuits(); }
   void run_timers();
   // Closes the link and its circuits.
   void disconnect(std::string_view reason);
@@ -188,6 +191,7 @@ class NodeLink {
   void return_credit(LinkCircuit& circuit);
   void send_frame(FrameHeader header, std::string_view payload = {});
   void send_ping();
+  void request_timers();
   void close_unused_circuits();
   size_t count_open_circuits() const {
     return circuits_.size() - idle_circuits_.size() - closed_circuits_.size();

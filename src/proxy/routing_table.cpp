@@ -27,7 +27,7 @@ Status RoutingTable::merge_update(const MapUpdate& update) {
   is_complete_ |= update.is_complete;
   for (const ShardId id : update.delta.removed_shard_ids) {
     ShardLinks& shard = get_shard(id);
-    shard.is_removed = true;
+    merged_record_count_ += std::exchange(shard.is_removed, true) ? 0 : 1;
     shard.record = {};
     shard.primary = nullptr;
     shard.replicas.clear();
@@ -67,6 +67,7 @@ void RoutingTable::merge_shard(const ShardRecord& record) {
     }
   }
   shard.record = record;
+  ++merged_record_count_;
   shard.is_down = false;
   shard.replicas.clear();
   const auto is_in_own_zone = [this](const NodeRecord& node) {

@@ -59,6 +59,8 @@ class RoutingTable {
   bool is_complete() const { return is_complete_; }
   // Increases when slots change their owner, or are announced to.
   uint64_t get_version() const { return version_; }
+  // Increases whenever the members of a shard may have changed.
+  uint64_t count_merged_records() const { return merged_record_count_; }
   void increase_version() { ++version_; }
   ShardLinks* find_owner(Slot slot) const { return shards_[owner_indexes_[slot.value]].get(); }
   ShardLinks& get_shard_at(uint16_t index) const { return *shards_[index]; }
@@ -94,6 +96,7 @@ class RoutingTable {
   std::vector<std::unique_ptr<ShardLinks>> shards_;  // The first is null.
   size_t first_unowned_index_ = 0;
   uint64_t version_ = 0;
+  uint64_t merged_record_count_ = 0;
   bool is_complete_ = false;
   ClusterId cluster_id_;
   std::vector<SlotAssignment> assignments_{kSlotCount};

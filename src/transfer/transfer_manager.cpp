@@ -282,6 +282,9 @@ std::vector<MovingSlot> TransferManager::list_moving_slots() const {
 std::vector<SlotDeparture> TransferManager::list_departures() const {
   const TransferContext& context = components_->context;
   std::vector<SlotDeparture> departures;
+  if (context.environment.primary_term == 0) {  // A proxy consults only the primary.
+    return departures;
+  }
   for (const OutgoingMigration& job : context.jobs.outgoing.get_records()) {
     if ((!job.is_decided() && components_->source.is_handoff_imminent(job)) ||
         (job.decision.outcome == MigrationOutcome::kSuccess &&

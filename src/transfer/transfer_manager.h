@@ -99,7 +99,8 @@ class TransferManager {
   ImportGauges get_import_gauges() const;
   // Every slot for which find_move has a result, in ascending order.
   std::vector<MovingSlot> list_moving_slots() const;
-  // Each outgoing migration whose handoff is imminent, or decided but not yet in the cluster map.
+  // On a primary, each outgoing migration whose handoff is imminent, or decided but not yet in the
+  // cluster map.
   std::vector<SlotDeparture> list_departures() const;
   // Whether a job runs, or a decision is not yet confirmed by its target.
   bool has_unfinished_jobs() const;
