@@ -46,7 +46,7 @@ TEST_F(ProxyOrderTest, WriteIsRefusedIfItsSlotHasLeftAndReturned) {
 
 TEST_F(ProxyOrderTest, ReadAfterAnUnknownWriteGoesToThePrimaryOnce) {
   application.run_command({"READONLY"});
-  primary.pause_process(10ms);
+  proxy.set_link_reading(primary, false);
   application.send_command(make_unlogged_write(key));
   world.run_for(5ms);
   proxy.reset_link(primary);

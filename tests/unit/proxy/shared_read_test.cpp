@@ -103,6 +103,20 @@ TEST_F(SharedReadTest, LaterRequestForTheShardAwaitsASharedRead) {
   }
 }
 
+TEST_F(SharedReadTest, CrossShardWriteKeepsItsOrderWithSharedReads) {
+  for (char version = 'a'; version < 'k'; ++version) {
+    const std::string next = make_seat_map(static_cast<char>(version + 1));
+    send_from_readers({"GET", key}, 2);
+    application.send_command({"GET", key});
+    application.send_command(version % 2 == 0 ? Command{"MSET", key, next, foreign_key, "1"}
+                                              : Command{"MSET", foreign_key, "1", key, next});
+    application.send_command({"GET", key});
+    for (const std::string& expected : {make_seat_map(version), std::string("OK"), next}) {
+      ASSERT_EQ(application.receive_text(), expected);
+    }
+  }
+}
+
 TEST_F(SharedReadTest, ClientReadsItsOwnWritesOnALaggingReplica) {
   network.set_extra_delay(find_reader(), {.input = 3ms});
   run_on_readers({"READONLY"});
