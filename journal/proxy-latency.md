@@ -32,7 +32,13 @@ visits the whole pipeline. Those visits were 9% of the profile at 120 shards, an
 Only a request that reaches the source after the freeze can be refused. So the source now withdraws the announcement after 20 ms, repeats it when all keys are
 copied, and seals 20 ms later. A copy of under 20 ms is not delayed. A request that waits in the source for longer than that can get `TRYAGAIN`, and is never reordered.
 
-RESULTS
+| One proxy, with the customer's transfers | Before: p50, p99 in ms | After |
+|---|---|---|
+| 12 shards, 150,000/s, one connection of each kind, two alternating runs | 2.94, 6.2 and 2.75, 5.9 | 2.62, 5.0 and 2.65, 6.6 |
+| 36 shards, 215,000/s, four of each kind, one run | 5.6, 87 | 5.8, 17 |
+
+The first guess was that the holds double p50. They do not at these sizes, where few slots are announced at once. It was not compared at 120 shards, or with
+network delay, because this kernel has no `netem`.
 
 ## CPU time
 
@@ -58,6 +64,6 @@ Every 4 ms and at each change of a route, a proxy visited all links and shards, 
 a circuit, a ping or no connection, and the others every 100 ms. It builds the set only after a shard's record has changed. Replicas no longer announce departures,
 which a proxy never consulted.
 
-IDLE
+At 120 shards and 2,000 operations/s, a proxy took 13.1 and 12.5% of a core before, and 10.5 and 11.9% after. Larger clusters were not measured.
 
 What still grows with proxies times nodes: one dial and one link for each pair, a ping on an idle link every 5 s, and two announcements of each migration to each proxy.

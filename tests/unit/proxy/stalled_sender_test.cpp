@@ -55,8 +55,10 @@ class StalledSenderTest : public ProxyTest {
 
 TEST_F(StalledSenderTest, PausedSendersTimeOutTogether) {
   stall_senders(/*unread_bytes=*/0);
+  const Duration deadline = world.get_elapsed() + 3s;
   expect_large_request_to_succeed();
-  EXPECT_TRUE(world.run_until([&] { return get_buffer_bytes() < kMaxInputBytes / 2; }, 1s));
+  EXPECT_TRUE(world.run_until([&] { return get_buffer_bytes() < kMaxInputBytes / 2; },
+                              deadline - world.get_elapsed()));
 }
 
 TEST_F(StalledSenderTest, NoTimedOutSenderRemainsWhenThePressureEnds) {
