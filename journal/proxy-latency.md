@@ -57,6 +57,7 @@ An operation has 2.3 commands. User time is 60 to 80%, and no function has over 
 | A margin of 150 µs | +1% | -0.16, -0.13 ms | Not kept: measured only with six servers on loopback |
 
 The number of client connections decides the cost: 2.5 to 2.9 µs with 8, 5.7 with 64, and 16.5 with one request on each. The kernel takes two thirds of the last two.
+With values of 1 to 256 KB at 5,000 operations/s, a proxy takes 49 µs, and checkout p50 is 2.7 to 3.1 ms against 2.6 without it.
 
 ## Idle links
 
