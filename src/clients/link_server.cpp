@@ -5,6 +5,7 @@
 #include "topology/map_update.h"
 #include "util/log.h"
 #include "util/partial_input.h"
+#include "util/prefetch.h"
 #include "util/serialization.h"
 
 namespace slotkv {
@@ -37,6 +38,7 @@ void LinkServer::receive_input(ClientId id, std::string_view bytes) {
                         consume_input(
                             link.input, bytes,
                             [&](std::string_view& input) {
+                              prefetch_circuits(link, input);
                               while (const std::optional<Frame> frame = take_frame(input)) {
                                 if (!handle_frame(link, *frame)) [[unlikely]] {
                                   return false;
@@ -49,6 +51,22 @@ void LinkServer::receive_input(ClientId id, std::string_view bytes) {
     log_warning("closing the link of the proxy at {}: it sent an invalid frame",
                 link.remote_address);
     abort_link(link);
+  }
+}
+
+// A circuit has about one request in a batch, and leaves the cache before its next one. This
+// overlaps the misses of all circuits in `input`. See journal/tick-cost.md.
+void LinkServer::prefetch_circuits(const Link& link, std::string_view input) {
+  constexpr size_t kMaxFrameCount = 32;
+  for (size_t frame_count = 0; frame_count < kMaxFrameCount; ++frame_count) {
+    const std::optional<Frame> frame = take_frame(input);
+    if (!frame || frame->header.circuit_index >= link.circuits.size()) {
+      break;
+    }
+    if (const ClientConnection* connection =
+            link.circuits[frame->header.circuit_index].connection) {
+      prefetch_object(*connection);
+    }
   }
 }
 

@@ -104,6 +104,7 @@ class LinkServer final : public ClientIo {
 
   Link& get_link(const Session& session);
   CircuitAddress get_address(ClientId circuit_id);
+  static void prefetch_circuits(const Link& link, std::string_view input);
   // These return false if the proxy violates the protocol.
   bool handle_frame(Link& link, const Frame& frame);
   bool handle_data(CircuitAddress address, const Frame& frame);
