@@ -3,9 +3,9 @@ project(slotkv VERSION 0.3.0 LANGUAGES CXX)
 
 option(SLOTKV_BUILD_TESTS "Build the tests and microbenchmarks" ON)
 option(SLOTKV_SANITIZE "Build with AddressSanitizer and UndefinedBehaviorSanitizer" OFF)
-# Saves about 1% of the server's CPU time. Off because every link then recompiles its program. Turn it
-# on only for a build without tests. See journal/request-path-alternatives.md.
-option(SLOTKV_LTO "Build with link-time optimization" OFF)
+# `make build` runs both phases in build/optimized. Empty elsewhere, because with "use" every link
+# recompiles its program. See journal/tick-cost.md.
+set(SLOTKV_PROFILE "" CACHE STRING "Phase of profile-guided optimization: generate, use or empty")
 option(SLOTKV_FUZZ "Instrument for libFuzzer and build slotkv-fuzz (needs Clang)" OFF)
 
 include(cmake/compiler_options.cmake)

@@ -6,15 +6,29 @@ TEST_JOBS ?= $(shell echo $$(( ($(JOBS) + 2) / 3 )))
 PYTEST = /usr/bin/python3 -m pytest -n $(TEST_JOBS) $(PYTEST_FLAGS)
 FUZZ_SECONDS ?= 60
 SOAK_MINUTES ?= 60
-PROGRAMS = slotkv-server slotkv-agent slotkv-proxy slotkv slotkv-bench
+OPTIMIZED_PROGRAMS = slotkv-server slotkv-proxy
+PROGRAMS = $(OPTIMIZED_PROGRAMS) slotkv-agent slotkv slotkv-bench
 
 .DEFAULT_GOAL := build
 .NOTPARALLEL:
-.PHONY: build build-tests build-sanitize package run test sanitize models faults soak fuzz bench survey
+.PHONY: build build-quick build-tests build-sanitize package run test sanitize models faults soak fuzz bench survey
 .PHONY: seeded-bugs lint format docs clean help
 
-build: packages-build build/release/build.ninja ## Build the programs into build/release/bin
+build: build-quick build/optimized/complete ## Build the programs into build/release/bin, fully optimized
+	cp --remove-destination $(addprefix build/optimized/bin/,$(OPTIMIZED_PROGRAMS)) build/release/bin
+
+build-quick: packages-build build/release/build.ninja ## The same without profile-guided optimization
 	cmake --build build/release -j $(JOBS) --target $(PROGRAMS)
+
+build/optimized/complete: CMakeLists.txt scripts/train_programs.py $(shell find cmake src -type f)
+	cmake --preset optimized -DSLOTKV_PROFILE=generate
+	cmake --build build/optimized -j $(JOBS) --target $(OPTIMIZED_PROGRAMS)
+	find build/optimized -name '*.gcda' -delete
+	cp $(addprefix build/release/bin/,$(filter-out $(OPTIMIZED_PROGRAMS),$(PROGRAMS))) build/optimized/bin
+	python3 -m scripts.train_programs build/optimized/bin
+	cmake --preset optimized -DSLOTKV_PROFILE=use
+	cmake --build build/optimized -j $(JOBS) --target $(OPTIMIZED_PROGRAMS)
+	touch $@
 
 build-tests: packages-build packages-test build/release/build.ninja
 	cmake --build build/release -j $(JOBS)
@@ -22,7 +36,7 @@ build-tests: packages-build packages-test build/release/build.ninja
 package: build packages-package ## Build a Debian package into build/release
 	cpack --config build/release/CPackConfig.cmake -B build/release
 
-run: build ## Serve a short checked on-sale on a local cluster
+run: build-quick ## Serve a short checked on-sale on a local cluster
 	python3 -m scripts.run_demo $(RUN_FLAGS)
 
 test: build-tests packages-package ## Run the unit, simulation, integration, client and short fault tests
@@ -84,7 +98,7 @@ clean: ## Delete the build directory
 	rm -rf build
 
 help: ## List the targets
-	@sed -n 's/^\([a-z]*\):.*## /\1\t/p' Makefile | expand -t 10
+	@sed -n 's/^\([a-z-]*\):.*## /\1\t/p' Makefile | expand -t 14
 
 packages-%:
 	@scripts/install_packages.sh $*

@@ -5,7 +5,8 @@ set(CMAKE_EXPORT_COMPILE_COMMANDS ON)
 set(CMAKE_CXX_FLAGS_RELEASE "-O2 -g1 -DNDEBUG")
 
 find_program(CCACHE_PROGRAM ccache)
-if(CCACHE_PROGRAM)
+# ccache can rewrite the source paths in only one phase, and a profile identifies functions by path.
+if(CCACHE_PROGRAM AND NOT SLOTKV_PROFILE)
   # ccache needs these settings to cache the users of a precompiled header.
   set(CMAKE_CXX_COMPILER_LAUNCHER env CCACHE_SLOPPINESS=pch_defines,time_macros CCACHE_PCH_EXTSUM=1
                                   ${CCACHE_PROGRAM})
@@ -33,6 +34,15 @@ if(SLOTKV_FUZZ)
   add_compile_options(-fsanitize=fuzzer-no-link)
 endif()
 
-if(SLOTKV_LTO)
+if(SLOTKV_PROFILE STREQUAL "generate")
+  add_compile_options(-fprofile-generate -g0)
+  add_link_options(-fprofile-generate LINKER:--undefined=__gcov_dump)
+elseif(SLOTKV_PROFILE STREQUAL "use")
+  # Functions that the training does not run are still optimized for speed. Threads update the
+  # counters without atomic operations, so the counts need correction.
+  add_compile_options(-fprofile-use -fprofile-partial-training -fprofile-correction
+                      -Wno-missing-profile)
   set(CMAKE_INTERPROCEDURAL_OPTIMIZATION ON)
+elseif(SLOTKV_PROFILE)
+  message(FATAL_ERROR "SLOTKV_PROFILE is '${SLOTKV_PROFILE}', but must be generate, use or empty")
 endif()

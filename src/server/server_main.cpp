@@ -18,6 +18,8 @@
 // buffers for large values reuse their pages.
 // NOLINTNEXTLINE(readability-identifier-naming)
 extern "C" const char* const malloc_conf = "max_background_threads:1,oversize_threshold:67108864";
+// Null unless the program is built with SLOTKV_PROFILE=generate.
+extern "C" [[gnu::weak]] void write_execution_profile() asm("__gcov_dump");
 
 namespace slotkv {
 namespace {
@@ -34,6 +36,9 @@ void run_server(Server& server, const std::string& pid_file, const std::atomic<b
   }
   if (!pid_file.empty()) {
     retire_process_file(pid_file);
+  }
+  if (write_execution_profile != nullptr) {
+    write_execution_profile();
   }
 #ifndef SLOTKV_SANITIZE  // LeakSanitizer cannot follow the unaligned pointers of the storage layer.
   // The nodes' threads would finish their loads, free the keys one by one, and wait for a disk that
