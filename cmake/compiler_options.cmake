@@ -34,6 +34,10 @@ if(SLOTKV_FUZZ)
   add_compile_options(-fsanitize=fuzzer-no-link)
 endif()
 
+if(SLOTKV_PROFILE)
+  # The ordinary build enforces the warnings. A profile changes inlining, and so the false positives.
+  add_compile_options(-Wno-error -Werror=coverage-mismatch)
+endif()
 if(SLOTKV_PROFILE STREQUAL "generate")
   add_compile_options(-fprofile-generate -g0)
   add_link_options(-fprofile-generate LINKER:--undefined=__gcov_dump)
@@ -43,6 +47,7 @@ elseif(SLOTKV_PROFILE STREQUAL "use")
   add_compile_options(-fprofile-use -fprofile-partial-training -fprofile-correction
                       -Wno-missing-profile)
   set(CMAKE_INTERPROCEDURAL_OPTIMIZATION ON)
+  add_link_options(-Wno-stringop-overread) # A false positive in ReplyWriter::write_bulk_unsigned.
 elseif(SLOTKV_PROFILE)
   message(FATAL_ERROR "SLOTKV_PROFILE is '${SLOTKV_PROFILE}', but must be generate, use or empty")
 endif()

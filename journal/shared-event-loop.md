@@ -73,10 +73,8 @@ and 195 ms with 18 logs on one virtual disk.
 | Link-time optimization | 6 to 10% in the table above, and 17% at 60 shards through proxies, in single runs. Not adopted yet: it adds two minutes to a build |
 | Refreshing jemalloc's statistics only for `INFO memory`; caching a node's own record | 1.5% and 2% of the samples before. Adopted, not timed singly |
 
-Not tried: profile-guided optimization, prefetching the next node's state, skipping idle phases of a batch, applying entries after the
-log write has started (about 120 µs of each commit), reading the replicas' clients after the primaries have run (80 µs), fewer logs
-than loops on one disk, pacing the zeros of new segments, and a tick that grows with a slow sync. A comparison with self-clocked batches
-(`--batch-interval-us 0`) and io_uring for the sockets are also open.
+[tick-cost.md](tick-cost.md) continues with profile-guided optimization, prefetching, deferred applying, io_uring and self-clocked batches.
+Not tried here: fewer logs than loops on one disk, pacing the zeros of new segments, and a tick that grows with a slow sync.
 
 ## Costs
 
