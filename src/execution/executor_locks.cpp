@@ -1,6 +1,7 @@
 // Admits each command, of a request, a transaction, a script or a part, against the locks of
 // cross-shard transactions. See docs/cross-shard-protocol.md.
 
+#include "commands/key_pattern.h"
 #include "execution/executor.h"
 #include "execution/transaction_part.h"
 #include "storage/transaction_table.h"
@@ -15,13 +16,6 @@ constexpr Duration kMaxYieldDuration = 50ms;
 bool has_expired_parts(KeyReader reader, const SlotKey& key) {
   KeyWatch::count_live_parts(reader, key);
   return reader.get_expiry_dependency().latest_expired != UnixTime::min();
-}
-
-// The patterns of SORT reach other keys of its key's slot.
-bool has_key_pattern(const Request& request) {
-  return request.command->name.starts_with("sort") &&
-         std::ranges::any_of(request.arguments.subspan(2),
-                             [](std::string_view text) { return text.find('*') != text.npos; });
 }
 
 bool reads_unnamed_keys(const CommandSpec& command) {

@@ -1,6 +1,7 @@
 // The requests of a RequestPipeline whose keys are on several shards. See CrossShardRequest and
 // KeyOrder, and journal/cross-shard-coordinator.md.
 
+#include "commands/key_pattern.h"
 #include "execution/executor.h"
 #include "proxy/request_pipeline.h"
 
@@ -102,7 +103,7 @@ void RequestPipeline::order_by_keys(PendingRequest& request) {
   }
   bool reaches_unnamed_keys = request.route.reaches_unnamed_keys() || request.watch;
   for (size_t index = 0; index < requests.size(); ++index) {
-    reaches_unnamed_keys |= may_have_key_pattern(requests.get_request(index));
+    reaches_unnamed_keys |= has_key_pattern(requests.get_request(index));
   }
   if (request.route.slot && reaches_unnamed_keys) {
     if (const ShardLinks* shard = proxy_.routes.find_owner(*request.route.slot)) {

@@ -134,9 +134,9 @@ void CrossShardRequest::handle_failed_command(size_t part_index) {
        !plan_.has_exports())) {
     return fail_request(command_error_);
   }
-  for (size_t index = 0; index < parts_.size(); ++index) {
-    if (has_code(parts_[index].get_reply(), kFailedCommandCode)) {
-      layout_.export_shard(parts_[index].get_shard().index);
+  for (const PartCircuit& part : parts_) {
+    if (has_code(part.get_reply(), kFailedCommandCode)) {
+      layout_.export_shard(part.get_shard().index);
     }
   }
   end_attempt();

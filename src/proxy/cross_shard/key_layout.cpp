@@ -1,5 +1,7 @@
 #include "proxy/cross_shard/key_layout.h"
 
+#include "commands/key_pattern.h"
+
 namespace slotkv {
 namespace {
 
@@ -14,7 +16,7 @@ std::optional<Slot> find_pinned_slot(const Request& request, Slot first_slot) {
   if (flags.has_slot_argument) {
     return parse_slot(request.arguments[2]);
   }
-  if ((flags.is_pubsub && !request.keys.empty()) || may_have_key_pattern(request)) {
+  if ((flags.is_pubsub && !request.keys.empty()) || has_key_pattern(request)) {
     return request.keys.front().get_slot();
   }
   return flags.is_keyspace_wide ? std::optional(first_slot) : std::nullopt;
@@ -62,13 +64,6 @@ std::optional<Slot> select_decider_slot(const RequestList& requests, HotKeySketc
 }
 
 }  // namespace
-
-bool may_have_key_pattern(const Request& request) {
-  return request.command->name.starts_with("sort") &&
-         std::ranges::any_of(request.arguments.subspan(2), [](std::string_view argument) {
-           return argument.find('*') != std::string_view::npos;
-         });
-}
 
 std::optional<KeyLayout> KeyLayout::create_layout(const RequestList& requests,
                                                   const RoutingTable& routes, Slot default_slot,

@@ -10,9 +10,6 @@ namespace slotkv {
 // A request with more keys is neither in the HotKeySketch nor in a KeyOrder.
 inline constexpr size_t kMaxRecordedKeyCount = 256;
 
-// Whether `request` may be a SORT that finds keys by a pattern, which stays within its key's slot.
-bool may_have_key_pattern(const Request& request);
-
 // The keys of a cross-shard request, and the choice of its decider. It is the input of each
 // TransactionPlan of that request.
 struct KeyLayout {

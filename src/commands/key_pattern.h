@@ -1,0 +1,17 @@
+#pragma once
+
+#include <algorithm>
+
+#include "commands/command_table.h"
+
+namespace slotkv {
+
+// Whether `request` may be a SORT that finds keys by a pattern, which stays within its key's slot.
+inline bool has_key_pattern(const Request& request) {
+  return request.command->name.starts_with("sort") &&
+         std::ranges::any_of(request.arguments.subspan(2), [](std::string_view argument) {
+           return argument.find('*') != std::string_view::npos;
+         });
+}
+
+}  // namespace slotkv
