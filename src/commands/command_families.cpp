@@ -46,6 +46,7 @@ std::vector<CommandSpec> collect_family_commands() {
       {"connection", get_tracking_commands()},
       {"server", get_acl_commands()},
       {"server", get_latency_commands()},
+      {"server", get_hot_key_commands()},
       {"server", get_introspection_commands()},
       {"server", get_config_commands()},
       {"server", get_info_commands()},

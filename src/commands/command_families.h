@@ -50,6 +50,7 @@ std::span<const CommandSpec> get_client_commands();
 std::span<const CommandSpec> get_pause_commands();
 std::span<const CommandSpec> get_acl_commands();
 std::span<const CommandSpec> get_latency_commands();
+std::span<const CommandSpec> get_hot_key_commands();
 std::span<const CommandSpec> get_introspection_commands();
 std::span<const CommandSpec> get_config_commands();
 std::span<const CommandSpec> get_info_commands();

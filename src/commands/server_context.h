@@ -21,6 +21,7 @@ class ClusterMap;
 class EventDemand;
 class FeedProducer;
 class Keyspace;
+class LoadProfile;
 class PeerSender;
 class ReplicatedLog;
 class ReplyHistory;
@@ -41,6 +42,14 @@ class NodeControl : public ClientDirectory {
   virtual uint64_t read_heap_bytes() { return 0; }
   // The time for which the present batch has been running.
   virtual Duration read_batch_duration() = 0;
+  virtual MonotonicTime read_profiling_time() { return {}; }
+};
+
+// What an agent needs to know to move a node off a saturated event loop.
+struct MoveAdvice {
+  size_t load_percent = 0;      // The node's share, after a long saturation.
+  bool has_move_lease = false;  // It is hot, and the only member of its shard that may move.
+  bool must_stay = false;       // Another member may be moving, or hot slots are leaving.
 };
 
 // The operations that server commands need from the replica's control plane.
@@ -70,6 +79,7 @@ class ShardControl {
   virtual bool is_new_substitute() const = 0;
   // Says why this node serves no data. Empty if it does.
   virtual std::string describe_unavailability() const = 0;
+  virtual MoveAdvice get_move_advice() const { return {}; }
 };
 
 // An encoded reply that is valid while the cluster map has `map_version`.
@@ -109,6 +119,7 @@ struct NodeServices {
   SlowLog slow_log;
   std::weak_ptr<BackupCopier> backup;  // Owned by the session that reads it.
   ReplyHistory* replies = nullptr;
+  LoadProfile* load_profile = nullptr;             // Set by the Executor.
   ProcessControl* process = nullptr;               // Null in a simulation.
   std::optional<MonotonicTime> restart_mark_time;  // See CLUSTER MARKRESTART.
 };

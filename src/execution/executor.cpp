@@ -83,6 +83,7 @@ Executor::Executor(NodeServices& node, Keyspace& keyspace, size_t& queued_bytes,
       admission_state_{node.settings, keyspace, node.cluster_map, node.transfers},
       first_command_(get_command_table().data()) {
   node_.statistics.commands.resize(get_command_table().size());
+  node_.load_profile = &load_profile_;
 }
 
 void Executor::begin_batch() {
@@ -387,6 +388,10 @@ ExecutionResult Executor::execute_unit(Unit& unit, Attempt& attempt) {
   }
   ReplyWriter reply = make_reply_writer(attempt);
   Admission& outcome = unit.outcome;
+  const bool is_sample = load_profile_.select_sample();
+  const MonotonicTime sample_time =
+      is_sample ? node_.control.read_profiling_time() : MonotonicTime{};
+  const Duration start_time = last_batch_duration_;
   if (unit.requirements.is_exec) {
     CommandStatistics& statistics = get_statistics(*unit.request.command);
     ++statistics.call_count;
@@ -404,6 +409,14 @@ ExecutionResult Executor::execute_unit(Unit& unit, Attempt& attempt) {
                                        : 0;
   if (attempt.request_bytes + attempt.output.size() - reply_offset > max_untimed_bytes) {
     log_unit_if_slow(unit, attempt.session);
+  }
+  if (const Duration duration = is_sample ? node_.control.read_profiling_time() - sample_time
+                                          : last_batch_duration_ - start_time;
+      is_sample || duration >= LoadProfile::kMinUnsampledDuration) [[unlikely]] {
+    record_load(unit, attempt, reply_offset, duration, is_sample);
+  }
+  if (unit.requirements.keys.size() > 1) {
+    record_multi_slot_access(unit, attempt.session);
   }
 
   if (reply.has_overflowed()) [[unlikely]] {

@@ -6,6 +6,7 @@
 #include "commands/request_list.h"
 #include "commands/server_context.h"
 #include "execution/admission.h"
+#include "metrics/load_profile.h"
 #include "transaction/lock_set.h"
 #include "transaction/read_validations.h"
 
@@ -204,6 +205,11 @@ class Executor {
   // Whether the request would wait for a primary for which its proxy has already waited.
   bool is_wait_futile(WaitReason reason, const Session& session) const;
 
+  // executor_load.cpp
+  void record_load(const Unit& unit, const Attempt& attempt, size_t reply_offset, Duration duration,
+                   bool is_sample);
+  void record_multi_slot_access(const Unit& unit, const Session& session);
+
   // executor_tracking.cpp. Each follows the handler.
   void track_read(const Request& request, const Unit& unit, TrackedClient& client);
   void track_write(const Request& request, const TrackedClient& client);
@@ -264,6 +270,7 @@ class Executor {
   ByteBuffer encoded_vote_;
   ReadValidations read_validations_;
   ByteBuffer unlogged_notifications_;
+  LoadProfile load_profile_{node_.statistics.run_id, node_.now.monotonic};
 };
 
 }  // namespace slotkv

@@ -80,9 +80,10 @@ Result<LocalServer> parse_server_directory(const fs::path& cluster_directory,
 Status write_server_report(const LocalServer& server, const ServerReport& report) {
   std::string text = format_text("{}\n", ::getpid());
   for (const auto& [port, node] : report) {
-    text +=
-        format_text("{} {} {} {:d} {:d} {}\n", port, kPhaseNames[static_cast<size_t>(node.phase)],
-                    node.shard_id.value, node.can_stop, node.is_primary, node.load_percent);
+    text += format_text("{} {} {} {:d} {:d} {} {:d} {:d}\n", port,
+                        kPhaseNames[static_cast<size_t>(node.phase)], node.shard_id.value,
+                        node.can_stop, node.is_primary, node.load_percent, node.has_move_lease,
+                        node.must_stay);
   }
   return replace_process_file(server.get_report_path(), text);
 }
@@ -96,7 +97,8 @@ ServerReport read_server_report(const LocalServer& server, pid_t process_id) {
   std::string phase_name;
   for (NodeReport node; writer_id == process_id && file >> port >> phase_name >>
                                                        node.shard_id.value >> node.can_stop >>
-                                                       node.is_primary >> node.load_percent;) {
+                                                       node.is_primary >> node.load_percent >>
+                                                       node.has_move_lease >> node.must_stay;) {
     if (const auto* name = std::ranges::find(kPhaseNames, phase_name); name != kPhaseNames.end()) {
       node.phase = static_cast<NodePhase>(name - kPhaseNames.begin());
       report[port] = node;

@@ -62,7 +62,10 @@ struct NodeReport {
   ShardId shard_id;       // Zero unless the cluster map lists the node as a member.
   bool can_stop = false;  // Its shard stays available without it.
   bool is_primary = false;
-  size_t load_percent = 0;  // Its share of the server's requests, if that is saturated.
+  // See MoveAdvice.
+  size_t load_percent = 0;
+  bool has_move_lease = false;
+  bool must_stay = false;
 
   friend bool operator==(const NodeReport&, const NodeReport&) = default;
 };

@@ -65,7 +65,9 @@ PollPlan EventLoop::plan_poll(MonotonicTime host_wakeup) {
   delay_meter_.begin_wait(now, deadline);
   transfer_scheduler_.begin_wait(now);
   if (delay_meter_.is_sample_due(now)) {
-    const LoopDelays delays = delay_meter_.take_sample(now, host_.read_loop_cpu_time());
+    const Duration cpu_time = host_.read_loop_cpu_time();
+    load_meter_.record_sample(now, cpu_time, nodes_);
+    const LoopDelays delays = delay_meter_.take_sample(now, cpu_time);
     for (const auto& node : nodes_) {
       node->set_loop_delays(delays);
     }

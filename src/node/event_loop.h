@@ -9,6 +9,7 @@
 #include "node/batch_pacer.h"
 #include "node/commit_pacer.h"
 #include "node/hosted_node.h"
+#include "node/loop_load_meter.h"
 #include "node/tick_grid.h"
 #include "transfer/transfer_scheduler.h"
 #include "util/warning_throttle.h"
@@ -71,6 +72,7 @@ class EventLoop {
   bool is_write_deferred_ = false;
   LoopMonitor monitor_;
   LoopDelayMeter delay_meter_;
+  LoopLoadMeter load_meter_;
   BatchPacer pacer_;
   CommitPacer commit_pacer_;
   BatchSummary paced_totals_;  // The nodes' counters at the last batch that the pacers have seen.

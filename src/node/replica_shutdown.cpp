@@ -8,6 +8,10 @@ namespace slotkv {
 namespace {
 
 constexpr Duration kShutdownTimeout = 2s;
+// A former primary redirects the writes that are on their way. Closing their connections at once
+// would leave their outcome unknown to the clients.
+constexpr Duration kMaxRedirectDuration = 500ms;
+constexpr Duration kMaxRedirectGap = 50ms;
 
 }  // namespace
 
@@ -25,6 +29,12 @@ void ReplicaShutdown::handle_member_disconnect(const Endpoint& peer) {
 
 // With a voter down, a reboot would stop the shard unless the primary can confirm this disk.
 void ReplicaShutdown::prepare_exit_if_finished(MonotonicTime now, bool has_successor) {
+  if (deadline_ && has_successor) [[unlikely]] {
+    deadline_ = std::min(*deadline_, now + kMaxRedirectDuration);
+    if (std::exchange(redirect_count_, statistics_.redirect_count) != statistics_.redirect_count) {
+      redirect_deadline_ = now + kMaxRedirectGap;
+    }
+  }
   if (is_exit_prepared_ || !has_finished_serving(now, has_successor)) [[likely]] {
     return;
   }
@@ -51,11 +61,14 @@ MonotonicTime ReplicaShutdown::get_next_wakeup(MonotonicTime now, bool has_succe
   if (!deadline_ || is_exit_prepared_) {
     return MonotonicTime::max();
   }
-  return has_finished_serving(now, has_successor) ? now : *deadline_;
+  if (has_finished_serving(now, has_successor)) {
+    return now;
+  }
+  return has_successor ? std::min(*deadline_, redirect_deadline_) : *deadline_;
 }
 
 bool ReplicaShutdown::has_finished_serving(MonotonicTime now, bool has_successor) const {
-  return deadline_ && (now >= *deadline_ || has_successor ||
+  return deadline_ && (now >= *deadline_ || (has_successor && now >= redirect_deadline_) ||
                        stopped_peers_.size() + 1 >= log_.get_committed_membership().members.size());
 }
 

@@ -3,6 +3,7 @@
 #include <optional>
 #include <set>
 
+#include "metrics/node_statistics.h"
 #include "replication/replicated_log.h"
 #include "topology/cluster_map.h"
 
@@ -11,8 +12,9 @@ namespace slotkv {
 // The orderly stop of one replica: a primary transfers leadership, and held replies are resolved.
 class ReplicaShutdown {
  public:
-  ReplicaShutdown(ReplicatedLog& log, const ClusterMap& cluster_map)
-      : log_(log), cluster_map_(cluster_map) {}
+  ReplicaShutdown(ReplicatedLog& log, const ClusterMap& cluster_map,
+                  const NodeStatistics& statistics)
+      : log_(log), cluster_map_(cluster_map), statistics_(statistics) {}
 
   void begin_shutdown(MonotonicTime now);
   bool is_stopping() const { return deadline_.has_value(); }
@@ -33,7 +35,10 @@ class ReplicaShutdown {
 
   ReplicatedLog& log_;
   const ClusterMap& cluster_map_;
+  const NodeStatistics& statistics_;
   std::optional<MonotonicTime> deadline_;
+  std::optional<uint64_t> redirect_count_;  // Since there is a successor.
+  MonotonicTime redirect_deadline_ = MonotonicTime::min();
   bool is_exit_prepared_ = false;
   std::set<Endpoint> stopped_peers_;  // Since begin_shutdown.
 };

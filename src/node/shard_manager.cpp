@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "metrics/load_profile.h"
 #include "transfer/slot_recovery.h"
 #include "util/slot_filter.h"
 
@@ -26,6 +27,8 @@ void ShardManager::handle_gossip(const Endpoint& sender, const GossipMessage::Bo
   arbiter_.handle_message(sender, body);
   locator_.handle_message(sender, body);
   catalog_.handle_message(sender, body);
+  spreader_.handle_message(sender, body);
+  move_arbiter_.handle_message(sender, body);
 }
 
 void ShardManager::run_before_log_timers() {
@@ -78,6 +81,19 @@ void ShardManager::run_after_requests(bool can_propose) {
   registrar_.run_timers(node_.now.monotonic, can_propose && is_confirmed_primary());
   catalog_.run_timers(is_confirmed_primary(), can_propose);
   has_routing_change_ |= catalog_.take_progress();
+  spreader_.run_timers(can_propose && is_confirmed_primary());
+  // A primary's move costs a failover, and the move of hot replicas may relieve its loop first.
+  const LoopLoad& loop = node_.load_profile->get_loop_load();
+  const bool needs_lease = spreader_.is_node_hot() && loop.node_count > 1 &&
+                           (!is_confirmed_primary() || loop.node_load_percent > 0);
+  move_arbiter_.run_timers(needs_lease,
+                           /*may_grant=*/!spreader_.is_spreading() && node_.backup.expired());
+}
+
+MoveAdvice ShardManager::get_move_advice() const {
+  return {.load_percent = node_.load_profile->get_loop_load().node_load_percent,
+          .has_move_lease = move_arbiter_.has_lease(),
+          .must_stay = move_arbiter_.has_granted_lease() || spreader_.is_spreading()};
 }
 
 MonotonicTime ShardManager::get_next_wakeup() const {

@@ -4,8 +4,10 @@
 #include "node/catalog_replicator.h"
 #include "node/commit_pipeline.h"
 #include "node/health_monitor.h"
+#include "node/hot_slot_spreader.h"
 #include "node/member_locator.h"
 #include "node/membership_check.h"
+#include "node/move_arbiter.h"
 #include "node/placement_advisor.h"
 #include "node/shard_registrar.h"
 #include "node/shard_repairer.h"
@@ -70,6 +72,7 @@ class ShardManager final : public ShardControl {
   bool is_new_substitute() const override { return membership_check_.is_new_substitute(); }
   Status force_recovery(std::vector<NodeId> running_ids, bool is_fenced) override;
   std::string describe_unavailability() const override;
+  MoveAdvice get_move_advice() const override;
 
  private:
   ServingState read_serving_state() const;
@@ -101,6 +104,8 @@ class ShardManager final : public ShardControl {
                              IncarnationId{node_.statistics.run_id | 1}};
   CatalogReplicator catalog_{node_, keyspace_, peers_};
   MemberLocator locator_{node_.settings, log_, map_, peers_};
+  HotSlotSpreader spreader_{node_, peers_};
+  MoveArbiter move_arbiter_{node_, peers_};
 };
 
 }  // namespace slotkv

@@ -67,6 +67,7 @@ class ShardReplica final : public ClientReceiver, private NodeControl {
   }
   ProcessUsage read_process_usage() override { return shared_.io.process.read_process_usage(); }
   uint64_t read_heap_bytes() override { return shared_.io.process.read_heap_bytes(); }
+  MonotonicTime read_profiling_time() override { return shared_.io.process.read_profiling_time(); }
   Duration read_batch_duration() override {
     return shared_.io.process.read_time() - services_.now.monotonic;
   }
@@ -129,7 +130,7 @@ class ShardReplica final : public ClientReceiver, private NodeControl {
                      wait_queue_, pubsub_sender_};
   RequestRunner request_runner_{services_, clients_,  scheduler_, wait_queue_,
                                 executor_, pipeline_, notifier_};
-  ReplicaShutdown shutdown_{log_, shared_.cluster_map};
+  ReplicaShutdown shutdown_{log_, shared_.cluster_map, statistics_};
   Term last_primary_term_;
 };
 

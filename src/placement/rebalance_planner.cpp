@@ -5,6 +5,8 @@
 #include <set>
 #include <tuple>
 
+#include "placement/hot_slot_planner.h"
+
 namespace slotkv {
 namespace {
 
@@ -14,6 +16,7 @@ struct Unit {
   uint64_t weight = 0;
   ShardId owner;  // In the plan so far.
   bool is_pinned = false;
+  uint64_t memory_bytes = 0;
 };
 
 // A group that is split starts on the shard that holds most of it.
@@ -24,6 +27,7 @@ Unit make_unit(const RebalanceInput& input, const SlotSet& slots) {
     const SlotUsage& usage = input.slots[slot.value];
     unit.weight += usage.weight;
     unit.is_pinned |= usage.is_pinned;
+    unit.memory_bytes += usage.memory_bytes;
     share_by_owner[usage.owner] += usage.memory_bytes + 1;  // Empty slots count too.
   }
   unit.owner =
@@ -76,6 +80,25 @@ class Balancer {
     }
   }
 
+  // Afterwards, balance_shards leaves the shards alone that their hot units dominate.
+  void isolate_hot_units() {
+    constexpr double kDominantShare = 0.75;
+    for (Shard* source : remaining_shards_) {
+      if (source->weight > (1 + tolerance_) * mean_weight_) {
+        spread_hot_units(*source);
+      }
+    }
+    for (Shard* shard : remaining_shards_) {
+      double hot_weight = 0;
+      for (const Unit* unit : list_hot_units(*shard)) {
+        hot_weight += get_weight(*unit);
+      }
+      if (hot_weight >= kDominantShare * shard->weight) {
+        shard->units.clear();
+      }
+    }
+  }
+
   void balance_shards() {
     for (std::vector<Shard*> sources = remaining_shards_; !sources.empty();) {
       Shard& source = **std::ranges::max_element(sources, {}, &Shard::weight);
@@ -108,6 +131,36 @@ class Balancer {
   };
 
   static double get_weight(const Unit& unit) { return static_cast<double>(unit.weight); }
+
+  static bool is_hot(const Unit& unit, const Shard& shard) {
+    return unit.weight > 0 && get_weight(unit) >= kMinHotShare * shard.weight;
+  }
+
+  static std::vector<Unit*> list_hot_units(const Shard& shard) {
+    return {shard.units.begin(), std::ranges::find_if_not(shard.units, [&](const Unit* unit) {
+              return is_hot(*unit, shard);
+            })};
+  }
+
+  void spread_hot_units(Shard& source) {
+    const std::vector<Unit*> units = list_hot_units(source);
+    std::vector<HotUnit> hot_units;
+    hot_units.reserve(units.size());
+    for (const Unit* unit : units) {
+      hot_units.push_back({unit->slots, unit->weight, unit->memory_bytes});
+    }
+    std::vector<SpreadTarget> targets;
+    targets.reserve(remaining_shards_.size());
+    for (const Shard* shard : remaining_shards_) {
+      targets.push_back({.id = shard->id,
+                         .load = static_cast<uint64_t>(shard->weight),
+                         .staging_limit_bytes = UINT64_MAX});
+    }
+    for (const MigrationJob& job : plan_hot_slot_moves(source.id, hot_units, targets)) {
+      move_unit(**std::ranges::find(units, job.slots, &Unit::slots), source,
+                shards_.at(job.target_id));
+    }
+  }
 
   static void add_unit(Unit& unit, Shard& shard) {
     shard.weight += get_weight(unit);
@@ -203,6 +256,9 @@ std::vector<MigrationJob> plan_rebalance(const RebalanceInput& input) {
   std::vector<Unit> units = make_units(input);
   Balancer balancer(input, units);
   balancer.drain_shards();
+  if (input.isolates_hot_slots) {
+    balancer.isolate_hot_units();
+  }
   balancer.balance_shards();
   return pack_jobs(input, units);
 }

@@ -25,6 +25,10 @@ struct RebalanceInput {
   std::vector<SlotSet> groups;
   // No slot moves while every shard's weight is within this fraction of the mean.
   double tolerance = 0;
+  // For weights that are loads. Hot slots and groups first move apart, to cold shards. A shard
+  // whose weight then comes mostly from hot ones keeps its many cold slots, whose move would gain
+  // little.
+  bool isolates_hot_slots = false;
   // A job exceeds these only if a single slot or group does.
   size_t max_job_slot_count = kSlotCount;
   uint64_t max_job_bytes = UINT64_MAX;

@@ -82,6 +82,7 @@ class ServedNode final : private ProcessMonitor, private ProcessControl {
 
   uint64_t read_heap_bytes() override { return slotkv::read_heap_bytes(); }
   ProcessUsage read_process_usage() override { return io_.host.read_usage_share(get_port()); }
+  MonotonicTime read_profiling_time() override { return read_time(); }
   MonotonicTime read_time() override { return read_monotonic_clock(); }
 
   uint64_t read_free_disk_bytes() const override;

@@ -27,6 +27,10 @@ NodeReport describe_node(const ServedNode& node) {
       // The tool that has drained a node expects it to stay reachable.
       report.can_stop = !services->settings.profile.is_draining &&
                         (!shard->find_node(id)->is_voter || check_safe_to_stop(*shard, id));
+      const MoveAdvice advice = services->shard.get_move_advice();
+      report.load_percent = advice.load_percent;
+      report.has_move_lease = advice.has_move_lease;
+      report.must_stay = advice.must_stay;
     }
   }
   return report;
@@ -155,17 +159,8 @@ void Server::request_stop() {
 ServerReport Server::collect_report() {
   ServerReport report;
   tasks_.run_task([&] {
-    std::map<uint16_t, uint64_t> request_counts;
     for (const auto& [port, node] : nodes_) {
       report[port] = describe_node(*node);
-      if (const NodeServices* services = node->find_services()) {
-        request_counts[port] = services->statistics.request_count;
-      }
-    }
-    saturation_detector_.record_sample(read_monotonic_clock(), read_loop_cpu_time(),
-                                       request_counts);
-    for (auto& [port, node] : report) {
-      node.load_percent = saturation_detector_.get_load_percent(port);
     }
   });
   return report;

@@ -6,7 +6,6 @@
 #include "runtime/disk_threads.h"
 #include "runtime/memory_prefaulter.h"
 #include "server/loop_task_queue.h"
-#include "server/saturation_detector.h"
 #include "server/served_node.h"
 #include "server/usage_divider.h"
 
@@ -90,7 +89,6 @@ class Server final : private LoopHost, private NodeHost {
   EventLoop loop_{*this, options_.settings};
   LoopTaskQueue tasks_;
   UsageDivider usage_divider_;
-  SaturationDetector saturation_detector_;
   std::map<uint16_t, ServedNode*> nodes_;  // By client port. Their threads own them.
   std::atomic<bool> is_stopping_ = false;
   bool is_restart_requested_ = false;

@@ -43,7 +43,9 @@ class MovePlanner {
       }
     }
     for (const auto& [index, nodes] : servers) {
-      if (idle_core_count > 0 && split_server(servers_[index])) {
+      if (const size_t move_count = isolate_hot_nodes(servers_[index], idle_core_count)) {
+        idle_core_count -= move_count;
+      } else if (idle_core_count > 0 && split_server(servers_[index])) {
         --idle_core_count;
       }
     }
@@ -72,9 +74,26 @@ class MovePlanner {
     return target ? *target : ++last_index_;
   }
 
-  // Moves the busiest primaries, with about half of the load, to a new server, which a hot one thus
-  // has to itself. Nodes never move back, so this cannot oscillate. Replicas stay, because the
-  // agents of several hosts could otherwise stop members of one shard at the same time.
+  // Gives each node with a hot slot a new server, while it has its shard's lease to move. Nodes
+  // never move back, so neither this nor split_server can oscillate. Returns the number of moves.
+  size_t isolate_hot_nodes(const ServerReport& nodes, size_t idle_core_count) {
+    std::vector<std::pair<uint16_t, NodeReport>> candidates(nodes.begin(), nodes.end());
+    // The order must not depend on the load, because a plan has to stay the same for a while.
+    std::ranges::stable_sort(candidates, {},
+                             [](const auto& entry) { return !entry.second.is_primary; });
+    size_t move_count = 0;
+    for (const auto& [port, node] : candidates) {
+      if (node.has_move_lease && can_move(node) && move_count < idle_core_count &&
+          nodes.size() > 1) {
+        add_move({port, ++last_index_, "its hot slot saturates its server"});
+        ++move_count;
+      }
+    }
+    return move_count;
+  }
+
+  // Moves the busiest primaries, with about half of the load, to a new server. Replicas without a
+  // lease stay, because several agents could otherwise stop members of one shard at the same time.
   bool split_server(const ServerReport& nodes) {
     constexpr size_t kMovedLoadPercent = 40;
     std::vector<std::pair<uint16_t, NodeReport>> candidates(nodes.begin(), nodes.end());
@@ -88,7 +107,7 @@ class MovePlanner {
       if (load_percent >= kMovedLoadPercent || node.load_percent == 0 || nodes.size() == 1) {
         break;
       }
-      if (node.is_primary && can_move(node)) {
+      if (node.is_primary && !node.must_stay && can_move(node)) {
         last_index_ = target;
         load_percent += node.load_percent;
         add_move({port, target, "its server is saturated"});

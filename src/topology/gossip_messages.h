@@ -113,10 +113,35 @@ struct GossipMessage {
   struct CatalogPayload {
     std::string bytes;
   };
+  // From a saturated primary to the other primaries (node/hot_slot_spreader.h).
+  struct LoadQuery {
+    uint64_t nonce = 0;
+  };
+  // See SpreadTarget.
+  struct LoadReply {
+    uint64_t nonce = 0;
+    ShardId shard_id;
+    bool is_idle = false;  // No job or maintenance keeps it from receiving a slot.
+    bool has_backup = false;
+    uint64_t server_id = 0;
+    uint64_t cpu_percent = 0;
+    uint64_t load = 0;
+    uint64_t staging_limit_bytes = 0;
+  };
+  // From a hot replica to its primary (node/move_arbiter.h).
+  struct MoveRequest {
+    NodeId node_id;
+    MonotonicTime send_time;
+  };
+  struct MoveGrant {
+    MoveRequest request;
+    uint64_t term = 0;
+  };
   using Body = std::variant<MapDelta, RootDigest, BucketDigests, BucketContents, ClockReport,
                             MembershipQuery, MembershipReply, SpareClaim, SpareReply, LocationQuery,
                             MemberLocation, OwnershipQuery, OwnershipReply, AssignmentQuery,
-                            AssignmentReply, SurvivorQuery, SurvivorReply, CatalogPayload>;
+                            AssignmentReply, SurvivorQuery, SurvivorReply, CatalogPayload,
+                            LoadQuery, LoadReply, MoveRequest, MoveGrant>;
 
   ClusterId cluster_id;
   Body body;

@@ -43,6 +43,7 @@ inline constexpr Feature kZoneRepairsFeature{"repairs into other zones", kFormat
 inline constexpr Feature kLoggedRepliesFeature{"logged replies", kFormatVersion4};
 inline constexpr Feature kScriptCatalogFeature{"function libraries", kFormatVersion4};
 inline constexpr Feature kCrossShardFeature{"cross-shard transactions", kFormatVersion4};
+inline constexpr Feature kHotSlotsFeature{"automatic moves of hot slots", kFormatVersion4};
 inline constexpr Feature kStreamsFeature{"streams", kFormatVersion4};
 
 // This one depends on the version of a link.

@@ -24,6 +24,8 @@ class ProcessMonitor {
   virtual uint64_t read_heap_bytes() { return 0; }
   // For measuring and bounding work within an iteration. No reply depends on it otherwise.
   virtual MonotonicTime read_time() = 0;
+  // For statistics. In a simulation it stands still, since each read_time stands for work there.
+  virtual MonotonicTime read_profiling_time() { return {}; }
 };
 
 }  // namespace slotkv

@@ -136,6 +136,8 @@ def test_slot_stats_count_keys_and_accesses(cluster):
 
         stats = query_stats("SLOTSRANGE", 8191, 9000)
         assert stats[8191].pop("memory-bytes") > 0
+        for sampled_metric in ("cpu-usec", "network-bytes-in", "network-bytes-out"):
+            assert stats[8191].pop(sampled_metric) >= 0
         assert stats == {8191: {"key-count": 3, "read-count": 2, "write-count": 3}}
         assert list(query_stats("ORDERBY", "key-count", "LIMIT", 3)) == [8191, 5, 0]
         assert list(query_stats("ORDERBY", "memory-bytes", "ASC"))[-2:] == [8191, 5]

@@ -18,7 +18,7 @@ START_FEED = ["PUBSUB", "FEED", "\1\1" + "\0" * 17]  # The first request of cons
 INSPECTING_COMMANDS = {
     *("acl|list", "acl|users", "client|list", "cluster|getslotmigrations", "config|get"),
     *("cluster|getgroups", "import|list", "import|status", "latency|histogram", "latency|latest"),
-    *("slowlog|get", "slowlog|len", "cluster|processstate"),
+    *("slowlog|get", "slowlog|len", "cluster|processstate", "hotkeys|get", "hotkeys|recent"),
 }
 
 

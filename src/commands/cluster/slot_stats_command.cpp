@@ -5,6 +5,7 @@
 #include "commands/command_families.h"
 #include "commands/reply_fields.h"
 #include "commands/server_context.h"
+#include "metrics/load_profile.h"
 #include "replication/replicated_log.h"
 #include "storage/key_reader.h"
 
@@ -12,7 +13,8 @@ namespace slotkv {
 namespace {
 
 constexpr auto kMetricNames =
-    std::to_array<std::string_view>({"key-count", "memory-bytes", "read-count", "write-count"});
+    std::to_array<std::string_view>({"key-count", "memory-bytes", "read-count", "write-count",
+                                     "cpu-usec", "network-bytes-in", "network-bytes-out"});
 
 struct SlotMetrics {
   Slot slot;
@@ -87,10 +89,12 @@ std::vector<SlotMetrics> collect_metrics(const NodeServices& node, SlotRange slo
     const SlotState state = node.keyspace.get_slot_status(slot).state;
     if (state == SlotState::kStable || state == SlotState::kMigrating) {
       const SlotStatistics& accesses = node.statistics.slots[index];
+      const RequestCost cost = node.load_profile->get_slot_cost(slot);
       rows.push_back(
           {slot,
            {reader.count_keys_in_slot(slot), node.keyspace.get_slot_counters(slot).memory_bytes,
-            accesses.read_count, accesses.write_count}});
+            accesses.read_count, accesses.write_count, round_count(cost.cpu_us),
+            round_count(cost.input_bytes), round_count(cost.output_bytes)}});
     }
   }
   return rows;
@@ -124,7 +128,7 @@ void execute_slot_stats(ServerContext& context, ReplyWriter& reply) {
 // clang-format off
 constexpr auto kCommands = std::to_array<CommandSpec>({
     {"cluster|slot-stats", -4, execute_slot_stats, {}, {.is_keyspace_wide = true},
-     "Returns the key count, memory and access counts of this node's slots."},
+     "Returns the key count, memory, accesses, CPU time and bytes of this node's slots."},
 });
 // clang-format on
 

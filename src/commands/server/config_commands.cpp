@@ -9,6 +9,7 @@
 #include "commands/server/server_flags.h"
 #include "commands/server_context.h"
 #include "config/settings_table.h"
+#include "metrics/load_profile.h"
 #include "util/glob.h"
 
 namespace slotkv {
@@ -110,6 +111,7 @@ void execute_resetstat(ServerContext& context, ReplyWriter& reply) {
   cleared.call_count_samples.fill({context.node.now.monotonic});
   // A copy, not a move, so that references to this command's own counters stay valid.
   statistics = cleared;
+  context.node.load_profile->clear_slot_costs();
   reply.write_ok();
 }
 

@@ -55,6 +55,25 @@ std::pair<uint64_t, uint64_t> find_weight_bounds(const RebalanceInput& input) {
   return bounds;
 }
 
+TEST(PlannerTest, MovesOnlyTheSmallerHotSlotsByLoad) {
+  for (const size_t shard_count : {3, 6, 120}) {
+    RebalanceInput input = make_input(shard_count, shard_count, /*slot_weight=*/10);
+    input.tolerance = 0.05;
+    for (size_t index = 0; index < 3; ++index) {
+      input.slots[index].weight = 10 * kSlotCount * 4 / 3;
+      input.slots[index].memory_bytes = index == 1 ? 2000 : 1000;
+    }
+    RebalanceInput even_input = input;
+    EXPECT_EQ(apply_jobs(plan_rebalance(even_input), even_input) > 100, shard_count > 3);
+
+    input.isolates_hot_slots = true;
+    EXPECT_EQ(apply_jobs(plan_rebalance(input), input), 2) << "shard_count=" << shard_count;
+    EXPECT_EQ(input.slots[1].owner, ShardId{1});
+    EXPECT_NE(input.slots[0].owner, input.slots[2].owner);
+    EXPECT_THAT(plan_rebalance(input), IsEmpty());
+  }
+}
+
 TEST(PlannerTest, GivesNewShardsContiguousRanges) {
   EXPECT_THAT(describe_plan(make_input(2, 4)), ElementsAre("1->3 0-4095", "2->4 8192-12287"));
 }

@@ -1,9 +1,9 @@
 #include <gtest/gtest.h>
 
 #include "config/settings_table.h"
+#include "health/saturation_detector.h"
 #include "launch/local_node.h"
 #include "server/memory_defaults.h"
-#include "server/saturation_detector.h"
 #include "server/usage_divider.h"
 
 namespace slotkv {

@@ -102,6 +102,23 @@ TEST_F(MovePlannerTest, MovesThePrimariesAwayFromAHotReplica) {
   EXPECT_EQ(plan_targets(/*idle_core_count=*/1), (ServersByPort{{2, 2}}));
 }
 
+TEST_F(MovePlannerTest, GivesEachLeaseHolderAServerWithinTheIdleCores) {
+  for (const uint16_t port : {1, 2, 3, 4}) {
+    NodeReport& node = add_node(port, 1, port);
+    node.is_primary = port == 3;
+    node.has_move_lease = port < 4;
+  }
+  EXPECT_EQ(plan_targets(), ServersByPort());
+  EXPECT_EQ(plan_targets(/*idle_core_count=*/2), (ServersByPort{{3, 2}, {1, 3}}));
+}
+
+TEST_F(MovePlannerTest, KeepsAPrimaryWhoseReplicaMayBeMoving) {
+  add_node(1, 1, 1).load_percent = 90;
+  add_node(2, 1, 2);
+  reports[1][1].must_stay = true;
+  EXPECT_EQ(plan_targets(/*idle_core_count=*/1), ServersByPort());
+}
+
 TEST_F(MovePlannerTest, HalvesAnEvenlySaturatedServer) {
   for (const uint16_t port : {1, 2, 3, 4}) {
     add_node(port, 1, port).load_percent = 25;

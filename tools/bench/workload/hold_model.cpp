@@ -72,10 +72,14 @@ HoldModel::Hold HoldModel::start_party(MonotonicTime now) {
 SectionIndex HoldModel::draw_nearby_section(SectionIndex origin) {
   const SectionSampler& sections = context_.sections;
   const size_t max_distance = context_.config.is_same_slot ? 0 : kMaxSectionDistance;
+  // Each hot slot is the hash tag of an event, and a buyer's seats are for one event.
+  const auto is_hot = [&](size_t section) {
+    return context_.config.hot_slots.contains(sections.get_slot(section));
+  };
   for (size_t distance = max_distance; distance > 0; distance /= 2) {
     // An index below zero wraps around to a huge one.
     const size_t section = origin + context_.random.draw_below(2 * distance + 1) - distance;
-    if (section < sections.count_sections() &&
+    if (section < sections.count_sections() && !is_hot(origin) && !is_hot(section) &&
         context_.routing.is_same_shard(sections.get_slot(origin), sections.get_slot(section))) {
       return section;
     }

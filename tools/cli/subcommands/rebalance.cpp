@@ -71,6 +71,7 @@ Result<RebalanceInput> prepare_input(ClusterClient& cluster, const RebalanceOpti
                             : make_error("every shard is being removed");
   }
   input.groups = options.groups;
+  input.isolates_hot_slots = options.metric == BalanceMetric::kLoad;
   input.tolerance =
       options.tolerance_percent.value_or(get_default_tolerance_percent(options.metric)) / 100;
 

@@ -140,13 +140,16 @@ Section lay_out_hot_slots(const std::vector<SlotActivity>& slots, size_t width) 
   if (slots.empty()) {
     return {{{"No key was accessed.", kFaint}}};
   }
+  const double max_share = std::ranges::max(slots, {}, &SlotActivity::access_share).access_share;
   Section rows;
   for (const SlotActivity& slot : slots) {
-    const double bar_size = std::ceil(kBarWidth * (slot.access_share / slots.front().access_share));
+    const double bar_size = std::ceil(kBarWidth * (slot.access_share / max_share));
     rows.push_back({{format_text("{:>8}", slot.slot.value), kBold},
                     {abbreviate_id(slot.owner_id), kAccent},
                     {format_quantity(slot.read_rate)},
                     {format_quantity(slot.write_rate)},
+                    {format_text("{:.1f}%", 100 * slot.cpu_share)},
+                    {format_quantity(slot.byte_rate)},
                     {format_text("{:>6}", format_quantity(slot.key_count))},
                     {format_text("{:>8}", format_byte_size(slot.memory_bytes))},
                     {format_text("{:.1f}%", 100 * slot.access_share)},
@@ -156,11 +159,30 @@ Section lay_out_hot_slots(const std::vector<SlotActivity>& slots, size_t width) 
                         {"SHARD", false},
                         {"READS/S"},
                         {"WRITES/S"},
+                        {"CPU"},
+                        {"BYTES/S"},
                         {"KEYS"},
                         {"MEMORY"},
                         {"SHARE"},
                         {"", false}},
                        rows, width);
+}
+
+Section lay_out_hot_keys(const std::vector<KeyActivity>& keys, size_t width) {
+  constexpr size_t kMaxNameBytes = 48;
+  Section rows;
+  for (const KeyActivity& key : keys) {
+    // A key may hold any bytes, and a terminal interprets some of them.
+    std::string name = key.name.substr(0, kMaxNameBytes);
+    std::ranges::replace_if(name, [](unsigned char byte) { return byte < ' ' || byte > '~'; }, '?');
+    rows.push_back({{name, kBold},
+                    {abbreviate_id(key.owner_id), kAccent},
+                    {format_text("{:.1f}%", 100 * key.cpu_share)},
+                    {format_quantity(key.byte_rate)}});
+  }
+  return rows.empty() ? rows
+                      : lay_out_table({{"HOT KEY", false}, {"SHARD", false}, {"CPU"}, {"BYTES/S"}},
+                                      rows, width);
 }
 
 Section lay_out_transfers(const Result<std::vector<TransferActivity>>& transfers, size_t width) {
@@ -229,6 +251,7 @@ std::vector<StyledLine> lay_out_activity(ClusterActivity activity, const ViewOpt
   return join_sections({lay_out_summary(activity), lay_out_problems(activity),
                         lay_out_shards(activity.shards, options),
                         lay_out_hot_slots(activity.hot_slots, options.width),
+                        lay_out_hot_keys(activity.hot_keys, options.width),
                         lay_out_transfers(activity.transfers, options.width)},
                        options.height);
 }

@@ -2,14 +2,17 @@
 
 #include <algorithm>
 #include <charconv>
+#include <limits>
 #include <nlohmann/json.hpp>
+#include <ranges>
 
 namespace slotkv::cli {
 namespace {
 
 using Json = nlohmann::ordered_json;
 
-constexpr size_t kMaxHotSlotCount = 10;
+constexpr size_t kMaxHotItemCount = 10;
+constexpr double kMicrosecondsPerSecond = 1s / 1us;
 
 double get_real_number(const NodeSample& node, std::string_view field_name) {
   const std::string_view text = node.get_text(field_name);
@@ -119,6 +122,42 @@ ShardActivity compute_shard_activity(const ShardRecord& record, const ClusterSam
   return shard;
 }
 
+// Keeps the slots or keys with the largest share of any one of `metrics`, the largest first.
+template <typename Item>
+void select_hottest(std::vector<Item>& items, const std::vector<double Item::*>& metrics) {
+  std::vector<double> totals(metrics.size(), std::numeric_limits<double>::min());
+  for (const Item& item : items) {
+    for (size_t index = 0; index < metrics.size(); ++index) {
+      totals[index] += item.*metrics[index];
+    }
+  }
+  std::ranges::stable_sort(items, std::greater(), [&](const Item& item) {
+    double share = 0;
+    for (size_t index = 0; index < metrics.size(); ++index) {
+      share = std::max(share, item.*metrics[index] / totals[index]);
+    }
+    return share;
+  });
+  items.resize(std::min(items.size(), kMaxHotItemCount));
+}
+
+std::vector<KeyActivity> find_hot_keys(const ClusterSample& sample) {
+  std::vector<KeyActivity> keys;
+  for (const auto& [id, shard] : sample.map.get_shards()) {
+    std::map<std::string, KeyActivity> shard_keys;
+    for (const NodeRecord& node : shard.nodes) {
+      for (const auto& [name, rates] : sample.nodes.at(node.id).hot_keys) {
+        KeyActivity& key = shard_keys.try_emplace(name, KeyActivity{name, id}).first->second;
+        key.cpu_share += static_cast<double>(rates.cpu_us) / kMicrosecondsPerSecond;
+        key.byte_rate += static_cast<double>(rates.network_bytes);
+      }
+    }
+    std::ranges::copy(shard_keys | std::views::values, std::back_inserter(keys));
+  }
+  select_hottest(keys, {&KeyActivity::cpu_share, &KeyActivity::byte_rate});
+  return keys;
+}
+
 std::vector<SlotActivity> find_hot_slots(const ClusterSample& previous,
                                          const ClusterSample& current) {
   std::vector<SlotActivity> slots(kSlotCount);
@@ -135,6 +174,8 @@ std::vector<SlotActivity> find_hot_slots(const ClusterSample& previous,
       activity.slot = slot;
       activity.read_rate += change.compute_rate(old.read_count, sample.read_count);
       activity.write_rate += change.compute_rate(old.write_count, sample.write_count);
+      activity.cpu_share += change.compute_rate(old.cpu_us, sample.cpu_us) / kMicrosecondsPerSecond;
+      activity.byte_rate += change.compute_rate(old.network_bytes, sample.network_bytes);
       activity.key_count = sample.key_count;
       activity.memory_bytes = sample.memory_bytes;
     }
@@ -145,13 +186,12 @@ std::vector<SlotActivity> find_hot_slots(const ClusterSample& previous,
   for (const SlotActivity& slot : slots) {
     total_rate += get_rate(slot);
   }
-  std::ranges::sort(
-      slots, {}, [&](const SlotActivity& slot) { return std::pair(-get_rate(slot), slot.slot); });
-  slots.resize(std::min(slots.size(), kMaxHotSlotCount));
   for (SlotActivity& slot : slots) {
     slot.owner_id = current.map.get_assignment(slot.slot).owner;
     slot.access_share = get_rate(slot) / total_rate;
   }
+  select_hottest(slots,
+                 {&SlotActivity::access_share, &SlotActivity::cpu_share, &SlotActivity::byte_rate});
   return slots;
 }
 
@@ -202,13 +242,14 @@ ClusterActivity compute_activity(const ClusterSample& previous, const ClusterSam
   }
   std::ranges::sort(shards, {}, &ShardActivity::get_slot_order);
   return {current.map.get_cluster_id(), std::move(shards), find_hot_slots(previous, current),
-          current.transfers};
+          find_hot_keys(current), current.transfers};
 }
 
 std::string format_activity_json(const ClusterActivity& activity) {
   Json json{{"cluster_id", format_identifier(activity.cluster_id)},
             {"shards", Json::array()},
-            {"hot_slots", Json::array()}};
+            {"hot_slots", Json::array()},
+            {"hot_keys", Json::array()}};
   for (const ShardActivity& shard : activity.shards) {
     json["shards"].push_back(make_shard_json(shard));
   }
@@ -219,7 +260,15 @@ std::string format_activity_json(const ClusterActivity& activity) {
                                  {"write_rate", slot.write_rate},
                                  {"access_share", slot.access_share},
                                  {"key_count", slot.key_count},
-                                 {"memory_bytes", slot.memory_bytes}});
+                                 {"memory_bytes", slot.memory_bytes},
+                                 {"cpu_share", slot.cpu_share},
+                                 {"byte_rate", slot.byte_rate}});
+  }
+  for (const KeyActivity& key : activity.hot_keys) {
+    json["hot_keys"].push_back({{"key", key.name},
+                                {"shard", format_identifier(key.owner_id)},
+                                {"cpu_share", key.cpu_share},
+                                {"byte_rate", key.byte_rate}});
   }
   if (activity.transfers) {
     json["transfers"] = make_transfers_json(*activity.transfers);

@@ -53,12 +53,22 @@ struct SlotActivity {
   double access_share = 0;  // Of the accesses to all slots.
   uint64_t key_count = 0;
   uint64_t memory_bytes = 0;
+  double cpu_share = 0;  // Of execution. 1 is one core.
+  double byte_rate = 0;  // Of requests and replies.
+};
+
+struct KeyActivity {
+  std::string name;
+  ShardId owner_id;
+  double cpu_share = 0;
+  double byte_rate = 0;
 };
 
 struct ClusterActivity {
   ClusterId cluster_id;
   std::vector<ShardActivity> shards;    // Ordered by first slot.
   std::vector<SlotActivity> hot_slots;  // A bounded number, the busiest first.
+  std::vector<KeyActivity> hot_keys;    // Likewise.
   Result<std::vector<TransferActivity>> transfers;
 };
 

@@ -48,8 +48,13 @@ void add_slot_samples(const Reply& rows, NodeSample& node) {
     }
     const Slot slot = make_slot(row.elements[0].integer);
     const Reply& fields = row.elements[1];
-    const SlotSample sample{get_count(fields, "key-count"), get_count(fields, "memory-bytes"),
-                            get_count(fields, "read-count"), get_count(fields, "write-count")};
+    const SlotSample sample{
+        get_count(fields, "key-count"),
+        get_count(fields, "memory-bytes"),
+        get_count(fields, "read-count"),
+        get_count(fields, "write-count"),
+        get_count(fields, "cpu-usec"),
+        get_count(fields, "network-bytes-in") + get_count(fields, "network-bytes-out")};
     node.sampled_slots.insert_slot(slot);
     if (sample.read_count + sample.write_count > 0) {
       node.slots.emplace(slot, sample);
@@ -68,6 +73,22 @@ void fetch_slot_samples(ClusterClient& cluster, ClusterSample& sample) {
         add_slot_samples(*reply, sample.nodes[id]);
       } else {
         sample.nodes[id] = {.error = reply.get_error().message};
+      }
+    }
+  }
+}
+
+// A node of release 0.3.0 refuses the command, and so contributes no keys.
+void fetch_hot_keys(ClusterClient& cluster, ClusterSample& sample) {
+  for (const auto& [id, reply] : query_nodes(cluster, sample, {"HOTKEYS", "RECENT"}, is_serving)) {
+    if (!reply) {
+      continue;
+    }
+    for (const auto& [field_name, rate] : {std::pair("by-cpu-time-us", &KeyRates::cpu_us),
+                                           std::pair("by-net-bytes", &KeyRates::network_bytes)}) {
+      const std::vector<Reply>& elements = reply->get_field(field_name).elements;
+      for (size_t index = 0; index + 1 < elements.size(); index += 2) {
+        sample.nodes[id].hot_keys[elements[index].text].*rate = elements[index + 1].integer;
       }
     }
   }
@@ -148,6 +169,7 @@ ClusterSample fetch_cluster_sample(ClusterClient& cluster) {
         reply ? NodeSample{.info = reply->text} : NodeSample{.error = reply.get_error().message};
   }
   fetch_slot_samples(cluster, sample);
+  fetch_hot_keys(cluster, sample);
   sample.transfers = fetch_transfers(cluster, sample);
   return sample;
 }

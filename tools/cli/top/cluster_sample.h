@@ -13,6 +13,14 @@ struct SlotSample {
   uint64_t memory_bytes = 0;
   uint64_t read_count = 0;
   uint64_t write_count = 0;
+  uint64_t cpu_us = 0;
+  uint64_t network_bytes = 0;
+};
+
+// Per second.
+struct KeyRates {
+  uint64_t cpu_us = 0;
+  uint64_t network_bytes = 0;
 };
 
 struct NodeSample {
@@ -20,6 +28,7 @@ struct NodeSample {
   std::string error;
   std::map<Slot, SlotSample> slots;  // Omits the slots without accesses.
   SlotSet sampled_slots;             // Includes them.
+  std::map<std::string, KeyRates> hot_keys;
 
   // Both return the zero value for a missing field.
   std::string_view get_text(std::string_view field_name) const;
