@@ -218,8 +218,16 @@ class HostLauncher {
     return {};
   }
 
+  // Compares with the file of the last start, so it must precede write_node_configs.
+  static bool has_new_agent_directory(const PlannedNode& node) {
+    Result<ServerConfig> config = read_server_config(node.files.get_config_path());
+    return config && !(*config)["agent-dir"].empty() &&
+           (*config)["agent-dir"] != node.settings.agent_directory;
+  }
+
   // The stored assignment includes the moves so far. It is replaced only if the nodes or --servers
-  // have changed, and no node would have to stop for that.
+  // have changed, and no node would have to stop for that. After a crash, a node finds its log in a
+  // renamed agent-dir only through its server, so a rename keeps the assignment too.
   Result<Assignment> plan_assignment(const LocalAgent& files, bool has_running_servers) const {
     Assignment stored;
     if (!is_absent(files.get_assignment_path())) {
@@ -240,12 +248,15 @@ class HostLauncher {
     const bool has_same_count = requested_count == stored.requested_server_count;
     const bool has_same_ports = std::ranges::equal(planned.servers_by_port | std::views::keys,
                                                    stored.servers_by_port | std::views::keys);
+    const bool is_renamed =
+        is_managing_nodes() && std::ranges::any_of(nodes_, has_new_agent_directory);
     if (stored.servers_by_port.empty() ||
-        (!has_running_servers && !(has_same_count && has_same_ports))) {
+        (!has_running_servers && !is_renamed && !(has_same_count && has_same_ports))) {
       return planned;
     }
     if (!has_same_count) {
-      log_info("the new --servers applies once the agent starts while all its nodes are stopped");
+      log_info("the new --servers applies once the agent starts while all its nodes are stopped{}",
+               is_renamed ? ", and with the same --agent-dir" : "");
     }
     planned.requested_server_count = stored.requested_server_count;
     for (auto& [port, index] : planned.servers_by_port) {

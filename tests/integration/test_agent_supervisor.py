@@ -506,6 +506,33 @@ def test_new_agent_directory_is_refused_while_shared_servers_run(host, tmp_path)
     assert process_id not in host.list_process_ids()
 
 
+def test_renamed_agent_directory_keeps_the_assignment_after_a_crash(host, tmp_path):
+    def run_on_primary(*command):
+        primaries = [node for node in host.nodes if node.execute("ROLE")[0] == "master"]
+        return primaries and primaries[0].execute(*command)
+
+    agent = host.start_agent()
+    host.create_cluster()
+    wait_until(
+        lambda: run_on_primary("SET", "seat", "sold") == "OK",
+        "a primary accepts the write",
+    )
+    agent.kill()
+    agent.wait()
+    host.kill_processes()
+    wait_until(lambda: not find_process_ids(host.directory), "the servers have exited")
+    directory = (host.directory / "agent").rename(tmp_path / "renamed")
+
+    host.start_agent("--agent-dir", directory, "--servers", 3)
+
+    wait_until(
+        lambda: run_on_primary("GET", "seat") == "sold",
+        "a primary returns the write",
+    )
+    assert not any("has lost writes" in node.read_log() for node in host.nodes)
+    host.wait_for_log("and with the same --agent-dir")
+
+
 def test_cluster_restart_moves_the_nodes_of_the_previous_agent_into_shared_servers(
     tmp_path, reserve_ports, cleanup
 ):
