@@ -78,6 +78,14 @@ isolated. Over the six orders, 12 of 36 shards then waited for that zone, where 
 | Prefer that, then the replica's zone, then the primary's (chosen) | No shard waited in three runs of the six orders. A suspension beside a lost zone takes up to 200 ms longer |
 
 What remains is a zone that is down, the loss of the witness's zone, and the return of the first zone without a reboot. Restarting zone by zone without waiting is that sequence.
+It stopped 18 of 36 shards, and is a regression from 0.3.0 with an expected-failure test. One witness cannot fix it: with the witness in A's zone, that zone acts as one host
+of the three-host argument above.
+
+Two witnesses, one in the zone of each required voter, look safe. A quorum with the suspended voter would need a record on *either* witness, and vouching for a rebooted
+member would need *both* to confirm that they have no record and will take none. Any two quorums are still majorities, and a vouching member excludes every quorum that lacked it.
+It costs no case: a rebooted host leaves both witnesses running, and a lost zone leaves one. It changes the membership record, the arbiter and the restart rule, so
+`models/restart.pml` must check it first. **It is neither modelled nor built.** It does not help three hosts, which have no process outside the shard's hosts, nor the crash of
+both processes beside a lost zone, whose obstacle is `recover --fenced` (below).
 
 ## Waits that stay
 
@@ -111,5 +119,4 @@ On a tmpfs that `dd` had filled completely, three nodes served reads and 2,400 d
 
 ## A silent primary in 200 ms
 
-Not attempted. It needs an election timeout of about 160 ms, and [false-elections.md](false-elections.md) measured silences of 226 and 235 ms from live primaries under
-overload. TCP's least retransmission timeout is 200 ms too. A second path for heartbeats, such as datagrams from the watchdog thread, would have to come first.
+See [failover-in-200-ms.md](failover-in-200-ms.md).

@@ -1,5 +1,7 @@
 // A member is down, and another one of its shard resets.
 
+#include <gtest/gtest-spi.h>
+
 #include "unit/node/shard_fixture.h"
 
 namespace slotkv::simulation {
@@ -147,6 +149,28 @@ TEST_F(SecondFaultsTest, WitnessIsInTheZoneOfTheSuspendedVoter) {
     machine->start_process();
     world.run_for(2s);
   }
+}
+
+// An expected failure: see docs/known-issues.md.
+TEST_F(SecondFaultsTest, ShardServesAfterAZoneReturnsWhileTheZoneOfTheWitnessIsDown) {
+  assign_zones();
+  const auto isolate_zone = [&](size_t zone_index) {
+    for (const Shard& zone_shard : cluster.get_shards()) {
+      network.isolate_machine(*zone_shard.machines[zone_index]);
+    }
+  };
+  isolate_zone(get_zone_index(other_replica));
+  world.run_for(3s);
+  ASSERT_NE(find_witness(), nullptr);
+  const size_t witness_zone_index = get_zone_index(*find_witness());
+  network.restore_all_links();
+  isolate_zone(witness_zone_index);
+  world.run_for(3s);
+
+  const bool has_primary = Cluster::find_primary(shard) != nullptr;
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(has_primary), "has_primary");
+  network.restore_all_links();
+  EXPECT_TRUE(world.run_until([&] { return Cluster::find_primary(shard) != nullptr; }, 3s));
 }
 
 TEST_F(SecondFaultsTest, ShardServesAfterThePrimarysZoneLosesItsLinksOneAfterTheOther) {
