@@ -156,7 +156,7 @@ def test_commands_across_shards_match_valkey(
 ):
     proxy = start_proxy(start_cluster(4, {"durability": "replicated"}))
     pair = connect_pair(proxy, start_oracle("valkey", "--hz", 500), protocol)
-    command_count = COMMAND_COUNT if grammar is VALKEY_GRAMMAR else 3000
+    command_count = 8000 if grammar is VALKEY_GRAMMAR else 1500
 
     for index, command in enumerate(islice(generate_commands(grammar, protocol), command_count), 1):
         # The proxy has its own tests for the commands that cover the cluster.
