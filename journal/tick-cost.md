@@ -108,6 +108,20 @@ Pairs, with `--batch-interval-us 0` for self-clocked batches:
 
 The tick halves the CPU time for 1.5 to 2.4 ms of the median. With 16 shards on three cores, where the loops are busy anyway, the gap is 9.0 against 10.7 µs.
 
+## Remaining gaps
+
+The optimized build with direct clients and no transfers, on six cores with 100,000 keys per shard:
+
+| | µs per operation | p50, ms | p99, ms |
+|---|---|---|---|
+| 12 shards, one run | 13.4 | 2.5 | 5.6 |
+| The same at a fifth of the load, one run | 43.1, or 64% of the CPU time | 2.3 | 4.5 |
+| One shard at 1 million operations/s, two runs | 2.05, 2.06 | 5.8, 5.9 | 20, 24 |
+| The same with the ordinary build | 1.55, 2.15 | 6.0, 6.1 | 25, 27 |
+
+At a fifth of the load the servers wake as often as at the full load, 14,000 to 15,000 times a second. The hot shard sustains its rate but misses the
+latency limit, and its runs show no gain in CPU time from the profile.
+
 ## Not tried
 
 Reading the replicas' clients after the primaries have run, one clock read for all messages of a `recv`, and a cache for `PeerRouter::use_route` (0.6% of the samples).
