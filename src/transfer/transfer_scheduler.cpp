@@ -1,6 +1,7 @@
 #include "transfer/transfer_scheduler.h"
 
 #include <algorithm>
+#include <utility>
 
 namespace slotkv {
 namespace {
@@ -13,6 +14,7 @@ constexpr Duration kMaxPause = 10ms;
 // A server's replicas log as much for other servers' primaries as its primaries cause there.
 constexpr uint64_t kCopyCount = 3;
 constexpr Duration kLoadInterval = 100ms;
+constexpr Duration kBurstInterval = 6ms;
 // The event loop is overloaded if it sleeps for less than this fraction of the time.
 constexpr int kMinIdleDivisor = 10;
 
@@ -38,6 +40,25 @@ void TransferScheduler::begin_iteration(MonotonicTime now, size_t node_count) {
     is_overloaded_ = duration - busy_duration_ < duration / kMinIdleDivisor;
     load_interval_start_ = now;
     busy_duration_ = {};
+  }
+  postpone_turns_if_saturated();
+}
+
+// A burst of requests can end before is_overloaded_ reflects it. Turns then wait, for at most half
+// of the time.
+void TransferScheduler::postpone_turns_if_saturated() {
+  const Duration duration = now_ - burst_interval_start_;
+  if (duration < kBurstInterval) {
+    return;
+  }
+  burst_interval_start_ = now_;
+  const Duration idle_duration = duration - std::exchange(burst_busy_duration_, {});
+  postponement_credit_ = std::min(postponement_credit_ + duration / 2, kLoadInterval);
+  if (idle_duration < duration / kMinIdleDivisor && !is_overloaded_ &&
+      postponement_credit_ >= duration) {
+    postponement_credit_ -= duration;
+    advance_clock(next_import_time_, duration);
+    advance_clock(next_migration_time_, duration);
   }
 }
 

@@ -34,7 +34,10 @@ class TransferScheduler {
   static size_t compute_turn_bytes(const TransferConfig& config);
 
   // The event loop calls these in turn, and sleeps between them.
-  void begin_wait(MonotonicTime now) { busy_duration_ += now - now_; }
+  void begin_wait(MonotonicTime now) {
+    busy_duration_ += now - now_;
+    burst_busy_duration_ += now - now_;
+  }
   void begin_iteration(MonotonicTime now, size_t node_count);
   // Adds requests of connections that are no import source.
   void add_requests(uint64_t request_count) { request_count_ += request_count; }
@@ -49,6 +52,7 @@ class TransferScheduler {
   void charge_bytes(TransferStream& stream, size_t byte_count) const;
 
  private:
+  void postpone_turns_if_saturated();
   // Returns the earlier value of `next_time`, within now and kMaxDelay.
   MonotonicTime advance_clock(MonotonicTime& next_time, Duration duration) const;
 
@@ -59,6 +63,9 @@ class TransferScheduler {
   MonotonicTime load_interval_start_;
   Duration busy_duration_{};  // Since `load_interval_start_`.
   bool is_overloaded_ = false;
+  MonotonicTime burst_interval_start_;
+  Duration burst_busy_duration_{};  // Since `burst_interval_start_`.
+  Duration postponement_credit_{};
   MonotonicTime next_import_time_;
   MonotonicTime next_migration_time_;
 };

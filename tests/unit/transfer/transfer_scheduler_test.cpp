@@ -133,6 +133,30 @@ TEST_F(TransferSchedulerTest, OverloadHalvesTheRateOfImports) {
   EXPECT_GT(get_sent_mib(0), 11);
 }
 
+TEST_F(TransferSchedulerTest, BurstOfRequestsPostponesTurnsUntilItEnds) {
+  add_senders(1, StreamKind::kImport);
+  run_for(1s);
+  busy_duration = 1ms;
+  run_for(20ms);
+  const double old_mib = get_sent_mib(0);
+  run_for(50ms);
+  EXPECT_LT(get_sent_mib(0) - old_mib, 0.1);
+  busy_duration = 500us;
+  run_for(1s);
+  EXPECT_NEAR(get_sent_mib(0) - old_mib, 8, 0.2);
+}
+
+TEST_F(TransferSchedulerTest, FrequentBurstsLeaveImportsHalfOfTheRate) {
+  add_senders(1, StreamKind::kImport);
+  for (int round = 0; round < 500; ++round) {
+    busy_duration = 1ms;
+    run_for(42ms);
+    busy_duration = 0ms;
+    run_for(8ms);
+  }
+  EXPECT_GT(get_sent_mib(0) / 25, 3.9);
+}
+
 TEST_F(TransferSchedulerTest, OverloadLeavesMigrationsAQuarterOfTheRate) {
   busy_duration = 950us;
   run_for(200ms);
