@@ -225,6 +225,18 @@ def measure_profile(
     }
 
 
+def measure_footprint(cluster: LocalCluster, directory: Path) -> Figures:
+    resident_kibibytes = sum(
+        read_field(Path(f"/proc/{process_id}/status"), "VmHWM:")
+        for process_id in cluster.list_all_process_ids()
+    )
+    file_bytes = 0
+    for path in directory.rglob("*"):
+        with suppress(OSError):  # A server has renamed or removed it.
+            file_bytes += path.stat().st_blocks * 512
+    return {"Peak memory GB": resident_kibibytes * 1024 / 1e9, "Files GB": file_bytes / 1e9}
+
+
 def run_generator(options: argparse.Namespace, cluster: LocalCluster, *flags: object) -> str:
     return run_program(
         *("taskset", "--cpu-list", ",".join(map(str, options.generator_cores))),
@@ -262,6 +274,7 @@ def measure_system(
                 name = f"{system.name}, proxies" if proxies else system.name
                 for profile in options.profiles:
                     figures = measure_profile(options, system, cluster, proxies, profile, run_index)
+                    figures |= measure_footprint(cluster, Path(directory))
                     yield profile, name, figures
 
 
