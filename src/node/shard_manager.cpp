@@ -71,7 +71,9 @@ void ShardManager::run_before_requests() {
 void ShardManager::sample_disk_space(MonotonicTime now) {
   if (now >= next_disk_sample_time_ && node_.process != nullptr) [[unlikely]] {
     next_disk_sample_time_ = now + kDiskSampleInterval;
-    is_disk_space_low_ = node_.process->read_free_disk_bytes() < node_.settings.min_free_disk_bytes;
+    const uint64_t free_bytes = node_.process->read_free_disk_bytes();
+    is_disk_space_low_ = free_bytes < node_.settings.min_free_disk_bytes;
+    log_.record_free_disk_bytes(free_bytes);
     log_.set_disk_space_low(is_disk_space_low_);
   }
 }

@@ -46,14 +46,18 @@ void CheckpointOutput::close_file() {
   phase_ = Phase::kClosed;
 }
 
-void CheckpointOutput::remove_unused_files() {
-  submit_request(RequestKind::kIgnored, MaintainFiles{.removes_unused_files = true});
+void CheckpointOutput::remove_unused_files(bool is_space_scarce) {
+  submit_request(RequestKind::kIgnored,
+                 MaintainFiles{.removes_unused_files = true, .is_space_scarce = is_space_scarce});
+}
+
+uint64_t CheckpointOutput::count_log_bytes() const {
+  return log_.get_entries().get_end_offset(log_.get_commit().index) - active_offset_;
 }
 
 uint64_t CheckpointOutput::count_weighted_log_bytes() const {
   constexpr uint64_t kGrowthDivisor = 4;
-  const uint64_t log_bytes =
-      log_.get_entries().get_end_offset(log_.get_commit().index) - active_offset_;
+  const uint64_t log_bytes = count_log_bytes();
   const uint64_t growth_bytes =
       std::min(log_bytes, subtract_saturating(log_.get_state_bytes(), active_state_bytes_));
   return log_bytes - growth_bytes + growth_bytes / kGrowthDivisor;

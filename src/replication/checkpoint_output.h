@@ -24,6 +24,7 @@ class CheckpointOutput {
   const CheckpointMetadata& get_metadata() const { return metadata_; }
 
   bool is_other_checkpoint_open() const { return disk_.is_other_checkpoint_open(); }
+  uint64_t count_other_log_bytes() const { return disk_.count_other_log_bytes(); }
   void begin_file();
   void append_chunk(ByteBuffer chunk);
   // Leads to kActive or kFailed. `metadata.position` must be committed. If the log does not contain
@@ -32,12 +33,14 @@ class CheckpointOutput {
   bool can_close() const { return phase_ != Phase::kSyncing && phase_ != Phase::kActivating; }
   // Deletes the file unless it is active.
   void close_file();
-  void remove_unused_files();
+  void remove_unused_files(bool is_space_scarce);
 
   // These describe the active checkpoint.
   LogIndex get_active_index() const { return active_index_; }
   uint64_t get_active_bytes() const { return active_bytes_; }
-  // The size of the committed entries after it. As many bytes as the state has grown since count
+  // The size of the committed entries after it.
+  uint64_t count_log_bytes() const;
+  // The same, but as many bytes as the state has grown since count
   // only in part, because a new checkpoint would have to write them again.
   uint64_t count_weighted_log_bytes() const;
   void record_loaded_chunk(size_t byte_count) { active_bytes_ += byte_count; }

@@ -8,10 +8,6 @@ namespace slotkv {
 namespace {
 
 constexpr size_t kMaxInflightChunks = 4;
-// Bounds the log that grows during a checkpoint: below this ratio, the copy runs without pauses.
-constexpr uint64_t kMinCopiedBytesPerLogByte = 4;
-// A chunk can also have waited for other requests of its lane.
-constexpr Duration kMaxPause = 20ms;
 
 }  // namespace
 
@@ -39,20 +35,36 @@ bool Checkpointer::poll_start() {
   if (requested_index_ > active_index) {
     return true;
   }
+  if (is_space_scarce() && !output_.is_other_checkpoint_open() &&
+      free_space_.permits_checkpoint(output_.count_log_bytes(), log_.get_state_bytes())) {
+    return true;
+  }
   const CheckpointSchedule::Inputs inputs{
       .shard_time = shard_clock_.get_time(),
       .member_index = static_cast<size_t>(member - members.begin()),
       .member_count = std::max<size_t>(members.size(), 1),
       .state_bytes = log_.get_state_bytes(),
       .log_bytes = output_.count_weighted_log_bytes(),
-      .max_log_bytes = std::max(config_.checkpoint_log_bytes, output_.get_active_bytes())};
+      .max_log_bytes = get_max_log_bytes()};
   // The nodes of a server take turns, unless that makes a log half as long again.
   return schedule_.poll_start(inputs) &&
          (!output_.is_other_checkpoint_open() || inputs.log_bytes > inputs.max_log_bytes * 3 / 2);
 }
 
+bool Checkpointer::is_space_scarce() const {
+  return free_space_.is_space_scarce(output_.count_log_bytes());
+}
+
 uint64_t Checkpointer::get_log_offset() const {
   return log_.get_entries().get_end_offset(log_.get_commit().index);
+}
+
+uint64_t Checkpointer::get_max_log_bytes() const {
+  return std::max(config_.checkpoint_log_bytes, output_.get_active_bytes());
+}
+
+CheckpointPacer::Progress Checkpointer::get_progress() const {
+  return {output_.get_appended_bytes(), get_log_offset(), output_.count_other_log_bytes()};
 }
 
 MonotonicTime Checkpointer::get_next_chunk_time() const {
@@ -60,23 +72,20 @@ MonotonicTime Checkpointer::get_next_chunk_time() const {
       output_.count_pending_requests() >= kMaxInflightChunks) {
     return MonotonicTime::max();
   }
-  if (output_.get_appended_bytes() <
-      kMinCopiedBytesPerLogByte * (get_log_offset() - start_log_offset_)) {
-    return clock_.get_time();
-  }
-  return chunk_start_time_ ? MonotonicTime::max() : pause_end_time_;
+  return std::max(pacer_->get_next_chunk_time(get_progress()), clock_.get_time());
 }
 
 void Checkpointer::advance_copy() {
   reader_->update_phase();
-  if (chunk_start_time_ && output_.count_pending_requests() == 0) {
-    pause_end_time_ =
-        clock_.get_time() + std::min(clock_.get_time() - *chunk_start_time_, kMaxPause);
-    chunk_start_time_.reset();
+  if (requested_index_ > output_.get_active_index() || is_space_scarce()) {
+    pacer_->stop_yielding();
+  }
+  if (output_.count_pending_requests() == 0) {
+    pacer_->finish_chunks(clock_.get_time());
   }
   if (clock_.get_time() >= get_next_chunk_time()) {
-    chunk_start_time_ = clock_.get_time();
-    output_.append_chunk(reader_->read_chunk());
+    output_.append_chunk(
+        reader_->read_chunk_of_size(pacer_->begin_chunk(get_progress(), clock_.get_time())));
   }
   if (reader_->get_phase() == SnapshotReader::Phase::kComplete) {
     output_.finish_file(reader_->get_metadata());
@@ -92,18 +101,32 @@ void Checkpointer::remove_unused_files_if_idle() {
   const uint64_t old_offset = std::exchange(idle_check_log_offset_, get_log_offset());
   if (output_.get_active_index() != LogIndex{} && output_.count_pending_requests() == 0 &&
       get_log_offset() - old_offset < config_.checkpoint_log_bytes / kIdleLogDivisor) {
-    output_.remove_unused_files();
+    output_.remove_unused_files(/*is_space_scarce=*/false);
+  }
+}
+
+// Files that wait for reuse must not take the space that a checkpoint needs.
+void Checkpointer::remove_unused_files_if_scarce() {
+  const uint64_t needed_bytes = std::max(2 * log_.get_state_bytes(), config_.checkpoint_log_bytes);
+  if ((is_space_scarce() || free_space_.get_free_bytes() < needed_bytes) &&
+      clock_.get_time() >= next_removal_time_ && output_.count_pending_requests() == 0) {
+    next_removal_time_ = clock_.get_time() + 1s;
+    output_.remove_unused_files(/*is_space_scarce=*/true);
   }
 }
 
 void Checkpointer::flush_output() {
   if (!reader_) {
     if (!poll_start()) {
+      remove_unused_files_if_scarce();
       return remove_unused_files_if_idle();
     }
     reader_.emplace(log_, config_.snapshot_chunk_bytes);
     output_.begin_file();
-    start_log_offset_ = get_log_offset();
+    pacer_.emplace(CheckpointPacer::Options{.chunk_bytes = config_.snapshot_chunk_bytes,
+                                            .state_bytes = log_.get_state_bytes(),
+                                            .max_log_bytes = get_max_log_bytes()},
+                   get_progress(), clock_.get_time());
   }
   if (output_.get_phase() == CheckpointOutput::Phase::kWriting) {
     advance_copy();
@@ -113,6 +136,10 @@ void Checkpointer::flush_output() {
              output_.get_active_bytes());
     backoff_.clear_failures();
     close_checkpoint();
+    if (is_space_scarce()) {
+      output_.remove_unused_files(/*is_space_scarce=*/true);
+    }
+    free_space_.record_checkpoint();
   } else if (output_.get_phase() == CheckpointOutput::Phase::kFailed ||
              reader_->get_phase() == SnapshotReader::Phase::kFailed) {
     log_warning("the checkpoint failed after {} bytes: {}", output_.get_appended_bytes(),

@@ -4,7 +4,9 @@
 
 #include "health/observer_clock.h"
 #include "replication/checkpoint_output.h"
+#include "replication/checkpoint_pacer.h"
 #include "replication/checkpoint_schedule.h"
+#include "replication/free_space_tracker.h"
 #include "replication/local_log.h"
 #include "replication/replication_config.h"
 #include "replication/shard_clock.h"
@@ -14,7 +16,6 @@
 namespace slotkv {
 
 // Decides when to checkpoint the local state, and copies it to disk one chunk per iteration.
-// While the copy is well ahead of the log, it leaves the disk idle half of the time.
 class Checkpointer {
  public:
   Checkpointer(const ReplicationConfig& config, const ObserverClock& clock, LocalLog& log,
@@ -25,6 +26,7 @@ class Checkpointer {
     requested_index_ = log_.get_state_position().index;
     backoff_.clear_failures();
   }
+  void record_free_disk_bytes(uint64_t byte_count) { free_space_.record_free_bytes(byte_count); }
   // Releases the CheckpointOutput. Fails if the file is already being synced or activated.
   bool try_cancel();
   // While `is_suspended`, no chunk is read.
@@ -36,10 +38,14 @@ class Checkpointer {
  private:
   bool poll_start();
   uint64_t get_log_offset() const;
+  uint64_t get_max_log_bytes() const;
+  CheckpointPacer::Progress get_progress() const;
   MonotonicTime get_next_chunk_time() const;
   void advance_copy();
+  bool is_space_scarce() const;
   void close_checkpoint();
   void remove_unused_files_if_idle();
+  void remove_unused_files_if_scarce();
 
   const ReplicationConfig& config_;
   const ObserverClock& clock_;
@@ -48,13 +54,13 @@ class Checkpointer {
   CheckpointOutput& output_;
   std::optional<SnapshotReader> reader_;  // Present while this object uses `output_`.
   CheckpointSchedule schedule_;
-  uint64_t start_log_offset_ = 0;
-  std::optional<MonotonicTime> chunk_start_time_;  // Of the last chunk, until it is written.
-  MonotonicTime pause_end_time_;
+  FreeSpaceTracker free_space_;
+  std::optional<CheckpointPacer> pacer_;  // Of `reader_`.
   bool is_suspended_ = false;
   LogIndex requested_index_;
   RetryBackoff backoff_{1s, 16s};
   MonotonicTime idle_check_time_ = clock_.get_time();
+  MonotonicTime next_removal_time_ = clock_.get_time();
   uint64_t idle_check_log_offset_ = 0;
 };
 

@@ -12,6 +12,7 @@ class ObservedDiskQueue final : public DiskQueue {
 
   void submit_request(DiskRequest request) override;
   bool is_other_checkpoint_open() const override { return disk_.is_other_checkpoint_open(); }
+  uint64_t count_other_log_bytes() const override { return disk_.count_other_log_bytes(); }
   void record_completion(const DiskCompletion& completion);
   void collect_problems(std::vector<HealthProblem>& problems) const {
     monitor_.collect_problems(problems);

@@ -158,6 +158,10 @@ void ReplicatedLog::set_disk_space_low(bool is_low) {
   node_->get_resources().is_disk_space_low = is_low;
 }
 
+void ReplicatedLog::record_free_disk_bytes(uint64_t byte_count) {
+  node_->get_checkpointer().record_free_disk_bytes(byte_count);
+}
+
 bool ReplicatedLog::needs_low_disk() const {
   const RaftLeader* leader = node_->find_leader();
   return leader != nullptr && leader->needs_low_disk(node_->get_resources().is_disk_space_low);

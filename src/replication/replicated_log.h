@@ -164,6 +164,8 @@ class ReplicatedLog : public StoredStateLoader {
   void set_copier_backlogged(bool is_backlogged);
   // Sets whether this node reports that its disk is almost full.
   void set_disk_space_low(bool is_low);
+  // A checkpoint starts early if the logs would leave no room for it.
+  void record_free_disk_bytes(uint64_t byte_count);
   // Sets the profile that this node reports to its primary.
   void set_profile(const NodeProfile& profile);
 

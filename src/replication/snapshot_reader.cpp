@@ -29,10 +29,10 @@ void SnapshotReader::update_phase() {
   }
 }
 
-ByteBuffer SnapshotReader::read_chunk(size_t size_factor) {
+ByteBuffer SnapshotReader::read_chunk_of_size(size_t byte_count) {
   SLOTKV_CHECK(phase_ == Phase::kReading);
-  const size_t target_bytes = std::min(chunk_bytes_ * size_factor + source_->get_catch_up_bytes(),
-                                       chunk_bytes_ * kMaxChunkGrowth);
+  const size_t target_bytes =
+      std::min(byte_count + source_->get_catch_up_bytes(), chunk_bytes_ * kMaxChunkGrowth);
   ByteBuffer chunk;
   chunk.prepare_append(target_bytes + target_bytes / 4);  // The last keys exceed the target.
   source_->read_chunk(target_bytes, chunk);

@@ -21,7 +21,11 @@ class SnapshotReader {
   // Must run in each iteration before the log is trimmed.
   void update_phase();
   // Requires kReading. `size_factor` multiplies `chunk_bytes`, but not the limit of its growth.
-  ByteBuffer read_chunk(size_t size_factor = 1);
+  ByteBuffer read_chunk(size_t size_factor = 1) {
+    return read_chunk_of_size(chunk_bytes_ * size_factor);
+  }
+  // The chunk also has the bytes that the copy needs to outrun the writes.
+  ByteBuffer read_chunk_of_size(size_t byte_count);
   // Valid once the last chunk is read.
   const CheckpointMetadata& get_metadata() const { return metadata_; }
 

@@ -499,7 +499,7 @@ Status DataDirectory::run_request(const MaintainFiles& request) {
                                        log_.get_options().max_segment_bytes;
   }
   // The other nodes need the next segment even if this directory fails.
-  Status status = log_.maintain_files(should_recycle);
+  Status status = log_.maintain_files(should_recycle && !request.is_space_scarce);
   SLOTKV_RETURN_IF_ERROR(checkpoint_store_.remove_unused_files());
   SLOTKV_RETURN_IF_ERROR(remove_unused_entry_files());
   if (!status) {

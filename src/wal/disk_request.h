@@ -91,6 +91,7 @@ struct ActivateCheckpoint {
 // segment, so that the log lane does neither.
 struct MaintainFiles {
   bool removes_unused_files = false;  // Including those that were kept for reuse.
+  bool is_space_scarce = false;  // Then not even the segments that other nodes would reuse stay.
 };
 
 using DiskRequest = std::variant<WriteLog, ActivateCheckpoint, BeginCheckpoint, AppendCheckpoint,
@@ -126,6 +127,8 @@ class DiskQueue {
   virtual void submit_request(DiskRequest request) = 0;
   // Whether another node of this server is writing a checkpoint.
   virtual bool is_other_checkpoint_open() const { return false; }
+  // The running total of the entries that the other nodes of this server have written.
+  virtual uint64_t count_other_log_bytes() const { return 0; }
 };
 
 }  // namespace slotkv

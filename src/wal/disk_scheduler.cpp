@@ -45,6 +45,10 @@ bool NodeDiskQueue::is_other_checkpoint_open() const {
          });
 }
 
+uint64_t NodeDiskQueue::count_other_log_bytes() const {
+  return scheduler_ != nullptr ? scheduler_->log_bytes_ - log_bytes_ : 0;
+}
+
 void DiskScheduler::add_node(NodeDiskQueue& queue,
                              std::function<void(const DiskCompletion&)> handle_completion) {
   queue.scheduler_ = this;
@@ -150,6 +154,10 @@ void DiskScheduler::start_log_write() {
     NodeDiskQueue::Lane& lane = queue->get_queue(DiskLane::kLog);
     group_.push_back(
         {&queue->directory_, &std::get<WriteLog>(lane.requests.front()), &lane.completion});
+    for (const LogEntry& entry : group_.back().request->entries) {
+      queue->log_bytes_ += entry.get_encoded().size();
+      log_bytes_ += entry.get_encoded().size();
+    }
   }
   executor_.start_task({DiskTaskKind::kCommit,
                         [this] { DataDirectory::commit_writes(log_, group_); },

@@ -21,6 +21,7 @@ class NodeDiskQueue final : public DiskQueue {
 
   void submit_request(DiskRequest request) override;
   bool is_other_checkpoint_open() const override;
+  uint64_t count_other_log_bytes() const override;
 
  private:
   friend class DiskScheduler;
@@ -39,6 +40,7 @@ class NodeDiskQueue final : public DiskQueue {
   std::function<void(const DiskCompletion&)> handle_completion_;
   std::function<void(Status)> handle_removal_;  // Set while the node leaves.
   std::array<Lane, 2> lanes_;
+  uint64_t log_bytes_ = 0;
   bool is_checkpoint_open_ = false;
   bool is_leaving_ = false;
   ExportPhase export_phase_ = ExportPhase::kNone;
@@ -89,6 +91,7 @@ class DiskScheduler {
   std::vector<GroupWrite> group_;
   std::vector<NodeDiskQueue*> group_writers_;
   std::vector<NodeDiskQueue*> completed_writers_;
+  uint64_t log_bytes_ = 0;  // Of the entries of all nodes.
   bool is_prewriting_ = false;
   bool is_evicting_ = false;
 };

@@ -160,6 +160,9 @@ class Machine final : public SocketServer, PeerSender, DiskQueue, ProcessMonitor
   bool is_other_checkpoint_open() const override {
     return run_->disk_queue->is_other_checkpoint_open();
   }
+  uint64_t count_other_log_bytes() const override {
+    return run_->disk_queue->count_other_log_bytes();
+  }
   ProcessUsage read_process_usage() override { return {}; }
   MonotonicTime read_time() override;
 

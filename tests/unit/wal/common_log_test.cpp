@@ -78,6 +78,29 @@ class CommonLogTest : public testing::Test, public TestHost {
   std::optional<TestServer> server_;
 };
 
+TEST_F(CommonLogTest, ScarceSpaceRemovesTheSegmentsThatAnotherNodeWouldReuse) {
+  const auto count_segments = [&] {
+    return find_file_numbers(kSegmentFile, *get_directory(kLogPath).list_names()).size();
+  };
+  activate_checkpoint(kSecond, 2);
+  write_entries(kFirst, 3, 200);
+  activate_checkpoint(kFirst, 200);
+  ASSERT_GT(count_segments(), 10);
+  ASSERT_TRUE(server_->run_request(
+      kSecond, MaintainFiles{.removes_unused_files = true, .is_space_scarce = true}));
+  EXPECT_EQ(count_segments(), 2);
+}
+
+TEST_F(CommonLogTest, CountsOnlyTheLogBytesOfOtherNodes) {
+  const NodeDiskQueue& queue = server_->find_node(kFirst)->queue;
+  const uint64_t old_bytes = queue.count_other_log_bytes();
+  write_entries(kFirst, 3, 4);
+  EXPECT_EQ(queue.count_other_log_bytes(), old_bytes);
+  write_entries(kSecond, 3, 4);
+  EXPECT_EQ(queue.count_other_log_bytes(), 2 * old_bytes);
+  EXPECT_GT(old_bytes, 0);
+}
+
 TEST_F(CommonLogTest, WritesOfAllNodesShareOneCommitThatStartsOnRequest) {
   const size_t commit_count = server_->count_started_tasks(DiskTaskKind::kCommit);
   for (const char* path : {kFirst, kSecond}) {
