@@ -431,7 +431,7 @@ SEEDED_BUGS = (
         "src/execution/executor_parts.cpp",
         "holders.front().mode != LockMode::kRead",
         "false",
-        "cross-shard",
+        "cross-shard,delay-links,cut-shard-link",
     ),
     SeededBug(
         "handoff-ignores-lock",
@@ -442,9 +442,9 @@ SEEDED_BUGS = (
     ),
     SeededBug(
         "participant-never-queries",
-        "src/transaction/outcome_exchange.cpp",
-        "!peer.prepares.empty()) {\n      query_decider",
-        "false) {\n      query_decider",
+        "src/transaction/outcome_exchange_participant.cpp",
+        "if (prepare.is_overdue(environment_.shard_time))",
+        "if (false)",
         "cross-shard",
     ),
 )

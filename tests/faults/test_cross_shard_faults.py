@@ -12,6 +12,7 @@ from faults.checked_load import PROXY_ERRORS
 from faults.node_faults import NODE_FAULTS, FaultTarget, wait_for_write
 from harness import Node, get_error_code, make_key, wait_until
 from harness.background import repeat_in_background
+from harness.keys import execute_in_batches
 from harness.transactions import get_transaction_gauges, wait_until_transactions_released
 
 SHARD_COUNT = 3
@@ -93,17 +94,24 @@ def test_prepared_transaction_is_resolved_whole_after_a_crash(start_cluster, sta
     wait_until_transactions_released(cluster)
 
 
+@pytest.mark.timeout(1800)
 def test_memory_is_flat_while_proxies_are_killed(start_fault_cluster, start_proxy, choose_size):
     cluster = start_fault_cluster(shard_count=SHARD_COUNT)
     proxies = [start_proxy(cluster), start_proxy(cluster)]
-    key_groups = [[make_key(slot, f"counter{index}") for slot in SLOTS] for index in range(1000)]
+    key_groups = [
+        [make_key(slot, f"counter{index}") for slot in SLOTS]
+        for index in range(choose_size(short=1000, full=50_000))
+    ]
+    # In turn, so that few transactions wait for the locks of a killed proxy.
+    batch_offsets = itertools.cycle(range(0, len(key_groups), PIPELINE_DEPTH))
     committed_counts, unknown_counts = [], []
 
     def send_transactions():
         with contextlib.suppress(OSError), random.choice(proxies).connect() as client:
+            offset = next(batch_offsets)
             commands = [
                 command
-                for keys in random.sample(key_groups, PIPELINE_DEPTH)
+                for keys in key_groups[offset : offset + PIPELINE_DEPTH]
                 for command in (
                     ["MULTI"],
                     *(["INCR", key] for key in random.sample(keys, 3)),
@@ -120,7 +128,7 @@ def test_memory_is_flat_while_proxies_are_killed(start_fault_cluster, start_prox
     def measure_memory_after(transaction_count):
         with repeat_in_background(*[send_transactions] * 4):
             for proxy in itertools.cycle(proxies):
-                time.sleep(0.2)
+                time.sleep(0.5)
                 proxy.restart()
                 if sum(committed_counts) >= transaction_count:
                     break
@@ -140,8 +148,7 @@ def test_memory_is_flat_while_proxies_are_killed(start_fault_cluster, start_prox
     print(f"{memory_field}: {initial_bytes} -> {final_bytes}")
     assert max(map(operator.sub, final_bytes, initial_bytes)) < max_growth_bytes
     with proxies[0].connect() as client:
-        counts = [
-            {int(value or 0) for value in client.execute("MGET", *keys)} for keys in key_groups
-        ]
+        replies = execute_in_batches(client, [["MGET", *keys] for keys in key_groups])
+    counts = [{int(value or 0) for value in values} for values in replies]
     assert all(len(values) == 1 for values in counts)
     assert 0 <= sum(map(min, counts)) - sum(committed_counts) <= sum(unknown_counts)
