@@ -27,3 +27,16 @@ written beside the protocol, from its description, and not after it.
   must be n(n+1)/2, so several generators need no coordination.
 - **Backups.** Draining the prepares before the cut would lengthen the pause by two commits, and would fail while a decider is
   unreachable. The CLI instead appends the committed parts to each stream after the cut.
+
+## Findings in the code
+
+- Every stale vote doubled the prepare's timeout, also one with an expired key. That repeats while two clocks differ, so a proxy that
+  then died held locks for over 2 s. The simulator found it without any node fault. Only a timeout doubles it now.
+- One of the first three runs of the fault scenario without hot keys stalled checkouts for 50 s. The proxy exported a counter beside
+  `RANDOMKEY` or `SCAN`, the decider answered `CROSSSLOT`, and the generator repeated those for 30 s. Such a decision also waits for
+  all locks of its shard while it holds its own elsewhere, which may have spread the stall.
+- Each part runs at its own shard's time. The reference keyspace of `all-commands` has one clock, so that workload stays on one shard.
+- The simulator finds eight seeded bugs within 40 seeds each. It did not find a hold that expires under a read lock in 25 s,
+  because the deadline must fall between a prepare and its decision. Only the model is known to catch that one.
+- In the second half of a million transactions with proxies killed, the nodes' heaps of 6.4 to 8.5 MB grew by 0.4 to 1.1 MB.
+  The cause was not identified, and a longer run should show whether the bounded reply history explains it.

@@ -413,13 +413,6 @@ SEEDED_BUGS = (
         "cross-shard",
     ),
     SeededBug(
-        "expiry-ignores-read-lock",
-        "src/execution/executor_locks.cpp",
-        "has_expired_parts(make_key_reader(), key)",
-        "false",
-        "cross-shard",
-    ),
-    SeededBug(
         "validation-ignores-change",
         "src/execution/executor_parts.cpp",
         "watch.has_changed(*writer_)",

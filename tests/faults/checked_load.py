@@ -163,8 +163,14 @@ def _audit_shard(shard: Shard) -> None:
 def _audit_slot_counts(node: Node, owned_slots: set[int]) -> None:
     """Compares the counters of every slot with a recount at the same instant."""
     commands = [["CLUSTER", "COUNTKEYSINSLOT", str(slot)] for slot in range(SLOT_COUNT)]
-    with node.connect(readonly=True) as client:
-        reply = client.execute_transaction(["KEYS", "*"], ["DBSIZE"], *commands)
+
+    # A proxy that was killed late in the load may have left a prepare that has yet to time out.
+    def try_recount() -> Reply:
+        with node.connect(readonly=True) as client:
+            reply = client.execute_transaction(["KEYS", "*"], ["DBSIZE"], *commands)
+        return None if get_error_code(reply) == "LOCKED" else reply
+
+    reply = wait_until(try_recount, f"{node} has no locked key")
     assert get_error_code(reply) is None, f"{node} refused the recount: {reply}"
     keys, key_count, *slot_counts = reply
     recount = Counter(map(compute_slot, keys))
