@@ -173,6 +173,8 @@ class Executor {
 
   // executor_locks.cpp
   Admission admit_command_locks(const Request& request, const Unit& unit, Attempt& attempt);
+  // Follows the handler, and admits the keys on which a result of SCAN or RANDOMKEY depends.
+  Admission admit_listed_keys(const Request& request, const Unit& unit, Attempt& attempt);
   Admission admit_watched_keys(const Unit& unit, Attempt& attempt);
   Admission admit_key_lock(const SlotKey& key, LockMode mode, const Unit& unit, Attempt& attempt);
   Admission admit_unnamed_keys(const Request& request, const Unit& unit, Attempt& attempt);

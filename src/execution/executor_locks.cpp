@@ -23,6 +23,11 @@ bool reads_unnamed_keys(const CommandSpec& command) {
          command.name != "cluster|slot-stats";
 }
 
+// Its result depends on a few keys, which are known only afterwards.
+bool has_listing_scope(const CommandSpec& command) {
+  return command.name == "scan" || command.name == "randomkey";
+}
+
 Admission refuse_cross_shard(std::string_view reason, const CommandSpec& command) {
   return {.refusal = make_error("CROSSSLOT '{}' {}", command.name, reason)};
 }
@@ -41,6 +46,9 @@ Admission Executor::admit_command_locks(const Request& request, const Unit& unit
       return refuse_cross_shard("reaches unnamed keys, so it must run on the deciding shard alone",
                                 command);
     }
+    if (has_listing_scope(command)) {
+      return {};
+    }
     if (Admission admission = admit_unnamed_keys(request, unit, attempt); !admission.is_granted()) {
       return admission;
     }
@@ -57,6 +65,29 @@ Admission Executor::admit_command_locks(const Request& request, const Unit& unit
     } else if (Admission admission = admit_key_lock(key, mode, unit, attempt);
                !admission.is_granted()) {
       return admission;
+    }
+  }
+  return {};
+}
+
+Admission Executor::admit_listed_keys(const Request& request, const Unit& unit, Attempt& attempt) {
+  if (!has_listing_scope(*request.command)) {
+    return {};
+  }
+  const ListingScope scope = get_reader().get_listing_scope();
+  if (scope.sample != nullptr) {
+    return admit_key_lock(keyspace_.get_hasher().make_key(scope.sample->get_key()), LockMode::kRead,
+                          unit, attempt);
+  }
+  for (const TransactionTable::Prepare& prepare : transactions_.get_prepares()) {
+    for (const SlotKey& key : prepare.keys) {
+      if (key.get_slot() < scope.slots.first || key.get_slot() > scope.slots.last) {
+        continue;
+      }
+      if (Admission admission = admit_key_lock(key, LockMode::kRead, unit, attempt);
+          !admission.is_granted()) {
+        return admission;
+      }
     }
   }
   return {};
@@ -117,7 +148,8 @@ Admission Executor::admit_key_lock(const SlotKey& key, LockMode mode, const Unit
                       : Admission{};
   }
   // A read of one key can take effect before every transaction that was prepared after its arrival.
-  if (!has_expired && !unit.requirements.is_transaction && unit.request.keys.size() == 1 &&
+  // So can a listing, which is no snapshot.
+  if (!has_expired && !unit.requirements.is_transaction && unit.request.keys.size() <= 1 &&
       std::holds_alternative<ReadHandler>(unit.request.command->handler)) {
     return oldest.prepare->ordinal > get_lock_wait(attempt.session).arrival_ordinal
                ? Admission{}

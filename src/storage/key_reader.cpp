@@ -113,6 +113,7 @@ uint64_t KeyReader::scan_table(const EntryTable& table, uint64_t position, size_
 uint64_t KeyReader::scan_keys(uint64_t cursor, size_t count, const KeyFilter& filter,
                               std::vector<const Entry*>& entries) {
   if (const std::optional<Slot> slot = find_pattern_slot(filter.pattern.value_or("").get_text())) {
+    listing_scope_ = {{*slot, *slot}};
     const uint64_t slot_cursor = slot->value * kEndTablePosition;
     const uint64_t position =
         scan_slot(*slot, subtract_saturating(cursor, slot_cursor), count, filter, entries);
@@ -120,12 +121,15 @@ uint64_t KeyReader::scan_keys(uint64_t cursor, size_t count, const KeyFilter& fi
   }
   depend_on_marks();
   count = std::max<size_t>(count, 1);
+  listing_scope_ = {
+      {make_slot(std::min<uint64_t>(cursor / kEndTablePosition, kSlotCount - 1)), kAllSlots.last}};
   const SlotSummaryTree& summaries = get_tables().get_summary_tree();
   while (const auto slot =
              summaries.find_next_slot(cursor / kEndTablePosition, has_unmarked_keys)) {
     const uint64_t slot_cursor = slot->value * kEndTablePosition;
     cursor = std::max(cursor, slot_cursor);
     if (count == 0) {
+      listing_scope_.slots.last = *slot;
       return cursor;
     }
     cursor = slot_cursor + scan_table(*get_tables().find_served_table(*slot), cursor - slot_cursor,
@@ -213,9 +217,11 @@ const Entry* KeyReader::sample_key(const KeyFilter& filter, Random& random) {
   if (entry == nullptr) {
     // A scan would visit every key that has just expired.
     const bool is_empty = get_tables().find_forecast(now_) != nullptr && count_keys() == 0;
-    return is_empty ? nullptr : sample_key_by_scan(filter, random);
+    entry = is_empty ? nullptr : sample_key_by_scan(filter, random);
+  } else {
+    depend_on_live_deadline(entry->get_deadline());
   }
-  depend_on_live_deadline(entry->get_deadline());
+  listing_scope_ = {.sample = entry};
   return entry;
 }
 

@@ -25,6 +25,12 @@ struct LookupCounts {
   uint64_t full_scan_count = 0;
 };
 
+// The keys whose existence the result of a scan or a sample depends on.
+struct ListingScope {
+  SlotRange slots = kAllSlots;
+  const Entry* sample = nullptr;  // If not null, only this key.
+};
+
 struct KeyFilter {
   std::optional<GlobPattern> pattern;
   std::optional<ValueType> type;
@@ -98,6 +104,8 @@ class KeyReader {
 
   const ExpiryDependency& get_expiry_dependency() const { return dependency_; }
   void set_expiry_dependency(const ExpiryDependency& dependency) { dependency_ = dependency; }
+  // Of the last scan_keys or sample_key.
+  const ListingScope& get_listing_scope() const { return listing_scope_; }
   const LookupCounts& get_lookup_counts() const { return lookups_; }
   void reset_lookup_counts() { lookups_ = {}; }
 
@@ -146,6 +154,7 @@ class KeyReader {
   UnixTime now_;
   StagingId staging_id_;
   ExpiryDependency dependency_;
+  ListingScope listing_scope_;
   LookupCounts lookups_;
   WorkLimiter* work_limiter_ = nullptr;
 };

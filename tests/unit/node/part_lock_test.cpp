@@ -50,6 +50,16 @@ TEST_F(PartLockTest, LockDelaysNoOtherKeyAndReadLockNoRead) {
   EXPECT_THAT(client.run_command({"SET", cart, "x"}), StartsWith("-LOCKED"));
 }
 
+TEST_F(PartLockTest, ListingWaitsOnlyForTheKeysThatItCovers) {
+  EXPECT_EQ(run_behind_prepare(client, {"RANDOMKEY"}), seat);
+  EXPECT_EQ(run_behind_prepare(client, {"RANDOMKEY"}), seat);
+  ASSERT_EQ(client.run_command({"SET", cart, "full"}), "OK");
+  prepare_commands(10, {{"SET", make_key(9000, "new"), "x"}});
+  EXPECT_EQ(client.run_transaction({{"SCAN", "0", "COUNT", "1"}}),
+            format_text("[[{}, [{}]]]", uint64_t{8001} << 32, seat));
+  EXPECT_THAT(client.run_command({"RANDOMKEY"}), testing::AnyOf(seat, cart));
+}
+
 TEST_F(PartLockTest, OlderPartWaitsAndYoungerPartIsRefused) {
   const std::string vote = prepare_commands(5, {{"INCR", seat}});
   BlockingClient older = open_circuit(participant);
