@@ -32,7 +32,7 @@ written beside the protocol, from its description, and not after it.
 
 - Every stale vote doubled the prepare's timeout, also one with an expired key. That repeats while two clocks differ, so a proxy that
   then died held locks for over 2 s. The simulator found it without any node fault. Only a timeout doubles it now.
-- One of the first three runs of the fault scenario without hot keys stalled checkouts for 50 s. The proxy exported a counter beside
+- Three of the first four runs of the fault scenario without hot keys failed, one with a checkout stall of 50 s. The proxy exported a counter beside
   `RANDOMKEY` or `SCAN`, the decider answered `CROSSSLOT`, and the generator repeated those for 30 s. Such a decision also waits for
   all locks of its shard while it holds its own elsewhere, which may have spread the stall.
 - Each part runs at its own shard's time. The reference keyspace of `all-commands` has one clock, so that workload stays on one shard.

@@ -29,6 +29,7 @@ bool has_writes(const std::vector<RegisterAccess>& accesses) {
 // The script returns the replies of `commands`, as EXEC does.
 Command build_script(const std::vector<Command>& commands, const std::vector<std::string>& keys) {
   std::vector<std::string> calls;
+  calls.reserve(commands.size());
   for (const Command& command : commands) {
     calls.push_back(format_text("redis.call('{}')", fmt::join(command, "','")));
   }
