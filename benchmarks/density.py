@@ -1,7 +1,7 @@
 """Measures many lightly loaded shards on three simulated hosts, as a large cluster has them.
 
-The servers are confined to a set of cores, but not pinned singly. Each generator uses all shards,
-directly or through its own proxy.
+The servers are confined to a set of cores, and pinned singly only with --pin. Each generator uses
+all shards, directly or through its own proxy.
 """
 
 import argparse
@@ -15,9 +15,10 @@ import time
 from collections import Counter, defaultdict
 from collections.abc import Iterable, Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import suppress
+from contextlib import nullcontext, suppress
 from pathlib import Path
 
+from benchmarks import thread_trace
 from benchmarks.clusters import (
     SLOTKV_PROGRAM_DIRECTORY,
     LocalCluster,
@@ -81,6 +82,14 @@ def parse_options() -> argparse.Namespace:
     add("--generators", type=int, default=1, help="application machines, each with one proxy")
     add("--proxy-cores", type=parse_cores, help="default: those of the generators")
     add("--proxy-flags", type=shlex.split, default=[], help="as in --proxy-flags=--maxclients=9")
+    add(
+        "--pin",
+        nargs="+",
+        choices=["server", "proxy", "generator"],
+        default=[],
+        help="pins the busiest thread of each such process to one of its cores",
+    )
+    add("--trace", action="store_true", help="reports which threads delay the slowest checkouts")
     parser.set_defaults(systems=["slotkv-fsync", "valkey-replicated"])
     options = parser.parse_args()
     options.server_cores = options.server_cores or sorted(os.sched_getaffinity(0))[:-3][:9]
@@ -138,6 +147,25 @@ def list_transfer_flags(options: argparse.Namespace) -> list[str]:
     return [*flags, f"--import-bytes={round(options.shards * shard_bytes * options.import_scale)}"]
 
 
+def find_event_loops(cluster: LocalCluster, proxies: Sequence[LocalProxy]) -> dict[str, list[int]]:
+    process_ids = {
+        "server": thread_trace.filter_processes(cluster.list_all_process_ids(), "slotkv-server"),
+        "proxy": [proxy.process_id for proxy in proxies],
+        "generator": thread_trace.list_child_processes("slotkv-bench"),
+    }
+    return {
+        role: list(map(thread_trace.find_busiest_thread, items))
+        for role, items in process_ids.items()
+    }
+
+
+def pin_event_loops(options: argparse.Namespace, thread_ids: dict[str, list[int]]) -> None:
+    for role in options.pin:
+        cores = getattr(options, f"{role}_cores") or options.generator_cores
+        for index, thread_id in enumerate(thread_ids[role]):
+            os.sched_setaffinity(thread_id, [cores[index % len(cores)]])
+
+
 def measure_profile(
     options: argparse.Namespace,
     system: System,
@@ -148,6 +176,9 @@ def measure_profile(
 ) -> Figures:
     start_time = time.time() + 0.5 + options.shards / 50
     seconds = WARMUP_SECONDS + options.duration
+    interval_seconds = (
+        thread_trace.INTERVAL_SECONDS if options.trace else min(WINDOW_SECONDS, options.duration)
+    )
     flags = [
         *(
             "--skip-preload",
@@ -164,7 +195,7 @@ def measure_profile(
             "--random-seed",
             run_index + 1,
         ),
-        *("--interval-ms", 1000 * min(WINDOW_SECONDS, options.duration)),
+        *("--interval-ms", round(1000 * interval_seconds)),
         *("--process-count", options.generators),
         *("--threads", max(1, len(options.generator_cores) // options.generators)),
         *system.list_generator_flags(profile),
@@ -180,12 +211,15 @@ def measure_profile(
         outputs = executor.map(run_machine, range(options.generators))
         # Listing the sockets delays requests, so it happens during the warm-up.
         time.sleep(max(0, start_time + 0.35 * WARMUP_SECONDS - time.time()))
+        loop_ids = find_event_loops(cluster, proxies) if options.pin or options.trace else {}
+        pin_event_loops(options, loop_ids)
         old_packets = read_packet_counters(cluster.list_all_process_ids())
         time.sleep(max(0, start_time + 0.85 * WARMUP_SECONDS - time.time()))
         packets = read_packet_counters(cluster.list_all_process_ids()) - old_packets
         time.sleep(max(0, start_time + WARMUP_SECONDS + MARGIN_SECONDS - time.time()))
         old_counters = read_counters(cluster, proxies, options.server_cores)
-        time.sleep(max(0, start_time + seconds - 2 * MARGIN_SECONDS - time.time()))
+        with thread_trace.trace_threads(loop_ids) if options.trace else nullcontext() as trace:
+            time.sleep(max(0, start_time + seconds - 2 * MARGIN_SECONDS - time.time()))
         counters = read_counters(cluster, proxies, options.server_cores) - old_counters
     reports = list(map(json.loads, outputs))
     rate = sum(report["operations_per_second"] for report in reports)
@@ -204,7 +238,9 @@ def measure_profile(
         max(window["checkout_latency_ms"]["p99"] for window in windows)
         for windows in zip(*(report["timeline"] for report in reports), strict=False)
     ]
-    if len(window_latencies) > 1:
+    if trace:
+        print(thread_trace.format_trace(trace, reports), file=sys.stderr)
+    elif len(window_latencies) > 1:
         latencies = " ".join(f"{latency:.1f}" for latency in window_latencies)
         print(f"p99 ms of each {WINDOW_SECONDS} s: {latencies}", file=sys.stderr)
     return {
@@ -220,7 +256,7 @@ def measure_profile(
         **{name: counters[thread] / operation_count for name, thread in WRITER_THREADS.items()},
         "p50 ms": max(report["checkout_latency_ms"]["p50"] for report in reports),
         "p99 ms": max(report["checkout_latency_ms"]["p99"] for report in reports),
-        f"Worst {WINDOW_SECONDS} s p99 ms": max(window_latencies),
+        **({} if trace else {f"Worst {WINDOW_SECONDS} s p99 ms": max(window_latencies)}),
         **(transfer_figures if options.transfers else {}),
     }
 
