@@ -150,8 +150,6 @@ ExecutionResult Executor::execute_part(const Request& request, Attempt& attempt)
     });
     for (const ExportedKey& key : part.header.exports) {
       keys.push_back(hasher.make_key(key.name));
-      unit.requirements.grows_memory |= key.is_writable && kind == PartKind::kPrepare &&
-                                        session.permissions.contains(Permission::kWrite);
     }
     unit.requirements.keys = keys;
   }
@@ -230,6 +228,9 @@ void Executor::run_part_commands(Unit& unit, Attempt& attempt, ReplyWriter& repl
   part.borrowed_keys = nullptr;
   if (unit.outcome.is_granted() && exceeds_data_limit(admission_state_, *writer_)) {
     unit.outcome = refuse_for_memory();
+  } else if (unit.outcome.is_granted() && borrowed_keys.exceeds_growth_limit()) {
+    unit.outcome.refusal = Error{
+        "OOM the keys of another shard would exceed its 'maxmemory' or 'min-free-disk-space'."};
   }
   if (!unit.outcome.is_granted() || reply.has_overflowed()) {
     return;
@@ -299,6 +300,9 @@ Admission Executor::export_keys(const Unit& unit, Attempt& attempt, ByteBuffer& 
     if (Admission admission = admit_key_lock(key, mode, unit, attempt); !admission.is_granted()) {
       return admission;
     }
+    if (is_writable && admission_state_.memory.must_delay_growth()) [[unlikely]] {
+      return {WaitReason::kLog};
+    }
     if (!keyspace_.export_key(key, kMaxExportBytes, effects)) {
       return {.refusal = make_error("{} the keys that one shard sends to another exceed {} bytes",
                                     kExportLimitCode, kMaxExportBytes)};
@@ -334,17 +338,25 @@ Admission Executor::log_prepare(const Unit& unit, uint64_t growth_bytes, Vote& v
   vote.participant_epoch = node_.log.get_recovery_epoch();
   vote.base = decider.applied_sequence;
   vote.acknowledged_sequence = decider.get_acknowledged_sequence();
-  keyspace_.change_transactions({PrepareRecord{
-      header.id, header.decider_id, vote.decider_epoch, vote.participant_epoch, vote.base,
-      header.start_time_us, shard_time_, header.timeout, vote.dependency.earliest_live,
-      growth_bytes, part_keys_.list_locks(), effects}});
+  std::vector<KeyLock> locks = part_keys_.list_locks();
+  vote.is_read_only = effects.empty() && std::ranges::all_of(locks, [](const KeyLock& lock) {
+                        return lock.mode == LockMode::kRead;
+                      });
+  vote.max_growth_bytes =
+      admission_state_.needs_low_disk
+          ? 0
+          : subtract_saturating(admission_state_.memory.get_max_growth_bytes(), growth_bytes);
+  keyspace_.change_transactions(
+      {PrepareRecord{header.id, header.decider_id, vote.decider_epoch, vote.participant_epoch,
+                     vote.base, header.start_time_us, shard_time_, header.timeout,
+                     vote.dependency.earliest_live, growth_bytes, std::move(locks), effects}});
   return {};
 }
 
 Admission Executor::commit_transaction(const TransactionPart& part, BorrowedKeys& borrowed_keys,
                                        const Session& session) {
-  boost::container::small_vector<Outcome, 4> outcomes(
-      part.votes.size(), Outcome{.id = part.header.id, .is_commit = true});
+  boost::container::small_vector<Outcome, 4> outcomes(part.votes.size(),
+                                                      Outcome{.id = part.header.id});
   if (!borrowed_keys.return_keys(kMaxPartBytes, {outcomes.data(), outcomes.size()})) {
     return {.refusal = make_part_limit_error()};
   }
@@ -354,6 +366,8 @@ Admission Executor::commit_transaction(const TransactionPart& part, BorrowedKeys
     if (session.permissions.contains(Permission::kWrite)) {
       trim_outbox(keyspace_, vote.participant_id, vote.acknowledged_sequence);
     }
+    // A proxy may release a read whose reply it has lost, so such a prepare can be gone already.
+    outcomes[index].is_commit = !vote.is_read_only || !outcomes[index].effects.empty();
     append_outcome(keyspace_, node_.log.get_recovery_epoch(), vote.participant_id,
                    std::move(outcomes[index]));
   }

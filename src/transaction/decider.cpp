@@ -1,5 +1,7 @@
 #include "transaction/decider.h"
 
+#include <boost/container/small_vector.hpp>
+
 #include "storage/key_watch.h"
 #include "storage/transaction_table.h"
 
@@ -125,7 +127,43 @@ bool BorrowedKeys::load_keys(UnixTime now) {
   }
   std::ranges::sort(keys_, {}, [](const BorrowedKey& key) { return key.value->name; });
   loaded_effect_bytes_ = keyspace_.get_open_effects().size();
+  loaded_key_bytes_ = measure_keys();
   return true;
+}
+
+std::vector<uint64_t> BorrowedKeys::measure_keys() const {
+  std::vector<uint64_t> key_bytes(keys_.empty() ? 0 : votes_.size());
+  boost::container::small_vector<std::pair<Slot, size_t>, 8> slots;
+  for (const BorrowedKey& key : keys_) {
+    slots.emplace_back(key.key.get_slot(), key.vote_index);
+  }
+  std::ranges::sort(slots);
+  slots.erase(std::ranges::unique(slots).begin(), slots.end());
+  for (const auto& [slot, vote_index] : slots) {
+    key_bytes[vote_index] += keyspace_.get_slot_counters(slot).memory_bytes;
+  }
+  return key_bytes;
+}
+
+bool BorrowedKeys::exceeds_growth_limit() const {
+  const std::vector<uint64_t> key_bytes = measure_keys();
+  for (size_t index = 0; index < key_bytes.size(); ++index) {
+    if (key_bytes[index] <= loaded_key_bytes_[index]) {
+      continue;
+    }
+    // The vote does not account for the outcomes after its base.
+    const Vote& vote = votes_[index];
+    const TransactionTable::Peer& peer = keyspace_.get_transactions().get_peer(vote.participant_id);
+    uint64_t growth_bytes = key_bytes[index] - loaded_key_bytes_[index];
+    for (auto outcome = peer.find_outcome_after(vote.base); outcome != peer.outbox.end();
+         ++outcome) {
+      growth_bytes += outcome->effects.size();
+    }
+    if (growth_bytes > vote.max_growth_bytes) {
+      return true;
+    }
+  }
+  return false;
 }
 
 const ExportedValue* BorrowedKeys::find_key(std::string_view name) const {

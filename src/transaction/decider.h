@@ -40,6 +40,8 @@ class BorrowedKeys {
   bool load_keys(UnixTime now);
   bool is_empty() const { return keys_.empty(); }
   const ExportedValue* find_key(std::string_view name) const;
+  // Whether the keys of a participant have grown beyond the max_growth_bytes of its vote.
+  bool exceeds_growth_limit() const;
   // Keeps only the changes of this shard's keys, and adds the others to `outcomes`, which parallel
   // the votes. Returns false, and keeps none, if an outcome would exceed `max_outcome_bytes`.
   bool return_keys(size_t max_outcome_bytes, std::span<Outcome> outcomes);
@@ -52,13 +54,16 @@ class BorrowedKeys {
     bool is_written = false;
   };
 
+  // Returns the memory of the borrowed keys of each vote.
+  std::vector<uint64_t> measure_keys() const;
   void roll_back();
 
   Keyspace& keyspace_;
   std::span<const Vote> votes_;
   Savepoint start_;
-  size_t loaded_effect_bytes_ = 0;  // The size of the open batch after load_keys.
-  std::vector<BorrowedKey> keys_;   // Sorted by name.
+  size_t loaded_effect_bytes_ = 0;          // The size of the open batch after load_keys.
+  std::vector<BorrowedKey> keys_;           // Sorted by name.
+  std::vector<uint64_t> loaded_key_bytes_;  // The result of measure_keys after load_keys.
 };
 
 }  // namespace slotkv

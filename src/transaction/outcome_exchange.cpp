@@ -11,6 +11,10 @@ constexpr size_t kTargetBatchBytes = 256 * kKiB;
 // Votes carry acknowledgements, so only an outbox that they have not shortened needs a probe.
 constexpr Duration kProbeInterval = 1s;
 constexpr Duration kRelayDuration = 1s;
+// A retransmission ends with the outcome that reaches this size. Until the participant has applied
+// it, the next one waits for as long as a link with the given rate needs for it.
+constexpr size_t kTargetRetransmissionBytes = 4 * kMiB;
+constexpr size_t kMinLinkBytesPerMicrosecond = 8;
 
 }  // namespace
 
@@ -164,35 +168,57 @@ void OutcomeExchange::handle_message(ShardId participant_id, const InboxStatus& 
     }
   }
   trim_outbox(keyspace_, participant_id, status.acknowledged_sequence);
-  if (!status.needs_outcomes) {
-    return;
+  if (status.needs_outcomes) {
+    retransmit_outcomes(participant_id, status.applied_sequence);
   }
-  if (status.applied_sequence < peer_states_[participant_id].sent_sequence) {
-    use_all_paths(participant_id);
-  }
-  send_outcomes(participant_id, status.applied_sequence, /*needs_status=*/false);
 }
 
-void OutcomeExchange::send_outcomes(ShardId participant_id, OutcomeSequence after,
-                                    bool needs_status) {
+// The participant asks at each poll, also while the outcomes are in transit.
+void OutcomeExchange::retransmit_outcomes(ShardId participant_id,
+                                          OutcomeSequence applied_sequence) {
+  PeerState& state = peer_states_[participant_id];
+  if (applied_sequence < state.retransmitted_sequence &&
+      environment_.now < state.retransmission_time) {
+    return;
+  }
+  if (applied_sequence < state.sent_sequence) {
+    use_all_paths(participant_id);
+  }
+  const Transmission transmission = send_outcomes(
+      participant_id, applied_sequence, /*needs_status=*/false, kTargetRetransmissionBytes);
+  state.retransmitted_sequence = transmission.last_sequence;
+  state.retransmission_time =
+      environment_.now +
+      std::chrono::microseconds(transmission.byte_count / kMinLinkBytesPerMicrosecond);
+}
+
+OutcomeExchange::Transmission OutcomeExchange::send_outcomes(ShardId participant_id,
+                                                             OutcomeSequence after,
+                                                             bool needs_status,
+                                                             size_t target_bytes) {
   const TransactionTable::Peer& peer = table_.get_peer(participant_id);
   auto next = peer.find_outcome_after(after);
+  Transmission transmission;
   do {
     const bool is_first = next == peer.outbox.begin();
     OutcomeBatch batch{
         .decider_epoch = get_recovery_epoch(environment_.primary_term),
         .previous_sequence = is_first ? peer.trimmed_sequence : std::prev(next)->sequence,
         .is_previous_deleted = is_first};
-    for (size_t byte_count = 0; next != peer.outbox.end() && byte_count < kTargetBatchBytes;
-         ++next) {
+    for (const size_t end_bytes = transmission.byte_count + kTargetBatchBytes;
+         next != peer.outbox.end() && transmission.byte_count < end_bytes; ++next) {
       batch.outcomes.push_back(*next);
-      byte_count += sizeof(Outcome) + next->effects.size();
+      transmission.byte_count += sizeof(Outcome) + next->effects.size();
     }
+    transmission.last_sequence =
+        batch.outcomes.empty() ? batch.previous_sequence : batch.outcomes.back().sequence;
     batch.is_last = next == peer.outbox.end();
     batch.needs_status = needs_status && batch.is_last;
     send_message(participant_id, std::move(batch));
-  } while (next != peer.outbox.end());
-  peer_states_[participant_id].sent_sequence = peer.get_last_sequence();
+  } while (next != peer.outbox.end() && transmission.byte_count < target_bytes);
+  OutcomeSequence& sent_sequence = peer_states_[participant_id].sent_sequence;
+  sent_sequence = std::max(sent_sequence, transmission.last_sequence);
+  return transmission;
 }
 
 void OutcomeExchange::probe_participant(ShardId participant_id,

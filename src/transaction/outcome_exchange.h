@@ -54,6 +54,12 @@ class OutcomeExchange {
     MonotonicTime progress_time = MonotonicTime::min();     // When an outcome was last applied.
     MonotonicTime gap_request_time = MonotonicTime::min();  // No gap is reported before it.
     bool is_probe_unanswered = false;
+    OutcomeSequence retransmitted_sequence;  // The end of the last retransmission.
+    MonotonicTime retransmission_time = MonotonicTime::min();  // When that counts as lost.
+  };
+  struct Transmission {
+    OutcomeSequence last_sequence;
+    size_t byte_count = 0;
   };
   struct AppliedCommit {
     ShardId decider_id;
@@ -68,7 +74,9 @@ class OutcomeExchange {
 
   // The decider's side.
   void handle_message(ShardId participant_id, const InboxStatus& status);
-  void send_outcomes(ShardId participant_id, OutcomeSequence after, bool needs_status);
+  void retransmit_outcomes(ShardId participant_id, OutcomeSequence applied_sequence);
+  Transmission send_outcomes(ShardId participant_id, OutcomeSequence after, bool needs_status,
+                             size_t target_bytes = SIZE_MAX);
   void probe_participant(ShardId participant_id, const TransactionTable::Peer& peer);
 
   // The participant's side, in outcome_exchange_participant.cpp.

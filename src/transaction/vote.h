@@ -27,6 +27,8 @@ struct Vote {
   OutcomeSequence acknowledged_sequence;  // See TransactionTable::Peer.
   ExpiryDependency dependency;
   std::vector<ExportedValue> exports;
+  bool is_read_only = false;      // The prepare holds only read locks and has no effects.
+  uint64_t max_growth_bytes = 0;  // The participant's free memory for the exported keys.
 };
 
 }  // namespace slotkv

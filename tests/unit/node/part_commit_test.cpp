@@ -206,6 +206,86 @@ TEST_F(PartTest, EventsAndBlockedClientsFollowTheResolution) {
                                    HasSubstr("cart, lpop"), HasSubstr("cart, del")));
 }
 
+TEST_F(PartTest, LargeOutcomeIsRetransmittedAtABoundedRate) {
+  constexpr size_t kValueBytes = 8 * kMiB;
+  const std::string vote = export_key(1, seat);
+  size_t sent_bytes = 0;
+  network.set_message_filter([&](const Endpoint&, PeerChannel channel, std::string& bytes) {
+    const bool is_dropped = channel == PeerChannel::kTransfer && bytes.size() >= kValueBytes &&
+                            OutcomeExchange::is_own_message(bytes);
+    sent_bytes += is_dropped ? bytes.size() : 0;
+    return !is_dropped;
+  });
+  ASSERT_EQ(decide_transaction(1, {vote}, {{"SET", seat, std::string(kValueBytes, 'x')}}), "[OK]");
+  world.run_for(800ms);
+  // At most the first transmission and one retransmission, each to three members.
+  EXPECT_GE(sent_bytes, 2 * kValueBytes);
+  EXPECT_LT(sent_bytes, 7 * kValueBytes);
+  network.set_message_filter({});
+  ASSERT_TRUE(world.run_until([&] { return !get_table(participant).has_prepares(); }, 2s));
+  EXPECT_EQ(client.run_command({"STRLEN", seat}), std::to_string(kValueBytes));
+}
+
+TEST_F(PartTest, RetransmissionContinuesUntilTheOutboxIsApplied) {
+  constexpr uint64_t kTransactionCount = 5;
+  drop_outcome_messages();
+  for (uint64_t number = 1; number <= kTransactionCount; ++number) {
+    const std::string key = seat + std::to_string(number);
+    ASSERT_EQ(decide_transaction(number, {export_key(number, key)},
+                                 {{"SET", key, std::string(3 * kMiB, 'x')}}),
+              "[OK]");
+  }
+  network.set_message_filter({});
+  ASSERT_TRUE(world.run_until([&] { return !get_table(participant).has_prepares(); }, 2s));
+  EXPECT_EQ(client.run_command({"DBSIZE"}), std::to_string(kTransactionCount));
+}
+
+// A proxy releases a read-only request whose decision has lost its reply.
+TEST_F(PartTest, ReleasedReadIsNoBrokenTransaction) {
+  const std::string vote = prepare_commands(1, {{"GET", seat}}, {{cart}});
+  drop_outcome_messages();
+  ASSERT_EQ(decide_transaction(1, {vote}, {{"GET", cart}}), "[nil]");
+  BlockingClient circuit = open_circuit(participant);
+  ASSERT_EQ(run_part(circuit, make_header(1, PartKind::kRelease)).text, "OK");
+  network.set_message_filter({});
+  ASSERT_TRUE(world.run_until([&] { return get_table(decider).count_outcomes() == 0; }, 5s));
+  EXPECT_THAT(list_broken_transactions(participant.get_services().keyspace), testing::IsEmpty());
+}
+
+class PartMemoryTest : public PartTest {
+ protected:
+  void set_participant_serving_bytes(uint64_t serving_bytes) {
+    for (const Machine* machine : std::span(participant_shard.machines).first(3)) {
+      machine->get_services().settings.memory = {.max_memory_bytes = serving_bytes + kMiB,
+                                                 .import_budget_bytes = kMiB};
+    }
+    const ReplicatedLog& log = participant.get_services().log;
+    ASSERT_TRUE(world.run_until(
+        [&] { return log.get_shard_memory_limits().get_serving_bytes() == serving_bytes; }, 5s));
+  }
+};
+
+TEST_F(PartMemoryTest, ExportedKeyOfAFullShardCanShrinkButNotGrow) {
+  ASSERT_EQ(client.run_command({"MSET", seat, "held", cart, std::string(2 * kMiB, 'x')}), "OK");
+  set_participant_serving_bytes(kMiB);
+  const std::string vote = export_key(1, seat);
+  EXPECT_THAT(decide_transaction(1, {vote}, {{"APPEND", seat, std::string(kKiB, 'x')}}),
+              StartsWith("-OOM"));
+  EXPECT_EQ(decide_transaction(1, {vote}, {{"GETDEL", seat}}), "[held]");
+  EXPECT_EQ(client.run_command({"GET", seat}), "nil");
+}
+
+TEST_F(PartMemoryTest, UnappliedOutcomesCountTowardTheParticipantsMemory) {
+  set_participant_serving_bytes(2 * kMiB);
+  const std::string value(3 * kMiB, 'x');
+  const std::string seat_vote = export_key(1, seat);
+  const std::string cart_vote = export_key(2, cart);
+  EXPECT_THAT(decide_transaction(1, {seat_vote}, {{"SET", seat, value + value}}),
+              StartsWith("-OOM"));
+  EXPECT_EQ(decide_transaction(1, {seat_vote}, {{"SET", seat, value}}), "[OK]");
+  EXPECT_THAT(decide_transaction(2, {cart_vote}, {{"SET", cart, value}}), StartsWith("-OOM"));
+}
+
 class PartRecoveryTest : public PartTest {
  protected:
   // The shard loses all that follows, once lose_recent_entries is called.
