@@ -10,7 +10,7 @@ from pathlib import Path
 from typing import Any
 
 from checker.history import read_history
-from checker.report import CheckOptions, Report, check_history, measure_coverage
+from checker.report import CheckOptions, Report, check_history
 from checker.resp import Reply
 from checker.scripts import ROLLBACK_ERROR_CODE, SCRIPT_TIMEOUT_ERROR
 from harness import (
@@ -26,6 +26,7 @@ from harness import (
     scan_keys,
     wait_until,
 )
+from harness.histories import wait_for_history_coverage
 from harness.keys import execute_in_batches
 from harness.transfers import wait_until_transfers_released
 
@@ -80,17 +81,9 @@ class CheckedLoad:
     def wait_until_started(self) -> None:
         wait_until(lambda: self._history_path.stat().st_size > 100_000, "the recorder is running")
 
-    def wait_for_coverage(self, *names: str) -> None:
-        """Waits until the history so far has an operation of each of the report's categories."""
-
-        def has_coverage() -> bool:
-            prefix_path = self._history_path.with_suffix(".prefix")
-            prefix_path.write_text(self._history_path.read_text().rpartition("\n")[0])
-            coverage = measure_coverage(read_history([prefix_path]))
-            prefix_path.unlink()
-            return all(coverage[name] > 0 for name in names)
-
-        wait_until(has_coverage, f"the history has {names}", timeout=120)
+    def wait_for_coverage(self, *names: str, min_count: int = 1) -> None:
+        """Waits until the history has `min_count` operations of each coverage category."""
+        wait_for_history_coverage(self._history_path, dict.fromkeys(names, min_count))
 
     def finish(self, additional_errors: frozenset[str] = frozenset()) -> LoadResult:
         """Stops the load and checks its replies and the final state. All faults must have ended."""

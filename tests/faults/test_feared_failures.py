@@ -40,6 +40,7 @@ def test_multi_slot_transactions_revive_no_hold_while_300_slots_move(
     load = start_load(cluster, *CHECKOUT_FLAGS, rate=choose_size(short=5000, full=540_000))
 
     time.sleep(choose_size(short=5, full=30))
+    load.wait_for_coverage("slot_moves", "listed_holds", min_count=2)
 
     result = load.finish()
     assert result.history.coverage["slot_moves"] >= 2

@@ -2,6 +2,7 @@
 
 import itertools
 import os
+import signal
 import subprocess
 import sys
 
@@ -11,18 +12,30 @@ from checker.report import CheckOptions, check_history
 from checker.scripts import ROLLBACK_ERROR_CODE, ScriptForm
 from harness import REPOSITORY_ROOT, get_error_code
 from harness.certificates import create_certificate
+from harness.histories import wait_for_history_coverage
 from harness.transfers import set_slot_migrating
 
+SCRIPT_CATEGORIES = ("script_writes", "script_primary_reads", "script_replica_reads")
 
-def run_recorder(cluster, history_path, *flags):
+
+def run_recorder(cluster, history_path, *flags, until_covered=()):
+    """Stops the recorder once the history has an operation of each `until_covered` category."""
     flags = ["--seed", cluster.get_seed().address, "--output", history_path, *flags]
-    return subprocess.run(
-        [sys.executable, "-m", "checker", "record", "--clients=4", *map(str, flags)],
+    command = [sys.executable, "-m", "checker", "record", "--clients=4", "--duration=600"]
+    with subprocess.Popen(
+        [*command, *map(str, flags)],
         env=os.environ | {"PYTHONPATH": str(REPOSITORY_ROOT / "tools")},
         stderr=subprocess.PIPE,
         text=True,
-        check=False,
-    )
+    ) as recorder:
+        try:
+            if until_covered:
+                wait_for_history_coverage(history_path, dict.fromkeys(until_covered, 1))
+                recorder.send_signal(signal.SIGINT)
+            _, error_output = recorder.communicate()
+        finally:
+            recorder.kill()
+    return subprocess.CompletedProcess(recorder.args, recorder.returncode, stderr=error_output)
 
 
 def test_recorder_sends_scripts_over_tls_with_a_password(start_cluster, tmp_path):
@@ -34,17 +47,17 @@ def test_recorder_sends_scripts_over_tls_with_a_password(start_cluster, tmp_path
     result = run_recorder(
         cluster,
         history_path,
-        "--duration=4",
         "--transfers",
         f"--password-file={password_path}",
         f"--tls-ca-cert-file={tls_settings['tls-ca-cert-file']}",
+        until_covered=(*SCRIPT_CATEGORIES, "slot_moves"),
     )
 
     assert (result.returncode, result.stderr) == (0, "")
     history = read_history([history_path])
     report = check_history(history, CheckOptions())
     assert report.violations == []
-    assert {"script_writes", "script_primary_reads", "script_replica_reads"} <= set(report.coverage)
+    assert set(SCRIPT_CATEGORIES) <= set(report.coverage)
 
     for operation in history.operations:
         if operation.is_script:
@@ -58,7 +71,7 @@ def test_recorder_does_not_wait_for_migrations_of_other_slots(start_cluster, tmp
     set_slot_migrating(*cluster.shards, 5000)
     history_path = tmp_path / "history.jsonl"
 
-    result = run_recorder(cluster, history_path, "--duration=3", "--transfers")
+    result = run_recorder(cluster, history_path, "--transfers", until_covered=["slot_moves"])
 
     assert (result.returncode, result.stderr) == (0, "")
     report = check_history(read_history([history_path]), CheckOptions())
