@@ -28,6 +28,13 @@ bool has_listing_scope(const CommandSpec& command) {
   return command.name == "scan" || command.name == "randomkey";
 }
 
+// Wait-die: a transaction that holds locks waits only for younger ones.
+bool may_wait_for(const TransactionPart* part, const PrepareRecord& holder) {
+  return part == nullptr || part->header.kind == PartKind::kRead || part->header.holds_no_locks ||
+         std::tie(part->header.start_time_us, part->header.id) <
+             std::tie(holder.start_time_us, holder.id);
+}
+
 Admission refuse_cross_shard(std::string_view reason, const CommandSpec& command) {
   return {.refusal = make_error("CROSSSLOT '{}' {}", command.name, reason)};
 }
@@ -156,12 +163,8 @@ Admission Executor::admit_key_lock(const SlotKey& key, LockMode mode, const Unit
                : wait_for_lock({.slot = key.get_slot(), .key = &key, .is_observer = true}, unit,
                                attempt);
   }
-  // Wait-die: a transaction that holds locks waits only for younger ones.
-  if (part != nullptr && part->header.kind != PartKind::kRead && !part->header.holds_no_locks &&
-      std::ranges::any_of(holders, [&](const TransactionTable::LockHolder& holder) {
-        const PrepareRecord& record = holder.prepare->record;
-        return std::tie(record.start_time_us, record.id) <=
-               std::tie(part->header.start_time_us, part->header.id);
+  if (!std::ranges::all_of(holders, [&](const TransactionTable::LockHolder& holder) {
+        return may_wait_for(part, holder.prepare->record);
       })) {
     return {.refusal = make_conflict_error(key.get_slot())};
   }
@@ -174,6 +177,15 @@ Admission Executor::admit_unnamed_keys(const Request& request, const Unit& unit,
                                        ? parse_slot(request.arguments[2])
                                    : command.flags.is_keyspace_wide ? std::nullopt
                                                                     : get_first_slot(request.keys);
+  const auto locks_slot = [&](const TransactionTable::Prepare& prepare) {
+    return !slot || std::ranges::count(prepare.keys, *slot, &SlotKey::get_slot) > 0;
+  };
+  if (unit.part != nullptr &&
+      std::ranges::any_of(transactions_.get_prepares(), [&](const auto& prepare) {
+        return !may_wait_for(unit.part, prepare.record) && locks_slot(prepare);
+      })) {
+    return {.refusal = make_conflict_error(slot.value_or(Slot{}))};
+  }
   bool is_free = false;
   if (writer_ && (slot || command.flags.reads_all_keys || command.is_write() ||
                   unit.requirements.is_transaction)) {
@@ -185,7 +197,7 @@ Admission Executor::admit_unnamed_keys(const Request& request, const Unit& unit,
     const UnixTime now = writer_ ? shard_time_ : state_time_;
     is_free = std::ranges::none_of(transactions_.get_prepares(), [&](const auto& prepare) {
       return (prepare.ordinal <= arrival_ordinal || prepare.record.earliest_live <= now) &&
-             (!slot || std::ranges::count(prepare.keys, *slot, &SlotKey::get_slot) > 0);
+             locks_slot(prepare);
     });
   }
   return is_free ? Admission{} : wait_for_lock({.slot = slot.value_or(Slot{})}, unit, attempt);

@@ -79,6 +79,27 @@ TEST_F(PartLockTest, OlderPartWaitsAndYoungerPartIsRefused) {
   EXPECT_EQ(receive_part_reply(younger).text, "[3]");
 }
 
+TEST_F(PartLockTest, OlderDecisionWaitsForAllLocksAndYoungerDecisionIsRefused) {
+  const std::string vote = prepare_commands(5, {{"SET", seat, "sold"}});
+  const auto make_decision_header = [&](uint64_t number) {
+    PartHeader header = make_header(number, PartKind::kDecide);
+    header.decider_id = participant_shard.id;
+    return header;
+  };
+  BlockingClient older = open_circuit(participant);
+  BlockingClient younger = open_circuit(participant);
+  // See open_decider_circuit.
+  ASSERT_EQ(younger.run_command({"WATCH", cart}), "OK");
+  send_part(older, make_decision_header(4), {{"DBSIZE"}});
+  const Duration start_time = world.get_elapsed();
+  EXPECT_THAT(run_part(younger, make_decision_header(6), {{"DBSIZE"}}).text,
+              StartsWith("-TXCONFLICT"));
+  EXPECT_LT(world.get_elapsed() - start_time, 100ms);
+  expect_wait(older);
+  ASSERT_EQ(decide_transaction(5, {vote}), "[]");
+  EXPECT_EQ(receive_part_reply(older).text, "[1]");
+}
+
 TEST_F(PartLockTest, WaitingWriteKeepsNewHoldersOfASharedLockOut) {
   const std::string vote = export_key(1, seat);
   client.send_command({"INCRBY", seat, "10"});
