@@ -46,7 +46,7 @@ SEEDED_BUGS = (
     SeededBug(
         "acknowledge-without-sync",
         "src/wal/segment_writer.cpp",
-        "if (durability_ == Durability::kFsync || requires_sync || is_overwriting_tail) {",
+        "if (options_.durability == Durability::kFsync || requires_sync || is_overwriting_tail) {",
         "if (false) {",
     ),
     SeededBug(
@@ -369,8 +369,8 @@ SEEDED_BUGS = (
     SeededBug(
         "proxy-overtakes-moved-request",
         "src/proxy/request_pipeline_dispatch.cpp",
-        "if (is_reserved(shard))",
-        "if (false)",
+        "(is_reserved(shard) && !awaits_parts)",
+        "false",
     ),
     SeededBug(
         "proxy-retries-overtaken-read",
