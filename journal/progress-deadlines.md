@@ -55,6 +55,16 @@ The slow host detection and the leadership transfer work unchanged, because thei
 
 **Limit.** One entry cannot be split, and a window that was open admits its bytes even if the links have just become slow.
 
+**The 1.46 s was one seed.** With 512 connections the outage ends only when the primary moves, and each step of that waits behind a full window.
+
+| Minimum window | Seeds with an outage over 2 s | Longest |
+|---|---|---|
+| 512 KiB (kept) | 7 of 24 | 2.49 s |
+| 256 KiB | 8 of 100 | 2.23 s |
+| 128 KiB | 1 of 100 | 2.13 s |
+
+A smaller minimum does not remove the fault, and one transfer chunk could then fill the window of a healthy shard. That cost was not measured.
+
 ## A lagging survivor
 
 The second attempt at a fix made all writers wait while a voter is two windows behind. Clients offered 256 KB/s for 5 s, and one voter stored 40 KB/s.

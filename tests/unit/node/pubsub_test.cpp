@@ -322,9 +322,11 @@ TEST_F(PubSubTest, ReplicaAloneCanEnableExpiriesWhichFollowTheDeadlineClosely) {
   RecordingSubscriber subscriber = subscribe_to_expiries(replica);
   world.run_for(100ms);
   for (const Duration lifetime : {30ms, 77ms, 260ms}) {
-    ASSERT_EQ(client.run_command({"SET", key, "cart", "PX", std::to_string(lifetime / 1ms)}), "OK");
-    EXPECT_THAT(subscriber.take_texts(lifetime - 10ms), IsEmpty());
-    EXPECT_THAT(subscriber.take_texts(40ms), ElementsAre(format_expiry(key)));
+    // The lifetime starts when SET executes, which can precede its reply by a slow sync.
+    client.send_command({"SET", key, "cart", "PX", std::to_string(lifetime / 1ms)});
+    EXPECT_THAT(subscriber.take_texts(lifetime - 5ms), IsEmpty());
+    EXPECT_THAT(subscriber.take_texts(35ms), ElementsAre(format_expiry(key)));
+    ASSERT_EQ(client.receive_text(), "OK");
   }
 }
 

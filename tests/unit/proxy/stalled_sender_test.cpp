@@ -56,9 +56,12 @@ class StalledSenderTest : public ProxyTest {
 TEST_F(StalledSenderTest, PausedSendersTimeOutTogether) {
   stall_senders(/*unread_bytes=*/0);
   const Duration deadline = world.get_elapsed() + 3s;
+  // It usually waits for the first timeout, but not if its first read makes it the largest.
   expect_large_request_to_succeed();
-  EXPECT_TRUE(world.run_until([&] { return get_buffer_bytes() < kMaxInputBytes / 2; },
+  const auto is_closed = [](BlockingClient& sender) { return !sender.get_socket().is_open(); };
+  ASSERT_TRUE(world.run_until([&] { return std::ranges::any_of(senders, is_closed); },
                               deadline - world.get_elapsed()));
+  EXPECT_TRUE(world.run_until([&] { return get_buffer_bytes() < kMaxInputBytes / 2; }, 100ms));
 }
 
 TEST_F(StalledSenderTest, NoTimedOutSenderRemainsWhenThePressureEnds) {
