@@ -212,6 +212,10 @@ void ClusterClient::run_timers() {
   if (now_ >= next_retry_at_) {
     next_retry_at_ = now_ + kRetryInterval;
     redispatch_operations(delayed_retries_);
+    // A proxy serves a request whose slots have come apart, so no redirect reveals a stale map.
+    if (proxy_node_) {
+      topology_.request_refresh();
+    }
   }
   if (now_ >= next_health_check_at_) {
     next_health_check_at_ = now_ + kHealthCheckInterval;
