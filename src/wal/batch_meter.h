@@ -19,7 +19,7 @@ class BatchMeter {
   void record_batch(uint64_t byte_count, Duration duration) {
     ++batch_count_;
     total_bytes_ += byte_count;
-    min_duration_ = std::min(min_duration_, duration);
+    min_duration_ = std::clamp(duration, kMinDeviceDuration, min_duration_);
     slow_batch_count_ += duration / kCongestionFactor > min_duration_ ? 1 : 0;
   }
 
@@ -33,6 +33,8 @@ class BatchMeter {
 
  private:
   static constexpr int kCongestionFactor = 5;
+  // A faster write has reached no device, as on tmpfs, so its duration only reflects its size.
+  static constexpr Duration kMinDeviceDuration = 50us;
 
   uint64_t batch_count_ = 0;
   uint64_t slow_batch_count_ = 0;
