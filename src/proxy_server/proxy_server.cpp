@@ -7,6 +7,7 @@
 #include "proxy/proxy.h"
 #include "proxy/proxy_report.h"
 #include "proxy_server/link_transport.h"
+#include "runtime/core_binder.h"
 #include "runtime/network/client_transport.h"
 #include "runtime/process.h"
 #include "runtime/termination_signals.h"
@@ -97,7 +98,9 @@ class ProxyLoop final : private ProcessMonitor {
   }
 
   void run_until_stopped() {
+    CoreBinder core_binder;
     while (!proxy_.is_shutdown_complete()) {
+      core_binder.update_binding(proxy_.get_services().now);
       run_iteration(wait_for_events());
     }
   }

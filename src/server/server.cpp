@@ -6,6 +6,7 @@
 #include "launch/own_command.h"
 #include "placement/maintenance_rule.h"
 #include "replication/replicated_log.h"
+#include "runtime/core_binder.h"
 #include "runtime/process.h"
 #include "runtime/termination_signals.h"
 #include "runtime/time_slice.h"
@@ -62,7 +63,9 @@ Status Server::initialize_loop() {
 
 void Server::run_until_stopped() {
   request_time_slice(kEventLoopTimeSlice);
+  CoreBinder core_binder;
   while (!check_finished()) {
+    core_binder.update_binding(read_monotonic_clock());
     loop_.run_iteration(wait_for_events());
     tasks_.run_posted_tasks();
     for (const auto& [port, node] : nodes_) {

@@ -120,6 +120,14 @@ def restart_node(node, *options):
     wait_until(lambda: node.execute("CLUSTER", "PROCESSSTATE")[1] != run_id, f"{node} restarts")
 
 
+def wait_until_unbound(node, process_id):
+    """An event loop is bound to one core while it is busy, as it can be at its start."""
+    wait_until(
+        lambda: node.get_id() and os.sched_getaffinity(process_id) == os.sched_getaffinity(0),
+        f"{node} may use all cores",
+    )
+
+
 def get_setting(node, name):
     wait_for_process_id(node)
     return node.execute("CONFIG", "GET", name)[1]
@@ -139,7 +147,7 @@ def test_nodes_share_servers_and_keep_their_own_files(host, flags, expected_coun
         assert node.get_info("server")["server_node_count"] == count
         assert node.read_log().count("listening on") == 1
         assert f"port={node.port} " in node.read_log()
-        assert os.sched_getaffinity(process_id) == os.sched_getaffinity(0)
+        wait_until_unbound(node, process_id)
 
 
 def test_sum_over_nodes_counts_the_usage_of_their_server_once(host):

@@ -2,6 +2,8 @@
 
 #include <cmath>
 
+#include "runtime/core_binder.h"
+
 namespace slotkv::bench {
 namespace {
 
@@ -86,7 +88,9 @@ void Worker::run_open_loop(ClusterClient& client) {
     return schedule_->warmup_start + arrivals.get_next_arrival();
   };
   MonotonicTime due_time = schedule_->warmup_start;
+  CoreBinder core_binder;
   while (due_time < schedule_->end.load()) {
+    core_binder.update_binding(client.get_time());
     if (!client.run_iteration()) {
       continue;
     }

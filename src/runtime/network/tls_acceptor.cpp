@@ -8,7 +8,6 @@
 #include <set>
 #include <thread>
 
-#include "runtime/cpu_control.h"
 #include "util/byte_size.h"
 
 namespace slotkv {
@@ -163,7 +162,7 @@ Status TlsAcceptor::start_handshake(uint64_t listener_id, AcceptedSocket accepte
     SLOTKV_ASSIGN_OR_RETURN(completion_event_, open_event(poller_, token_));
   }
   if (count_handshakes() >= kHandshakesPerWorker * workers_.size() &&
-      workers_.size() < std::min(kMaxWorkerCount, count_permitted_cores())) {
+      workers_.size() < std::min(kMaxWorkerCount, core_count_)) {
     SLOTKV_ASSIGN_OR_RETURN(Poller poller, Poller::create());
     SLOTKV_ASSIGN_OR_RETURN(FileDescriptor event, open_event(poller, {EventSource::kWakeup}));
     workers_.push_back(std::make_unique<Worker>(*this, std::move(poller), std::move(event)));

@@ -5,6 +5,7 @@
 #include <mutex>
 #include <vector>
 
+#include "runtime/cpu_control.h"
 #include "runtime/network/listener.h"
 #include "runtime/socket/socket_stream.h"
 
@@ -52,7 +53,8 @@ class TlsAcceptor {
   std::mutex mutex_;
   std::vector<IncomingConnection> finished_connections_;
   size_t last_worker_index_ = 0;
-  std::vector<std::unique_ptr<Worker>> workers_;  // Started when they are needed.
+  const size_t core_count_ = count_permitted_cores();  // Before a CoreBinder restricts the loop.
+  std::vector<std::unique_ptr<Worker>> workers_;       // Started when they are needed.
 };
 
 }  // namespace slotkv
