@@ -14,6 +14,8 @@ namespace {
 
 // Of all prepares, and of all outboxes. Beyond it, new parts wait.
 constexpr uint64_t kMaxPendingBytes = 64 * kMiB;
+// Of one decider whose outcomes are overdue. Both shards search such a backlog linearly.
+constexpr size_t kMaxStalledPrepareCount = 1024;
 
 constexpr std::string_view kMalformedPartError = "ERR the arguments of TXN are malformed";
 
@@ -261,7 +263,10 @@ Admission Executor::admit_part(const Unit& unit, Attempt& attempt) {
         transactions_.find_prepare(header.id) != nullptr) {
       return refuse_vote("the decider is unknown, or the ID is in use");
     }
-    return transactions_.get_reserved_bytes() < kMaxPendingBytes
+    const auto& prepares = transactions_.get_peer(header.decider_id).prepares;
+    const bool is_stalled =
+        prepares.size() >= kMaxStalledPrepareCount && prepares.front().is_overdue(shard_time_);
+    return transactions_.get_reserved_bytes() < kMaxPendingBytes && !is_stalled
                ? Admission{}
                : wait_for_lock(obstacle, unit, attempt);
   }

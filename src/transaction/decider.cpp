@@ -40,6 +40,14 @@ std::string_view find_later_value(const TransactionTable::Peer& peer, OutcomeSeq
   return {};
 }
 
+// Returns whether the outbox holds an outcome of `id` after `base`.
+bool has_outcome(const Keyspace& keyspace, ShardId participant_id, TransactionId id,
+                 OutcomeSequence base) {
+  const TransactionTable::Peer& peer = keyspace.get_transactions().get_peer(participant_id);
+  return std::any_of(peer.find_outcome_after(base), peer.outbox.end(),
+                     [id](const Outcome& outcome) { return outcome.id == id; });
+}
+
 template <typename Keys>
 auto* find_by_name(Keys& keys, std::string_view name) {
   const auto key =
@@ -72,13 +80,6 @@ std::string_view find_vote_defect(const Vote& vote, const Keyspace& keyspace,
     return "the prepare has timed out";
   }
   return {};
-}
-
-bool has_outcome(const Keyspace& keyspace, ShardId participant_id, TransactionId id,
-                 OutcomeSequence base) {
-  const TransactionTable::Peer& peer = keyspace.get_transactions().get_peer(participant_id);
-  return std::any_of(peer.find_outcome_after(base), peer.outbox.end(),
-                     [id](const Outcome& outcome) { return outcome.id == id; });
 }
 
 void append_outcome(Keyspace& keyspace, RecoveryEpoch epoch, ShardId participant_id,

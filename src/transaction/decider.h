@@ -15,9 +15,6 @@ namespace slotkv {
 std::string_view find_vote_defect(const Vote& vote, const Keyspace& keyspace,
                                   const ClusterMap& cluster_map, RecoveryEpoch epoch, UnixTime now);
 
-// Returns whether the outbox holds an outcome of `id` after `base`.
-bool has_outcome(const Keyspace& keyspace, ShardId participant_id, TransactionId id,
-                 OutcomeSequence base);
 // Numbers `outcome` and appends it to the participant's outbox.
 void append_outcome(Keyspace& keyspace, RecoveryEpoch epoch, ShardId participant_id,
                     Outcome outcome);

@@ -158,15 +158,33 @@ void OutcomeExchange::send_message(ShardId recipient_id, decltype(OutcomeMessage
   }
 }
 
-void OutcomeExchange::handle_message(ShardId participant_id, const InboxStatus& status) {
-  for (const auto& [id, base] : status.overdue_prepares) {
+void OutcomeExchange::abort_undecided_prepares(ShardId participant_id,
+                                               std::span<const OverduePrepare> prepares) {
+  const TransactionTable::Peer& peer = table_.get_peer(participant_id);
+  boost::unordered_flat_map<TransactionId, OutcomeSequence> undecided_bases;
+  for (const auto& [id, base] : prepares) {
     // Otherwise the status is outdated, and the prepare has been resolved.
-    if (table_.get_peer(participant_id).trimmed_sequence <= base &&
-        !has_outcome(keyspace_, participant_id, id, base)) {
-      append_outcome(keyspace_, get_recovery_epoch(environment_.primary_term), participant_id,
-                     {.id = id});
+    if (peer.trimmed_sequence <= base) {
+      undecided_bases.emplace(id, base);
     }
   }
+  for (auto outcome = peer.outbox.begin(); outcome != peer.outbox.end() && !undecided_bases.empty();
+       ++outcome) {
+    if (const auto base = undecided_bases.find(outcome->id);
+        base != undecided_bases.end() && outcome->sequence > base->second) {
+      undecided_bases.erase(base);
+    }
+  }
+  for (const OverduePrepare& prepare : prepares) {
+    if (undecided_bases.erase(prepare.id) > 0) {
+      append_outcome(keyspace_, get_recovery_epoch(environment_.primary_term), participant_id,
+                     {.id = prepare.id});
+    }
+  }
+}
+
+void OutcomeExchange::handle_message(ShardId participant_id, const InboxStatus& status) {
+  abort_undecided_prepares(participant_id, status.overdue_prepares);
   trim_outbox(keyspace_, participant_id, status.acknowledged_sequence);
   if (status.needs_outcomes) {
     retransmit_outcomes(participant_id, status.applied_sequence);

@@ -74,6 +74,7 @@ class OutcomeExchange {
 
   // The decider's side.
   void handle_message(ShardId participant_id, const InboxStatus& status);
+  void abort_undecided_prepares(ShardId participant_id, std::span<const OverduePrepare> prepares);
   void retransmit_outcomes(ShardId participant_id, OutcomeSequence applied_sequence);
   Transmission send_outcomes(ShardId participant_id, OutcomeSequence after, bool needs_status,
                              size_t target_bytes = SIZE_MAX);

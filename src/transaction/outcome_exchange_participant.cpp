@@ -6,6 +6,8 @@
 namespace slotkv {
 namespace {
 
+constexpr size_t kMaxOverduePrepareCount = 4096;  // In one status.
+
 // Whether `effects` change only keys that `prepare` has locked for writing.
 bool are_effects_locked(const Keyspace& keyspace, const TransactionTable::Prepare& prepare,
                         std::string_view effects) {
@@ -164,6 +166,9 @@ void OutcomeExchange::send_status(ShardId decider_id, bool needs_outcomes) {
   const TransactionTable::Peer& peer = table_.get_peer(decider_id);
   InboxStatus status{peer.applied_sequence, peer.get_acknowledged_sequence(), needs_outcomes};
   for (const TransactionTable::Prepare& prepare : peer.prepares) {
+    if (status.overdue_prepares.size() == kMaxOverduePrepareCount) {
+      break;
+    }
     if (prepare.is_overdue(environment_.shard_time)) {
       status.overdue_prepares.push_back({prepare.record.id, prepare.record.base});
     }

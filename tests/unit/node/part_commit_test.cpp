@@ -240,6 +240,28 @@ TEST_F(PartTest, RetransmissionContinuesUntilTheOutboxIsApplied) {
   EXPECT_EQ(client.run_command({"DBSIZE"}), std::to_string(kTransactionCount));
 }
 
+TEST_F(PartTest, UnreachableDeciderGetsABoundedNumberOfPrepares) {
+  constexpr uint64_t kPrepareCount = 1024;
+  prepare_timeout = kDefaultPrepareTimeout;
+  drop_outcome_messages();
+  ASSERT_EQ(decide_transaction(1, {prepare_commands(1, {{"SET", cart, "paid"}})}), "[]");
+  BlockingClient circuit = open_circuit(participant);
+  for (uint64_t number = 2; number <= kPrepareCount; ++number) {
+    ASSERT_EQ(
+        run_part(circuit, make_header(number), {{"INCR", seat + std::to_string(number)}}).text,
+        "[1]");
+  }
+  world.run_for(prepare_timeout);
+  PartHeader header = make_header(kPrepareCount + 1);
+  EXPECT_THAT(run_part(circuit, header, {{"INCR", seat}}).text, StartsWith("-TXCONFLICT"));
+  header.decider_id = third_shard.id;
+  EXPECT_EQ(run_part(circuit, header, {{"INCR", seat}}).text, "[1]");
+
+  network.set_message_filter({});
+  ASSERT_TRUE(world.run_until([&] { return !get_table(participant).has_prepares(); }, 1s));
+  EXPECT_EQ(client.run_command({"KEYS", "*"}), format_text("[{}]", cart));
+}
+
 // A proxy releases a read-only request whose decision has lost its reply.
 TEST_F(PartTest, ReleasedReadIsNoBrokenTransaction) {
   const std::string vote = prepare_commands(1, {{"GET", seat}}, {{cart}});
