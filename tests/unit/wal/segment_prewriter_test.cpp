@@ -102,7 +102,10 @@ TEST_F(SegmentPrewriterTest, FreesItsFileOnAFullDiskAndStartsAgain) {
 
 TEST_F(SegmentPrewriterTest, OmitsZerosOnlyForLargeBatchesOnACongestedDevice) {
   EXPECT_EQ(write_until_next_segment(500), kSegmentBytes);
-  write_duration_ = 10us;
+  write_duration_ = 100us;  // Too short for a queue in a device.
+  write_until_next_segment(500);
+  EXPECT_EQ(write_until_next_segment(500), kSegmentBytes);
+  write_duration_ = 500us;
   write_until_next_segment(500);
   EXPECT_EQ(write_until_next_segment(500), kSegmentHeaderBytes);
   write_until_next_segment(10);
