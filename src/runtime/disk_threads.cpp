@@ -10,14 +10,16 @@ namespace {
 struct PoolSpec {
   const char* thread_name;
   size_t max_thread_count;
+  size_t initial_thread_count = 1;
 };
 
 // Indexed by DiskTaskKind. The elections of a failed host's shards write their state files at the
 // same time. Few threads write in bulk, because a group commit may have to wait for each of them.
+// The log's prewriting overlaps with the file maintenance of even a single node.
 constexpr std::array<PoolSpec, kDiskTaskKindCount> kPoolSpecs = {{{"slotkv-log", 1},
                                                                   {"slotkv-state", 20},
                                                                   {"slotkv-bulk", 2},
-                                                                  {"slotkv-files", 2},
+                                                                  {"slotkv-files", 2, 2},
                                                                   {"slotkv-export", 4}}};
 
 }  // namespace
@@ -46,7 +48,9 @@ Status DiskThreads::attach_poller(Poller& poller) {
     return make_system_error("eventfd");
   }
   for (size_t index = 0; index < kDiskTaskKindCount; ++index) {
-    add_thread(static_cast<DiskTaskKind>(index));
+    while (pools_[index].threads.size() < kPoolSpecs[index].initial_thread_count) {
+      add_thread(static_cast<DiskTaskKind>(index));
+    }
   }
   return poller.add_descriptor(wakeup_event_, {EventSource::kWakeup}, EPOLLIN | EPOLLET);
 }

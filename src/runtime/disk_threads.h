@@ -24,7 +24,7 @@ class DiskThreads final : public DiskExecutor {
   // Waits for the I/O of the started tasks, and does not finish them.
   ~DiskThreads() override;
 
-  // Call before the first task. Starts one thread of each pool, which is all that one node needs.
+  // Call before the first task. Starts all the threads that one node needs.
   Status attach_poller(Poller& poller);
 
   void start_task(DiskTask task) override;
