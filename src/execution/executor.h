@@ -271,6 +271,7 @@ class Executor {
   LockSet part_keys_;
   ByteBuffer encoded_vote_;
   ReadValidations read_validations_;
+  LockClaims lock_claims_;
   ByteBuffer unlogged_notifications_;
   LoadProfile load_profile_{node_.statistics.run_id, node_.now.monotonic};
 };

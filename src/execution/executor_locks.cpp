@@ -135,6 +135,11 @@ Admission Executor::admit_key_lock(const SlotKey& key, LockMode mode, const Unit
       return {.refusal = make_part_limit_error()};
     }
   }
+  if (takes_lock && lock_claims_.has_older_claim(key.get_hash(), part->header.start_time_us))
+      [[unlikely]] {
+    return part->header.holds_no_locks ? wait_for_lock({.slot = key.get_slot()}, unit, attempt)
+                                       : Admission{.refusal = make_conflict_error(key.get_slot())};
+  }
   const std::span<const TransactionTable::LockHolder> holders = transactions_.get_lock_holders(key);
   if (holders.empty()) [[likely]] {
     return {};
@@ -244,6 +249,16 @@ Admission Executor::wait_for_lock(const LockObstacle& obstacle, const Unit& unit
                 timeout / 1ms)};
   }
 
+  const std::optional<uint64_t> key_hash = obstacle.key != nullptr && !obstacle.is_observer
+                                               ? std::optional(obstacle.key->get_hash())
+                                               : std::nullopt;
+  if (const std::optional<uint64_t> previous_hash = std::exchange(wait.awaited_key_hash, key_hash);
+      previous_hash && previous_hash != key_hash) {
+    LockClaim& claim = wait.claims.emplace_front();
+    claim.key_hash = *previous_hash;
+    claim.start_time_us = unit.part != nullptr ? unit.part->header.start_time_us : 0;
+    lock_claims_.add_claim(claim);
+  }
   wait.has_turn = false;
   wait.retry_time = obstacle.key == nullptr ? now + kPollInterval : wait.start_time + timeout;
   if (obstacle.key == nullptr) {

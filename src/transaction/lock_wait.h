@@ -1,8 +1,10 @@
 #pragma once
 
+#include <forward_list>
 #include <optional>
 
 #include "storage/key_wait_queues.h"
+#include "transaction/lock_claims.h"
 #include "util/clock.h"
 
 namespace slotkv {
@@ -20,6 +22,8 @@ struct LockWait {
   std::optional<KeyWaitQueues::Registration> registration;
   bool is_observer = false;
   bool has_turn = false;  // Its queue has woken it, so it need not yield to other waiters.
+  std::optional<uint64_t> awaited_key_hash;  // It outlasts `registration`.
+  std::forward_list<LockClaim> claims;
 };
 
 }  // namespace slotkv

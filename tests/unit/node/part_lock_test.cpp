@@ -114,6 +114,40 @@ TEST_F(PartLockTest, WaitingWriteKeepsNewHoldersOfASharedLockOut) {
   EXPECT_EQ(decide_transaction(2, {receive_part_reply(circuit).vote}, {{"INCR", seat}}), "[12]");
 }
 
+TEST_F(PartLockTest, RequestKeepsItsFirstKeyFreeWhileItWaitsForTheSecond) {
+  const std::string seat_vote = prepare_commands(1, {{"INCR", seat}});
+  const std::string cart_vote = prepare_commands(2, {{"INCR", cart}});
+  client.send_command({"MGET", seat, cart});
+  expect_wait(client);
+  ASSERT_EQ(decide_transaction(1, {seat_vote}), "[]");
+  expect_wait(client);
+
+  BlockingClient circuit = open_circuit(participant);
+  PartHeader header = make_header(3);
+  header.holds_no_locks = true;
+  send_part(circuit, header, {{"INCR", seat}});
+  expect_wait(circuit);
+  ASSERT_EQ(decide_transaction(2, {cart_vote}), "[]");
+  EXPECT_EQ(client.receive_text(), "[1, 1]");
+  EXPECT_EQ(receive_part_reply(circuit).text, "[2]");
+}
+
+TEST_F(PartLockTest, PartKeepsItsFirstKeyFromYoungerPartsOnly) {
+  const std::string seat_vote = prepare_commands(5, {{"INCR", seat}});
+  const std::string cart_vote = prepare_commands(6, {{"INCR", cart}});
+  BlockingClient waiter = open_circuit(participant);
+  send_part(waiter, make_header(2), {{"INCR", seat}, {"INCR", cart}});
+  expect_wait(waiter);
+  ASSERT_EQ(decide_transaction(5, {seat_vote}), "[]");
+  expect_wait(waiter);
+
+  BlockingClient circuit = open_circuit(participant);
+  EXPECT_EQ(run_part(circuit, make_header(3), {{"INCR", seat}}).text, "-TXCONFLICT 8000");
+  EXPECT_EQ(decide_transaction(1, {prepare_commands(1, {{"INCR", seat}})}), "[]");
+  ASSERT_EQ(decide_transaction(6, {cart_vote}), "[]");
+  EXPECT_EQ(receive_part_reply(waiter).text, "[3, 2]");
+}
+
 TEST_F(PartLockTest, CountKeepsNewPreparesOutOnlyUntilItHasRun) {
   const std::string vote = prepare_commands(1, {{"SET", seat, "sold"}});
   client.send_command({"DBSIZE"});
