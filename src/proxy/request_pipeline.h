@@ -97,6 +97,9 @@ class RequestPipeline {
   // Omits MULTI and EXEC if `is_transaction`. The result is valid until the next call.
   const RequestList& parse_queued_commands(const PendingRequest& request,
                                            bool is_transaction) const;
+  // Returns whether `request`, whose attempt has failed on `shard`, must not be retried.
+  bool check_attempt_timeout(const PendingRequest& request, const ShardLinks& shard,
+                             Duration retry_duration);
   // Returns null if the watch is lost.
   ShardCircuit* find_watch_circuit(const WatchState& watch);
   // Charges the client until release_part_replies. Returns whether the parts of `request` may keep
@@ -112,7 +115,7 @@ class RequestPipeline {
     std::array<std::unique_ptr<ShardCircuit>, 2> circuits;
     uint64_t last_sent_number = 0;          // The highest PendingRequest::number.
     uint64_t reservation_number = 0;        // It is reserved while this is `reservation_number_`.
-    uint64_t delay_reservation_number = 0;  // Likewise. See follows_delayed_sharer.
+    uint64_t delay_reservation_number = 0;  // Likewise. See follows_delayed_request.
     // The client's input before it was pipelined behind a request that the primary refused until
     // its timeout.
     uint64_t timed_out_input_offset = 0;
@@ -182,7 +185,7 @@ class RequestPipeline {
   std::optional<bool> dispatch_split_request(PendingRequest& request);
   bool advance_cross_shard_request(PendingRequest& request);
   bool must_delay_attempt(const PendingRequest& request);
-  bool follows_delayed_sharer(const PendingRequest& request);
+  bool follows_delayed_request(const PendingRequest& request);
   void reserve_for_cross_shard(const PendingRequest& request);
   const PendingRequest* find_overtaking_key_use(const PendingRequest& request) const;
   void finish_cross_shard_request(PendingRequest& request, std::string_view reply);

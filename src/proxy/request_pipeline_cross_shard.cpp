@@ -113,7 +113,7 @@ void RequestPipeline::order_by_keys(PendingRequest& request) {
 }
 
 bool RequestPipeline::is_ready_to_decide(const PendingRequest& request) {
-  return request.cross_shard->get_phase() == Phase::kVoted && !follows_delayed_sharer(request);
+  return request.cross_shard->get_phase() == Phase::kVoted && !follows_delayed_request(request);
 }
 
 // For a request whose slots or watches have come apart since it was submitted, or that has a
@@ -164,16 +164,15 @@ bool RequestPipeline::must_delay_attempt(const PendingRequest& request) {
     register_as_waiting();
     return true;
   }
-  return running_part_count_ >= kMaxRunningPartCount || follows_delayed_sharer(request);
+  return running_part_count_ >= kMaxRunningPartCount || follows_delayed_request(request);
 }
 
-// An earlier request that has yet to lock a shared counter may have to wait until all sharers have
-// finished. The later ones must not be among those, because they wait for it.
-bool RequestPipeline::follows_delayed_sharer(const PendingRequest& request) {
+// A decision waits for the earlier requests for its shard. If one of those is delayed, it may be
+// waiting for this request's locks, directly or through other connections, so none may be held.
+bool RequestPipeline::follows_delayed_request(const PendingRequest& request) {
   const KeyLayout& layout = request.cross_shard->get_layout();
   return get_state(proxy_.routes.get_shard_at(layout.decider_index)).delay_reservation_number ==
-             reservation_number_ &&
-         layout.has_shared_export();
+         reservation_number_;
 }
 
 void RequestPipeline::reserve_for_cross_shard(const PendingRequest& request) {
@@ -185,7 +184,7 @@ void RequestPipeline::reserve_for_cross_shard(const PendingRequest& request) {
   }
   running_part_count_ += phase != Phase::kIdle ? coordinator.get_parts().size() : 0;
   const KeyLayout& layout = coordinator.get_layout();
-  if ((phase == Phase::kIdle || coordinator.has_failed_attempt()) && layout.has_shared_export()) {
+  if (phase == Phase::kIdle || coordinator.is_contended()) {
     get_state(proxy_.routes.get_shard_at(layout.decider_index)).delay_reservation_number =
         reservation_number_;
   }
@@ -204,6 +203,12 @@ const PendingRequest* RequestPipeline::find_overtaking_key_use(
   const auto has_key = [&](const SlotKey& key) {
     return std::ranges::count(keys, key.get_hash(), &KeyLayout::Key::hash) > 0;
   };
+  // The request reaches unnamed keys only on its decider.
+  const ShardIndex decider_index = request.cross_shard->get_layout().decider_index;
+  const auto is_on_decider = [&](Slot slot) {
+    const ShardLinks* owner = proxy_.routes.find_owner(slot);
+    return owner != nullptr && owner->index == decider_index;
+  };
   for (const PendingRequest* later = request.next.get(); later != nullptr;
        later = later->next.get()) {
     if (later->shard == nullptr) {
@@ -212,11 +217,13 @@ const PendingRequest* RequestPipeline::find_overtaking_key_use(
     const bool is_on_used_shard = std::ranges::any_of(keys, [&](const KeyLayout::Key& key) {
       return key.placement.shard_index == later->shard->index;
     });
-    if (request.route.reaches_unnamed_keys() || later->route.reaches_unnamed_keys()
-            ? is_on_used_shard || later->route.has_slot_that(has_slot)
-            : (is_on_used_shard || later->route.has_slot_that(has_slot)) &&
-                  std::ranges::any_of(parse_queued_commands(*later, false).get_all_keys(),
-                                      has_key)) {
+    if (request.route.reaches_unnamed_keys() &&
+        (later->shard->index == decider_index || later->route.has_slot_that(is_on_decider))) {
+      return later;
+    }
+    if ((is_on_used_shard || later->route.has_slot_that(has_slot)) &&
+        (later->route.reaches_unnamed_keys() ||
+         std::ranges::any_of(parse_queued_commands(*later, false).get_all_keys(), has_key))) {
       return later;
     }
   }

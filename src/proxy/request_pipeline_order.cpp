@@ -93,6 +93,9 @@ void RequestPipeline::reserve_shards(PendingRequest& request) {
   const auto reserve_shard = [&](const ShardLinks* shard) {
     if (shard != nullptr && shard != request.shard) [[unlikely]] {
       get_state(*shard).reservation_number = reservation_number_;
+      if (request.predecessor_number != 0) {
+        get_state(*shard).delay_reservation_number = reservation_number_;
+      }
       request.settled_map_version = UINT64_MAX;
     }
   };

@@ -122,6 +122,16 @@ bool RequestPipeline::is_behind_timed_out_request(const PendingRequest& request,
   return request.input_offset < get_state(shard).timed_out_input_offset;
 }
 
+// The requests that a failing one has delayed must not take a timeout each.
+bool RequestPipeline::check_attempt_timeout(const PendingRequest& request, const ShardLinks& shard,
+                                            Duration retry_duration) {
+  if (retry_duration >= proxy_.settings.retry_timeout) {
+    get_state(shard).timed_out_input_offset = connection_.input_offset + connection_.input.size();
+    return true;
+  }
+  return is_behind_timed_out_request(request, shard);
+}
+
 bool RequestPipeline::enforce_retry_timeout(PendingRequest& request, const ShardLinks& shard,
                                             std::string_view cause) {
   const Duration timeout = proxy_.settings.retry_timeout;

@@ -9,6 +9,9 @@ constexpr size_t kDeciderIndex = TransactionPlan::kDeciderIndex;
 constexpr uint8_t kMaxFailedReadCount = 2;
 // An earlier request of the pipeline may indirectly wait for the locks of an undecided attempt.
 constexpr Duration kMaxVotedDuration = 100ms;
+// A decision that waits for a lock also blocks the later decisions of its circuit, which hold locks
+// regardless of their age. Its retry has no such successors.
+constexpr std::chrono::milliseconds kMaxPipelinedLockWait{20};
 
 bool is_array_reply(std::string_view reply) {
   return reply.starts_with('*') && !reply.starts_with("*-");
@@ -276,6 +279,9 @@ std::string_view CrossShardRequest::encode_decision() {
   phase_ = Phase::kDeciding;
   PartHeader header = make_header(PartKind::kDecide);
   header.holds_no_locks = parts_.size() == 1;
+  if (request_.next != nullptr && !is_contended_) {
+    header.timeout = kMaxPipelinedLockWait;
+  }
   add_votes(header);
   return encode_part(kDeciderIndex, header);
 }

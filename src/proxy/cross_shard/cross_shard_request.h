@@ -47,7 +47,8 @@ class CrossShardRequest final : public AutoUnlinkHook, private PartObserver {
   bool is_transaction() const { return is_transaction_; }
   // Whether it can finish without a part on the client's circuit.
   bool may_skip_locks() const { return may_skip_locks_; }
-  bool has_failed_attempt() const { return first_failure_time_.has_value(); }
+  // Whether its last failure was a conflict or a stale vote.
+  bool is_contended() const { return is_contended_; }
   bool has_exports() const { return plan_.has_exports(); }
   MonotonicTime get_retry_time() const { return retry_time_; }
   std::span<const PartCircuit> get_parts() const { return {parts_.data(), parts_.size()}; }
@@ -117,6 +118,7 @@ class CrossShardRequest final : public AutoUnlinkHook, private PartObserver {
   const uint64_t start_time_us_;
   uint64_t map_version_;  // For which `layout_` has the owners.
   bool is_plan_outdated_ = false;
+  bool is_contended_ = false;
   bool has_moved_decider_ = false;  // Because of kMaxExportBytes.
   uint8_t failed_read_count_ = 0;
   std::optional<ShardIndex> contested_shard_index_;

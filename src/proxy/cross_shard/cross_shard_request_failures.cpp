@@ -172,7 +172,7 @@ void CrossShardRequest::schedule_retry(ShardLinks& shard, std::string_view error
   const Duration timeout = proxy_.settings.retry_timeout;
   first_failure_time_ = first_failure_time_.value_or(proxy_.now);
   const Duration retry_duration = proxy_.now - *first_failure_time_;
-  if (retry_duration >= timeout) {
+  if (pipeline_.check_attempt_timeout(request_, shard, retry_duration)) {
     ++proxy_.statistics.timed_out_request_count;
     const std::string_view cause = error.empty() || has_code(error, "UNKNOWN")
                                        ? "its primary does not answer"
@@ -185,6 +185,7 @@ void CrossShardRequest::schedule_retry(ShardLinks& shard, std::string_view error
             : format_text("CLUSTERDOWN Shard {} accepts no requests: {}",
                           format_identifier(shard.id), cause)));
   }
+  is_contended_ = is_retryable(error);
   if (has_code(error, kConflictCode)) {
     contested_shard_index_ = shard.index;
     failed_read_count_ += failed_read_count_ < UINT8_MAX ? 1 : 0;

@@ -156,6 +156,56 @@ TEST_F(CrossShardRequestTest, ConflictsAreRetriedInsideTheProxy) {
   EXPECT_GT(get_statistics().cross_shard_retry_count, 0);
 }
 
+TEST_F(CrossShardRequestTest, ContendingPipelinesGetNoErrorAndRarelyDeadlock) {
+  constexpr int kRoundCount = 10;
+  constexpr int kPipelineDepth = 16;
+  const std::string script = "return redis.call('INCR', KEYS[1]) + redis.call('DECR', KEYS[2])";
+  Random random(1);
+  const auto draw_key = [&](size_t slot_index) {
+    return make_key(slot_index + random.draw_below(10));
+  };
+  std::vector<BlockingClient> clients;
+  std::generate_n(std::back_inserter(clients), 4, [&] { return proxy.connect(); });
+  const Duration start_time = world.get_elapsed();
+  for (int round = 0; round < kRoundCount; ++round) {
+    for (BlockingClient& sender : clients) {
+      for (int index = 0; index < kPipelineDepth; ++index) {
+        std::pair keys(draw_key(1), draw_key(kForeignSlot));
+        if (random.draw_below(2) == 0) {
+          std::swap(keys.first, keys.second);
+        }
+        sender.send_command(index % 4 == 3 ? Command{"SET", keys.first + ":plain", "1"}
+                                           : Command{"EVAL", script, "2", keys.first, keys.second});
+      }
+    }
+    for (BlockingClient& sender : clients) {
+      for (int index = 0; index < kPipelineDepth; ++index) {
+        ASSERT_THAT(sender.receive_text(), testing::MatchesRegex("OK|-?[0-9]+"));
+      }
+    }
+  }
+  EXPECT_GT(get_statistics().cross_shard_retry_count, 0);
+  EXPECT_LT(world.get_elapsed() - start_time, kRoundCount * kDefaultPrepareTimeout);
+}
+
+TEST_F(CrossShardRequestTest, PipelinedRequestsForARefusingParticipantTimeOutTogether) {
+  constexpr int kRequestCount = 20;
+  for (Machine* machine : cluster.get_shards()[1].machines) {
+    if (machine != &foreign_primary) {
+      machine->kill_process();
+    }
+  }
+  const Duration start_time = world.get_elapsed();
+  for (int index = 0; index < kRequestCount; ++index) {
+    application.send_command(
+        {"MSET", make_key(1 + index), "a", make_key(kForeignSlot + index), "b"});
+  }
+  for (int index = 0; index < kRequestCount; ++index) {
+    EXPECT_THAT(application.receive_text(), StartsWith("-CLUSTERDOWN"));
+  }
+  EXPECT_LT(world.get_elapsed() - start_time, 2 * ProxySettings().retry_timeout);
+}
+
 TEST_F(CrossShardRequestTest, ReplicaReadsShowTheConnectionsOwnWrites) {
   ASSERT_EQ(application.run_command({"READONLY"}), "OK");
   for (int index = 0; index < 20; ++index) {
