@@ -37,8 +37,9 @@ else
   run_python_tool '*.py' ruff format --check
   run_python_tool '*.py' ruff check
   run_python_tool '*.py :!*/test_*.py :!*/conftest.py' mypy
+  # Clang reports a deprecation inside the std::stable_sort of libstdc++ 12. GCC checks all others.
   run_on_files '*.cpp' -n 1 -P "${JOBS:-$(nproc)}" \
     clang-tidy-19 -p build/release --quiet --extra-arg=-Wno-unknown-warning-option \
-    --extra-arg=-fno-caret-diagnostics
+    --extra-arg=-Wno-deprecated-declarations --extra-arg=-fno-caret-diagnostics
 fi
 exit "$exit_status"
