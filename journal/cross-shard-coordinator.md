@@ -18,7 +18,7 @@ prepare's timeout of 250 ms. A decision that is not yet sent gives up its locks 
 
 Order per shard would make each checkout wait for every earlier one that shares any of its three shards. With 15 in flight on 120 shards,
 about two in three would wait, and the chains grow faster than commits end them (an estimate). Order per slot fails in the same way
-on a hot event's hash tag. So `KeyOrder` orders by key, and a pipeline records keys only while it has had a recent cross-shard request. Keys on the decider
+on a hot event's hash tag. So `KeyOrder` orders by key, and a pipeline records keys only while it has an unanswered cross-shard request. Keys on the decider
 need no wait, because the circuit orders them. Neither do shared exports with one decider: `PipelinedCheckoutsOnTwoHotCountersOverlap` runs 200
 such checkouts in less time than 20 single ones.
 

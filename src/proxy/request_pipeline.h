@@ -180,6 +180,8 @@ class RequestPipeline {
   // Returns whether it has given `request` a CrossShardRequest.
   bool convert_to_cross_shard(PendingRequest& request);
   void order_by_keys(PendingRequest& request);
+  // Returns the number of the request's predecessor, or zero.
+  uint64_t record_key_uses(const PendingRequest& request);
   bool is_ready_to_decide(const PendingRequest& request);
   // These two return false if the request blocks.
   std::optional<bool> dispatch_split_request(PendingRequest& request);
@@ -258,7 +260,7 @@ class RequestPipeline {
   bool has_writes_on_several_shards_ = false;  // Or one that is not sent.
   bool is_blocked_ = false;
   uint32_t running_part_count_ = 0;      // Of the cross-shard requests among the reservations.
-  std::unique_ptr<KeyOrder> key_order_;  // While cross-shard requests are recent.
+  std::unique_ptr<KeyOrder> key_order_;  // While a cross-shard request is unanswered.
   bool is_waiter_ready_ = false;         // The kBlocked request has got its ready notice.
   uint64_t released_offset_ = 0;
   // The client's input before this offset had arrived at `blocked_input_time_`.

@@ -14,8 +14,6 @@ using Phase = CrossShardRequest::Phase;
 constexpr size_t kMaxRunningPartCount = 512;
 // The replies of parts get no backpressure, so a client with this much output starts no attempt.
 constexpr size_t kMaxOutputBytes = 3 * kMiB;
-// After this many requests without a remote use, a pipeline stops recording keys.
-constexpr uint64_t kKeyOrderRequestCount = 1024;
 
 }  // namespace
 
@@ -73,31 +71,43 @@ bool RequestPipeline::convert_to_cross_shard(PendingRequest& request) {
   return true;
 }
 
+// Recording parses each request again, so it lasts only while a remote use is unanswered.
 void RequestPipeline::order_by_keys(PendingRequest& request) {
-  const uint64_t first_number = find_first_unanswered().number;
-  if (key_order_ && (first_number == request.number ||
-                     key_order_->get_last_remote_number() + kKeyOrderRequestCount < first_number)) {
+  const PendingRequest& first_unanswered = find_first_unanswered();
+  if (key_order_ && key_order_->get_last_remote_number() < first_unanswered.number) {
     key_order_.reset();
   }
-  if (request.is_exclusive || request.capture != nullptr || !(key_order_ || request.cross_shard)) {
-    return;
-  }
   if (!key_order_) {
-    key_order_ = std::make_unique<KeyOrder>(request.number - 1);
+    if (!request.cross_shard || request.is_exclusive || request.capture != nullptr) {
+      return;
+    }
+    key_order_ = std::make_unique<KeyOrder>();
+    // An answered read can be repeated. The proxy's own replies have no shard.
+    for (const PendingRequest* earlier = &first_unanswered; earlier != &request;
+         earlier = earlier->next.get()) {
+      if (earlier->state != PendingRequest::State::kAnswered || earlier->shard != nullptr) {
+        record_key_uses(*earlier);
+      }
+    }
   }
+  key_order_->remove_answered_uses(first_unanswered.number);
+  request.predecessor_number = record_key_uses(request);
+}
+
+uint64_t RequestPipeline::record_key_uses(const PendingRequest& request) {
   KeyOrder& order = *key_order_;
-  order.remove_answered_uses(first_number);
-  uint64_t& predecessor = request.predecessor_number;
+  if (request.is_exclusive || request.capture != nullptr) {
+    return 0;
+  }
   if (const CrossShardRequest* coordinator = request.cross_shard.get()) {
-    predecessor = coordinator->get_layout().record_uses(order, request.number,
-                                                        !coordinator->may_skip_locks());
-    return;
+    return coordinator->get_layout().record_uses(order, request.number,
+                                                 !coordinator->may_skip_locks());
   }
   const RequestList& requests = parse_queued_commands(request, request.preceding_reply_count > 0);
   if (requests.get_all_keys().size() > kMaxRecordedKeyCount) {
-    predecessor = order.add_unrecorded_request(request.number);
-    return;
+    return order.add_unrecorded_request(request.number);
   }
+  uint64_t predecessor = 0;
   for (const SlotKey& key : requests.get_all_keys()) {
     predecessor = std::max(predecessor, order.add_circuit_use(request.number, key.get_hash()));
   }
@@ -110,6 +120,7 @@ void RequestPipeline::order_by_keys(PendingRequest& request) {
       predecessor = std::max(predecessor, order.add_whole_shard_use(request.number, shard->index));
     }
   }
+  return predecessor;
 }
 
 bool RequestPipeline::is_ready_to_decide(const PendingRequest& request) {

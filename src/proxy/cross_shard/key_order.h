@@ -13,10 +13,6 @@ namespace slotkv {
 // *predecessor* are answered. Each add function returns the predecessor for one use, or zero.
 class KeyOrder {
  public:
-  // The keys of the requests through `last_unrecorded_number` are unknown.
-  explicit KeyOrder(uint64_t last_unrecorded_number)
-      : last_unrecorded_number_(last_unrecorded_number) {}
-
   uint64_t add_circuit_use(uint64_t number, uint64_t key_hash);
   // Consecutive uses with the same non-zero `sharing_decider` overlap, because each runs on that
   // shard, in the order of its circuit.
@@ -46,7 +42,7 @@ class KeyOrder {
 
   boost::unordered_flat_map<uint64_t, Uses> uses_;  // By key hash or shard index.
   size_t removal_size_ = kMinRemovalSize;
-  uint64_t last_unrecorded_number_;
+  uint64_t last_unrecorded_number_ = 0;  // The last request whose keys are unknown.
   uint64_t last_remote_number_ = 0;
 };
 

@@ -120,6 +120,28 @@ TEST_F(CrossShardRequestTest, PipelineKeepsTheOrderOfEachKey) {
   }
 }
 
+TEST_F(CrossShardRequestTest, FirstRequestWaitsOnlyForEarlierUsesOfItsKeys) {
+  const auto measure_duration = [&](const std::string& earlier_key) {
+    world.run_for(100ms);
+    const Duration start_time = world.get_elapsed();
+    application.send_command({"SET", earlier_key, "earlier"});
+    application.send_command({"MSET", key, "later", foreign_key, "later"});
+    EXPECT_EQ(application.receive_text(), "OK");
+    EXPECT_EQ(application.receive_text(), "OK");
+    const Duration duration = world.get_elapsed() - start_time;
+    EXPECT_EQ(read_both_keys(), "[later, later]");
+    return duration;
+  };
+  Duration dependent_duration{};
+  Duration independent_duration{};
+  for (int round = 0; round < 20; ++round) {
+    dependent_duration += std::max(measure_duration(key), measure_duration(foreign_key));
+    independent_duration +=
+        std::max(measure_duration(make_key(2)), measure_duration(other_foreign_key));
+  }
+  EXPECT_LT(independent_duration, dependent_duration * 9 / 10);
+}
+
 TEST_F(CrossShardRequestTest, PipelinedCheckoutsOnTwoHotCountersOverlap) {
   constexpr int kCheckoutCount = 200;
   const auto run_checkouts = [&](int first_number, int count) {

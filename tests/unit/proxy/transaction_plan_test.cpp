@@ -101,7 +101,7 @@ TEST(HotKeySketchTest, FindsTheMostFrequentKeyAndFollowsAChange) {
 
 TEST(KeyOrderTest, OnlyRemoteUsesWait) {
   constexpr uint64_t kKeyHash = 1234567;
-  KeyOrder order(0);
+  KeyOrder order;
   EXPECT_EQ(order.add_circuit_use(1, kKeyHash), 0);
   EXPECT_EQ(order.add_circuit_use(2, kKeyHash), 0);
   EXPECT_EQ(order.add_remote_use(3, kKeyHash, /*sharing_decider=*/1), 2);
