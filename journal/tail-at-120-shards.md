@@ -1,0 +1,73 @@
+# The tail at 120 shards
+
+## Problem
+
+With 120 shards, 18 servers, 7 proxies and the customer's transfers, checkout p99 was 112 to 205 ms even on tmpfs, against 19 ms without transfers.
+
+`benchmarks.density --trace` now samples every event loop's run time and run-queue time each 10 ms, beside the generators' latencies. Unless stated, the figures
+are single runs of a stand-in: 48 shards on six cores, three proxies and three generators with four connections each, on tmpfs. Its VM had up to 25% steal
+time, so the shares of intervals are more reliable than the latencies. Spinning the idle cores to avoid that made it worse, because the host limits the VM's total.
+
+## Two loops on one core
+
+Pairs of loops each ran 40% and waited 40% for 10 to 60 ms, while another core was idle. We infer that a send on loopback wakes the receiver on the sender's core.
+One such pair delays every connection, since each uses all shards and its replies are ordered.
+
+| | Intervals in which a server waits for a quarter of the time | p99, ms |
+|---|---|---|
+| Placed by the kernel | 29%, 64% | 34, 86 |
+| Waiting in `ppoll` on the epoll descriptor, whose wake-up has no such hint | 48% | 58 |
+| Pinned by the benchmark (`--pin`) | 7%, 0% | 19, 13 |
+| **`CoreBinder`** | 8%, and 8% with `--pin` right after it | Not comparable: a test suite ran on the proxies' cores |
+
+Pinning by the agent was not built. Several agents and proxies can share a set of cores, and a fixed core is harmful on an oversubscribed machine. So each loop binds itself
+only to a core that it already has alone, and a free core is the only stable state. CPU time did not change.
+
+## Checkouts that crossed shards by accident
+
+A generator draws a party's seats from one shard of its own map. `CROSSSLOT` used to refresh that map. Since proxies serve such requests, it was refreshed only every 20 ms
+for each slot range, which is longer than a migration's cycle. `experiments/proxy-head-of-line.patch` counts the replies that waited for over 4 ms behind each kind of request:
+
+| Behind | Default load | `--same-slot` |
+|---|---|---|
+| A cross-shard request | 0.29% | 0 |
+| A request that was held | 0.65% | 0.01% |
+| A refused request | 0.01% | 0.01% |
+
+We had suspected the holds of announced migrations, and were wrong: nearly all held requests waited for a cross-shard request.
+
+- Behind a proxy, the generator now refreshes its map as often as redirects made it before. Cross-shard requests fell from about 60 to 33 in a million.
+  The load is again the documented one, and `--cross-shard` measures the other.
+- An isolated cross-shard request waited for all earlier requests, whose keys were unknown, and the proxy then parsed the next 1,024 twice. It now records the unanswered
+  requests when it needs them, which saves one of three round trips. The CPU time of that change was not measured.
+
+## Allocating a segment on tmpfs
+
+A write to tmpfs takes a few microseconds, so every large batch counted as congestion, and a new segment was allocated at once instead of prewritten in steps. There that
+allocates 32 MiB of pages, and took half of a loop's core for 30 ms about once a second. Writes of under 250 µs are no longer congestion. With pinned loops, the intervals with a waiting
+server fell from 7 or 8% to 0, in one run.
+
+## What remains is saturation
+
+On the idle machine at 120 shards, three runs of ordinary builds gave a p99 of 39 to 50 ms, against 147 to 197 at db41b42. Servers ran 82% of the time and proxies 86 to 89%.
+A proxy was saturated in 98 to 100% of the slowest tenth of the intervals. **The limit of 5.25 ms is missed.** With little steal time, the stand-in has a median of 3.5 ms without
+transfers and 3.7 ms with them, and half of its intervals have a p99 under 4.8 ms. The VM's `kdamond` also takes a core for 10 to 20 ms once or twice a second.
+
+A server with 21 nodes and seven proxies has 175 operations in a tick, and takes 1,430 µs:
+
+| In each tick | Count | µs |
+|---|---|---|
+| Sends to proxies | 13.2 | 90 |
+| Sends to peers | 7.2 | 70 |
+| Receives | 11.6 | 43 |
+| Waking the log thread, which often runs at once on the same core | 1.5 | 73 |
+
+| Idea | Why it was not built |
+|---|---|
+| One send to each proxy in a tick | It saves at most 3%, and delays the early commits |
+| One message for each pair of servers | They already share a send. Only the encoding remains |
+| One clock read for all messages of a receive | Under 1%, by calculation |
+| A second replica that gets several ticks at once | Its readers would wait for their own writes. Proxies would have to know which replica is current |
+| Avoiding read barriers on replicas | A replica has only 5 to 8 a second |
+
+The proxy's profile is flat, with 17% in the kernel and at most 7% in one function.
