@@ -18,10 +18,11 @@ One such pair delays every connection, since each uses all shards and its replie
 | Placed by the kernel | 29%, 64% | 34, 86 |
 | Waiting in `ppoll` on the epoll descriptor, whose wake-up has no such hint | 48% | 58 |
 | Pinned by the benchmark (`--pin`) | 7%, 0% | 19, 13 |
-| **`CoreBinder`** | 8%, and 8% with `--pin` right after it | Not comparable: a test suite ran on the proxies' cores |
+| Placed by the kernel, alternating with the next row, while a test suite loaded the proxies' cores | 57%, 73% | 162, 55 |
+| **`CoreBinder`** | 15%, 7% | 145, 79 |
 
 Pinning by the agent was not built. Several agents and proxies can share a set of cores, and a fixed core is harmful on an oversubscribed machine. So each loop binds itself
-only to a core that it already has alone, and a free core is the only stable state. CPU time did not change.
+only to a core that it already has alone, and a free core is the only stable state. CPU time did not change. Its own effect on p99 is unmeasured, since the proxies waited in every interval of those runs.
 
 ## Checkouts that crossed shards by accident
 
@@ -36,10 +37,10 @@ for each slot range, which is longer than a migration's cycle. `experiments/prox
 
 We had suspected the holds of announced migrations, and were wrong: nearly all held requests waited for a cross-shard request.
 
-- Behind a proxy, the generator now refreshes its map as often as redirects made it before. Cross-shard requests fell from about 60 to 33 in a million.
+- Behind a proxy, the generator now refreshes its map as often as redirects made it before. Cross-shard requests fell from about 60 to 33 in a million, in an overloaded run.
   The load is again the documented one, and `--cross-shard` measures the other.
 - An isolated cross-shard request waited for all earlier requests, whose keys were unknown, and the proxy then parsed the next 1,024 twice. It now records the unanswered
-  requests when it needs them, which saves one of three round trips. The CPU time of that change was not measured.
+  requests when it needs them, so an independent one starts at once. That change was not timed on real processes.
 
 ## Allocating a segment on tmpfs
 
@@ -49,7 +50,8 @@ server fell from 7 or 8% to 0, in one run.
 
 ## What remains is saturation
 
-On the idle machine at 120 shards, three runs of ordinary builds gave a p99 of 39 to 50 ms, against 147 to 197 at db41b42. Servers ran 82% of the time and proxies 86 to 89%.
+On the idle machine at 120 shards, three runs of the ordinary build of 77df9d5, which lacks the changes above, gave a p99 of 39 to 50 ms, and 34 to 61 with `--pin`.
+db41b42 gave 147 to 197. We suspect that this is because a checkout with split slots then ran alone on its connection. Servers ran 82% of the time and proxies 86 to 89%.
 A proxy was saturated in 98 to 100% of the slowest tenth of the intervals. **The limit of 5.25 ms is missed.** With little steal time, the stand-in has a median of 3.5 ms without
 transfers and 3.7 ms with them, and half of its intervals have a p99 under 4.8 ms. The VM's `kdamond` also takes a core for 10 to 20 ms once or twice a second.
 

@@ -6,6 +6,8 @@
 
 #include <array>
 #include <cstdlib>
+#include <tuple>
+#include <utility>
 
 #include "runtime/cpu_control.h"
 
