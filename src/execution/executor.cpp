@@ -415,8 +415,8 @@ ExecutionResult Executor::execute_unit(Unit& unit, Attempt& attempt) {
       is_sample || duration >= LoadProfile::kMinUnsampledDuration) [[unlikely]] {
     record_load(unit, attempt, reply_offset, duration, is_sample);
   }
-  if (unit.requirements.keys.size() > 1) {
-    record_multi_slot_access(unit, attempt.session);
+  if (unit.requirements.keys.size() > 1 || unit.requirements.has_watches) {
+    record_multi_slot_access(unit.requirements.keys, unit, attempt.session);
   }
 
   if (reply.has_overflowed()) [[unlikely]] {

@@ -210,7 +210,9 @@ class Executor {
   // executor_load.cpp
   void record_load(const Unit& unit, const Attempt& attempt, size_t reply_offset, Duration duration,
                    bool is_sample);
-  void record_multi_slot_access(const Unit& unit, const Session& session);
+  // Records it if `keys`, the first key of `unit` and its watched keys are in several slots.
+  void record_multi_slot_access(std::span<const SlotKey> keys, const Unit& unit,
+                                const Session& session);
 
   // executor_tracking.cpp. Each follows the handler.
   void track_read(const Request& request, const Unit& unit, TrackedClient& client);

@@ -36,17 +36,27 @@ void Executor::record_load(const Unit& unit, const Attempt& attempt, size_t repl
                                node_.now.monotonic);
 }
 
-void Executor::record_multi_slot_access(const Unit& unit, const Session& session) {
-  const std::span<const SlotKey> keys = unit.requirements.keys;
-  const auto has_other_slot = [&](const SlotKey& key) {
-    return key.get_slot() != keys.front().get_slot();
-  };
+void Executor::record_multi_slot_access(std::span<const SlotKey> keys, const Unit& unit,
+                                        const Session& session) {
   // A proxy divides such a read among any number of shards.
-  const bool is_divisible =
-      session.is_proxied && !unit.requirements.is_write && !unit.requirements.is_transaction;
-  if (!is_divisible && std::ranges::any_of(keys, has_other_slot)) {
-    for (const SlotKey& key : keys) {
-      load_profile_.record_multi_slot_access(key.get_slot());
+  if (session.is_proxied && !unit.requirements.is_write && !unit.requirements.is_transaction) {
+    return;
+  }
+  std::optional<Slot> first_slot = get_first_slot(unit.requirements.keys);
+  const auto record_slot = [&](Slot slot) {
+    if (!first_slot) {
+      first_slot = slot;
+    } else if (slot != *first_slot) {
+      load_profile_.record_multi_slot_access(*first_slot);
+      load_profile_.record_multi_slot_access(slot);
+    }
+  };
+  for (const SlotKey& key : keys) {
+    record_slot(key.get_slot());
+  }
+  if (unit.requirements.has_watches) {
+    for (const KeyWatch& watch : session.transaction.get_watches()) {
+      record_slot(watch.get_slot_key().get_slot());
     }
   }
 }

@@ -34,6 +34,7 @@ class Executor::ScriptCommandRunner final : public ScriptHost {
     if (unit_.requirements.keys.empty() && !request.keys.empty() && unit_.part == nullptr) {
       adopt_undeclared_key(request.keys.front());
     }
+    executor_.record_multi_slot_access(request.keys, unit_, attempt_.session);
 
     Keyspace& keyspace = executor_.keyspace_;
     const Savepoint savepoint = keyspace.get_savepoint();

@@ -131,6 +131,26 @@ TEST_F(HotSlotsTest, StayIfARequestHasSpannedThem) {
   EXPECT_EQ(count_owners(), 3);
 }
 
+TEST_F(HotSlotsTest, StayIfATransactionHasWatchedAnotherSlot) {
+  BlockingClient client(world, get_primary(0));
+  ASSERT_EQ(client.run_command({"WATCH", make_key(0)}), "OK");
+  ASSERT_EQ(client.run_command({"MULTI"}), "OK");
+  ASSERT_EQ(client.run_command({"SET", make_key(2) + "b", "1"}), "QUEUED");
+  ASSERT_THAT(client.run_command({"EXEC"}), testing::HasSubstr("OK"));
+  run_load(6s);
+  EXPECT_EQ(count_owners(), 2);
+  EXPECT_EQ(list_owners()[0], list_owners()[2]);
+}
+
+TEST_F(HotSlotsTest, StayIfAScriptHasUsedAnUndeclaredKeyOfAnotherSlot) {
+  ASSERT_EQ(run_on_primary(0, {"EVAL", "return redis.call('SET', ARGV[1], 1)", "1", make_key(0),
+                               make_key(2) + "b"}),
+            "OK");
+  run_load(6s);
+  EXPECT_EQ(count_owners(), 2);
+  EXPECT_EQ(list_owners()[0], list_owners()[2]);
+}
+
 TEST_F(HotSlotsTest, WaitForAnImportIntoTheirShard) {
   BlockingClient source = cluster.connect_to(get_primary(0));
   ASSERT_FALSE(
