@@ -17,9 +17,10 @@ constexpr Duration kMinOverloadDuration = 100ms;
 // it.
 constexpr Duration kMaxLateRequestGap = 75ms;
 
-// Whether an error can replace the request without changing the meaning of later requests.
+// Whether an error can replace the request without changing the meaning of later requests. The next
+// one would inherit a `lock_wait`, and then ignore the locks that were taken since its start.
 bool is_sheddable(const Session& session, const CommandSpec& command) {
-  if (command.keys.first == 0 || session.transaction.is_open() ||
+  if (command.keys.first == 0 || session.transaction.is_open() || session.lock_wait ||
       session.transaction.count_watches() > 0 || session.reply_mode != ReplyMode::kOn ||
       (session.tracking && session.tracking->has_caching_flag)) {
     return false;

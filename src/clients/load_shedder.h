@@ -22,9 +22,10 @@ class LoadShedder {
 
   void set_time(MonotonicTime now) { now_ = now; }
 
-  // A proxy sheds before it forwards, so a node leaves its circuits alone.
+  // A proxy sheds before it forwards, so a node leaves its circuits alone. A transaction can run
+  // CLIENT CAPA on a circuit, but that is no consent of the clients that reuse it.
   bool is_enabled(const Session& session) const {
-    return session.accepts_shedding || (limits_.sheds_all_clients && !session.is_proxied);
+    return (session.accepts_shedding || limits_.sheds_all_clients) && !session.is_proxied;
   }
   // Returns the queueing delay of the request that ends at `end_offset` of the input.
   Duration measure_delay(ClientConnection& connection, uint64_t end_offset) {

@@ -56,6 +56,8 @@ void add_client_metrics(const ProxyServices& proxy, PrometheusText& text) {
                    "Closed at a buffer limit or for not authenticating.",
                    statistics.evicted_connection_count);
   text.add_counter("proxy_commands_total", "Commands of clients.", statistics.request_count);
+  text.add_counter("proxy_shed_requests_total", "Requests answered with OVERLOADED.",
+                   statistics.shed_request_count);
   text.begin_counter("proxy_client_bytes_total", "Client traffic.");
   text.add_sample(R"(direction="in")", statistics.input_bytes);
   text.add_sample(R"(direction="out")", statistics.output_bytes);

@@ -59,6 +59,18 @@ TEST_F(LoadShedderTest, NeedsTheConsentOfTheClientOrTheOperator) {
   EXPECT_FALSE(shedder.is_enabled(session));
 }
 
+// A proxy forwards the CLIENT CAPA of a transaction, and then reuses the circuit for other clients.
+TEST_F(LoadShedderTest, IgnoresConsentOnACircuit) {
+  session.is_proxied = session.accepts_shedding = true;
+  EXPECT_FALSE(shedder.is_enabled(session));
+}
+
+TEST_F(LoadShedderTest, ShedsNoRequestThatHasWaitedForALock) {
+  ASSERT_TRUE(run_late_reads(100ms));
+  session.lock_wait = std::make_unique<LockWait>(now);
+  EXPECT_FALSE(should_shed("get"));
+}
+
 TEST_F(LoadShedderTest, ShedsReadsBeforeWritesOnceTheDelayPersists) {
   EXPECT_FALSE(run_late_reads(90ms));
   EXPECT_TRUE(run_late_reads(0ms));
