@@ -344,8 +344,8 @@ void LinkServer::schedule_flush(Link& link) {
 std::vector<ClientId> LinkServer::flush_connections(const LinkedNodeState& state) {
   state_ = state;
   has_resumed_circuits_ = false;
-  if (pushed_map_version_ != map_.get_version() || pushed_shard_id_ != state.shard_id)
-      [[unlikely]] {
+  if (pushed_map_version_ != map_.get_version() || pushed_shard_id_ != state.shard_id ||
+      has_pushed_primary_role_ != state.is_primary) [[unlikely]] {
     push_map_changes();
   }
   if (!links_by_socket_.empty()) {
@@ -398,6 +398,7 @@ void LinkServer::push_map_changes() {
   pushed_map_version_ = map_.get_version();
   const ShardRecord* record = map_.find_shard(state_.shard_id);
   bool has_own_change = std::exchange(pushed_shard_id_, state_.shard_id) != state_.shard_id;
+  has_own_change |= std::exchange(has_pushed_primary_role_, state_.is_primary) != state_.is_primary;
   if (record != nullptr && *record != pushed_record_) {
     pushed_record_ = *record;
     has_own_change = true;
@@ -482,7 +483,7 @@ void LinkServer::push_slot_owners(Link& link, const SlotSet& slots) {
 }
 
 void LinkServer::push_delta(Link& link, MapDelta delta, bool is_complete) {
-  send_frame(link, {.kind = FrameKind::kMap},
+  send_frame(link, {.kind = FrameKind::kMap, .value = state_.is_primary ? 0U : 1U},
              encode_value(
                  MapUpdate{map_.get_cluster_id(), state_.shard_id, is_complete, std::move(delta)}));
 }

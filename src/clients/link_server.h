@@ -18,6 +18,7 @@ struct LinkedNodeState {
   MonotonicTime now;
   const TransferManager* transfers = nullptr;
   bool can_log_replies = false;
+  bool is_primary = false;
 };
 
 // The node's end of the links from proxies. It turns each circuit into a connection of the
@@ -142,6 +143,7 @@ class LinkServer final : public ClientIo {
 
   uint64_t pushed_map_version_ = 0;
   ShardId pushed_shard_id_;
+  bool has_pushed_primary_role_ = false;
   ShardRecord pushed_record_;
   std::vector<ShardId> pushed_removed_ids_;
   std::vector<SlotDeparture> departures_;

@@ -191,7 +191,8 @@ void ShardReplica::grant_import_quota() {
 void ShardReplica::send_replies() {
   for (const ClientId source_id : links_.flush_connections(
            {log_.get_shard_id(), executor_.get_read_position(), services_.now.monotonic,
-            &transfers_, kLoggedRepliesFeature.is_enabled(log_.get_format_version())})) {
+            &transfers_, kLoggedRepliesFeature.is_enabled(log_.get_format_version()),
+            log_.get_serving_role() == ServingRole::kPrimary})) {
     transfers_.handle_client_closed(source_id);
   }
 }

@@ -15,8 +15,7 @@ std::string format_own_id(const ProxyServices& proxy) {
 
 bool reaches_all_slots(const ProxyServices& proxy) {
   const auto has_primary = [&](Slot slot) {
-    const ShardLinks& shard = *proxy.routes.find_owner(slot);
-    return shard.primary != nullptr && shard.primary->serves_shard(shard.id);
+    return proxy.routes.find_owner(slot)->has_reachable_primary();
   };
   return proxy.routes.list_assigned_slots().count_slots() == kSlotCount &&
          std::ranges::all_of(proxy.routes.select_slot_per_owner({{kAllSlots}}), has_primary);

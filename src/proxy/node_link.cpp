@@ -326,6 +326,7 @@ Status NodeLink::handle_frame(const Frame& frame) {
 
 Status NodeLink::handle_control_frame(const Frame& frame) {
   if (frame.header.kind == FrameKind::kMap) {
+    denies_primary_role_ = frame.header.value != 0;
     return handle_map_frame(frame.payload);
   }
   if (frame.header.kind == FrameKind::kUserAccess) {

@@ -85,6 +85,8 @@ class NodeLink : public AutoUnlinkHook {
   bool can_open_circuit() const { return is_ready() && count_open_circuits() < kMaxCircuitCount; }
   bool serves_shard(ShardId shard_id) const { return is_usable() && shard_id_ == shard_id; }
   ShardId get_shard_id() const { return shard_id_; }
+  // Whether the node has said that it is no primary. The map names a former one until an election.
+  bool denies_primary_role() const { return denies_primary_role_; }
   // Whether the node has announced another endpoint than that of the link.
   bool is_alias() const { return is_alias_; }
   // Whether this is the one link of a present or removed member. A seed or a member's former
@@ -201,6 +203,7 @@ class NodeLink : public AutoUnlinkHook {
   State state_ = State::kDisconnected;
   bool is_unresponsive_ = false;
   bool is_alias_ = false;
+  bool denies_primary_role_ = false;
   bool is_legacy_node_ = false;
   bool logs_replies_ = false;
   ReadPosition position_;  // The latest that the node has reported.

@@ -14,8 +14,7 @@ struct ShardCounts {
 ShardCounts count_shards(const RoutingTable& routes) {
   ShardCounts counts;
   for (const Slot slot : routes.select_slot_per_owner({{kAllSlots}})) {
-    const ShardLinks& shard = *routes.find_owner(slot);
-    const bool is_reachable = shard.primary != nullptr && shard.primary->serves_shard(shard.id);
+    const bool is_reachable = routes.find_owner(slot)->has_reachable_primary();
     ++(is_reachable ? counts.reachable_count : counts.unreachable_count);
   }
   return counts;

@@ -53,6 +53,30 @@ def test_proxy_is_ready_while_it_reaches_a_primary(start_cluster, start_proxy, r
     assert fetch_port_path(port, "/healthz") == (200, "ok\n")
 
 
+def test_proxy_is_not_ready_while_the_primary_has_stepped_down(
+    start_cluster, start_proxy, reserve_ports
+):
+    [port] = reserve_ports(1)
+    cluster = start_cluster(1)
+    proxy = start_proxy(cluster, "--metrics-port", port)
+    cluster.wait_until_replicated()
+    wait_until(lambda: fetch_port_path(port, "/readyz")[0] == 200, "the proxy is ready")
+
+    replicas = cluster.shards[0].get_replicas()
+    for replica in replicas:
+        replica.kill()
+
+    def reports_outage() -> bool:
+        with proxy.connect() as client:
+            has_failed = "cluster_state:fail" in client.execute("CLUSTER", "INFO")
+        return has_failed and fetch_port_path(port, "/readyz")[0] == 503
+
+    wait_until(reports_outage, "the proxy reports the outage")
+    for replica in replicas:
+        replica.start()
+    wait_until(lambda: fetch_port_path(port, "/readyz")[0] == 200, "the proxy is ready again")
+
+
 def test_metrics_port_must_differ_from_the_client_port(reserve_ports):
     seed_port, port = reserve_ports(2)
     flags = [f"--seed=127.0.0.1:{seed_port}", f"--port={port}", f"--metrics-port={port}"]
