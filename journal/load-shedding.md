@@ -64,3 +64,9 @@ One shard at four times its closed-loop peak, single runs. None had an election,
 | **Two proxies that count two thirds of it** | 15 s | 479,000 | 129% | 98.8% | 3.5; 11.8 |
 
 The replicas have spare capacity at the closed-loop peak, which explains the 240%.
+
+## Bursts on an idle cluster
+
+Two connections that each sent 100 reads every 50 ms through a proxy got `OVERLOADED` for 66% of them, and none on a node. Little's law needs the nodes' capacity,
+but idle nodes answer at the client's own rate, and each shed request lowered that further. Dividing by the busy time alone would still shed a burst that follows
+single requests. So the estimate is capped by the highest latency of the last two samples, which under overload is above the threshold anyway.

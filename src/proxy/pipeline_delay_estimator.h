@@ -1,6 +1,8 @@
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
+#include <utility>
 
 #include "util/clock.h"
 
@@ -20,10 +22,21 @@ class PipelineDelayEstimator {
       sample_duration_ = elapsed;
       sample_time_ = now;
       last_answered_count_ = answered_count;
+      sample_latency_ = std::exchange(open_latency_, {});
     }
     return sample_count_ == 0 || unanswered_count < kMinQueueLength
                ? Duration{}
                : Duration(sample_duration_.count() * unanswered_count / sample_count_);
+  }
+
+  void record_latency(Duration latency) { open_latency_ = std::max(open_latency_, latency); }
+  // Like estimate_delay, without the round trip and the commit, which take about a third of it.
+  // Idle nodes answer at the client's own rate, by which each of its bursts would seem to last
+  // until the next one. So the result never exceeds the latency of a recent request.
+  Duration estimate_queueing_delay(uint64_t unanswered_count, uint64_t answered_count,
+                                   MonotonicTime now) {
+    const Duration delay = estimate_delay(unanswered_count, answered_count, now);
+    return std::min(delay * 2 / 3, std::max(sample_latency_, open_latency_));
   }
 
  private:
@@ -33,6 +46,8 @@ class PipelineDelayEstimator {
 
   MonotonicTime sample_time_;
   Duration sample_duration_{};
+  Duration sample_latency_{};  // The highest one.
+  Duration open_latency_{};    // Likewise since `sample_time_`.
   uint64_t sample_count_ = 0;
   uint64_t last_answered_count_ = 0;
 };

@@ -163,11 +163,11 @@ bool ProxyClient::should_shed(const Request& request, size_t request_bytes) {
     return false;
   }
   const Duration input_delay = shedder.measure_delay(connection_, parse_offset_ + request_bytes);
-  const Duration pipeline_delay = delay_estimator_.estimate_delay(
+  delay_estimator_.record_latency(pipeline_.take_max_latency());
+  const Duration pipeline_delay = delay_estimator_.estimate_queueing_delay(
       pipeline_.count_unanswered_requests(), pipeline_.count_answered_requests(), proxy_.now);
-  // The second includes the round trip and the commit, which take about a third of it.
   return shedder.should_shed(connection_.session, request.command,
-                             std::max(input_delay, pipeline_delay * 2 / 3));
+                             std::max(input_delay, pipeline_delay));
 }
 
 bool ProxyClient::run_command(const Request& request, size_t request_bytes, ReplyWriter& reply) {

@@ -183,7 +183,9 @@ void RequestPipeline::output_replies() {
       output_shared_reply(*first_request_);
     }
     if (first_request_->shard != nullptr) {
-      proxy_.statistics.request_durations.add_sample(proxy_.now - first_request_->arrival_time);
+      const Duration latency = proxy_.now - first_request_->arrival_time;
+      proxy_.statistics.request_durations.add_sample(latency);
+      max_latency_ = std::max(max_latency_, latency);
     }
     connection_.output.append(first_request_->reply.get_view());
     connection_.forwarded_bytes -= sizeof(PendingRequest) + first_request_->reply.size();

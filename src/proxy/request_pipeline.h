@@ -43,6 +43,8 @@ class RequestPipeline {
   bool accepts_requests() const;
   uint64_t count_unanswered_requests() const { return request_count_; }
   uint64_t count_answered_requests() const { return last_request_number_ - request_count_; }
+  // Returns the highest latency of the requests that were answered since the last call.
+  Duration take_max_latency() { return std::exchange(max_latency_, {}); }
   void submit_request(std::unique_ptr<PendingRequest> request);
   // Outputs `bytes` after the replies of all submitted requests.
   void append_output(std::string_view bytes);
@@ -266,6 +268,7 @@ class RequestPipeline {
   // The client's input before this offset had arrived at `blocked_input_time_`.
   uint64_t blocked_input_offset_ = 0;
   MonotonicTime blocked_input_time_;
+  Duration max_latency_{};
   size_t operation_bytes_ = 0;
   std::unique_ptr<std::bitset<kSlotCount>> written_slots_;
   bool has_paused_circuit_ = false;

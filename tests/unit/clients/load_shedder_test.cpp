@@ -148,5 +148,22 @@ TEST(PipelineDelayEstimatorTest, DividesTheQueueByTheRateUnlessItIsStalled) {
   EXPECT_EQ(estimator.estimate_delay(900, 100, start_time + 120ms), 0ms);
 }
 
+TEST(PipelineDelayEstimatorTest, BoundsTheDelayOfPeriodicBurstsByTheirLatency) {
+  PipelineDelayEstimator estimator;
+  MonotonicTime now(1s);
+  uint64_t answered_count = 0;
+  // Returns the estimate for the last request of a burst of 100.
+  const auto run_burst = [&](Duration latency) {
+    const Duration delay = estimator.estimate_queueing_delay(100, answered_count, now += 60ms);
+    estimator.record_latency(latency);
+    answered_count += 100;
+    return delay;
+  };
+  run_burst(1ms);
+  EXPECT_EQ(run_burst(60ms), 1ms);
+  EXPECT_EQ(run_burst(1ms), 40ms);
+  EXPECT_EQ(run_burst(1ms), 1ms);
+}
+
 }  // namespace
 }  // namespace slotkv
