@@ -128,6 +128,20 @@ void LogRecovery::force_completion(std::span<const RecoveryReport> reports) {
                       Term{get_first_term(get_recovery_epoch(highest_term.value) + 1)});
 }
 
+// Forced probes make other members store the new recovery epoch. If this node then lost it in a
+// crash and was elected, a member without a log would ignore it as a discarded one. So the probes
+// and the wait for their recipients start once the epoch is durable here.
+void LogRecovery::start_forced_probes() {
+  sends_forced_probes_ = true;
+  if (clock_.get_time() >= *force_time_) {
+    floor_.reset();
+  }
+  force_time_ = clock_.get_time() + 2 * config_.get_response_timeout();
+  for (Contact& contact : contacts_) {
+    contact.needs_probe = true;
+  }
+}
+
 void LogRecovery::handle_forced_probe(NodeId sender_id, Term term) {
   if (!is_forced_locally_) {
     forcing_id_ = sender_id;
@@ -313,6 +327,9 @@ void LogRecovery::run_timers(bool has_leader) {
     log_info("the shard has a primary and needs no forced recovery");
     force_request_.reset();
   }
+  if (is_forced_locally_ && !sends_forced_probes_ && log_.get_writer().is_hard_state_durable()) {
+    start_forced_probes();
+  }
   // A leader's log reaches the floor. Probing on would only move the floor along with that log.
   if (!floor_ || !has_leader) {
     run_probes(is_probe_due);
@@ -403,7 +420,8 @@ void LogRecovery::flush_output(bool has_leader) {
       if (is_forced_locally_ && !contact.forced_incarnation && contact.report) {
         contact.forced_incarnation = contact.peer.incarnation;
       }
-      const bool is_forced = contact.forced_incarnation && contact.is_member &&
+      const bool is_forced = sends_forced_probes_ && contact.forced_incarnation &&
+                             contact.is_member &&
                              contact.forced_incarnation == contact.peer.incarnation;
       // An empty node stores the identity under which a forced probe addresses it.
       messenger_.send_message(contact.peer, ProbeRequest{is_forced, clean_stop_});

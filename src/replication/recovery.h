@@ -76,6 +76,7 @@ class LogRecovery {
   Status check_force_request(std::span<const RecoveryReport> reports,
                              const Membership& possible) const;
   void force_completion(std::span<const RecoveryReport> reports);
+  void start_forced_probes();
   Result<RecoveryFloor> compute_floor(std::span<const RecoveryReport> reports) const;
   void update_floor();
   void set_status(std::string status);
@@ -108,6 +109,7 @@ class LogRecovery {
   NodeId forcing_id_;
   std::optional<ForcedRecovery> force_request_;
   bool is_forced_locally_ = false;
+  bool sends_forced_probes_ = false;
   bool is_completion_recorded_ = false;
 };
 

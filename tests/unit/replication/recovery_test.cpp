@@ -676,12 +676,44 @@ TEST_F(RecoveryTest, ForcedRecoveryDoesNotExtendToALaterProcess) {
   restart_with_empty_disk(replica);
   shard.run_for(1s);
   ASSERT_EQ(send_request(primary, &ReplicatedLog::force_recovery, ForcedRecovery{}), "OK");
+  ASSERT_TRUE(shard.run_until([&] { return replica.get_log().is_forcing_recovery(); }, 500ms));
   primary.stall_disk(5s);
   shard.run_for(500ms);
   ASSERT_TRUE(replica.get_log().is_forcing_recovery());
 
   reboot_node(replica);
   EXPECT_FALSE(shard.run_until([&] { return replica.get_log().is_forcing_recovery(); }, 2s));
+}
+
+// An empty member that had stored that epoch would take the next primary for a discarded member.
+TEST_F(RecoveryTest, EmptyMemberRejoinsAfterTheForcingNodeHasLostItsRecoveryEpoch) {
+  shard.commit_writes(3);
+  other_replica.kill_process();
+  restart_with_empty_disk(replica);
+  shard.run_for(2s);
+  primary.stall_disk(300ms);
+  ASSERT_EQ(send_request(primary, &ReplicatedLog::force_recovery, ForcedRecovery{}), "OK");
+  shard.run_for(200ms);
+  ASSERT_TRUE(primary.get_log().is_forcing_recovery());
+
+  replica.kill_process();
+  primary.kill_process();
+  primary.start_process();
+  other_replica.start_process();
+  ASSERT_TRUE(elects_primary()) << shard.describe_nodes();
+  replica.start_process();
+  EXPECT_TRUE(wait_until_converged());
+}
+
+TEST_F(RecoveryTest, ForcedRecoveryIncludesAnEmptyMemberAfterASlowWriteOfItsEpoch) {
+  shard.commit_writes(3);
+  other_replica.kill_process();
+  restart_with_empty_disk(replica);
+  shard.run_for(2s);
+  primary.stall_disk(3s);
+  ASSERT_EQ(send_request(primary, &ReplicatedLog::force_recovery, ForcedRecovery{}), "OK");
+  ASSERT_TRUE(elects_primary());
+  EXPECT_TRUE(shard.run_until([&] { return replica.is_serving(); }));
 }
 
 // `other_replica` is dead, and the rebooted `replica` waits for it.
