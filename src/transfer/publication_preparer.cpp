@@ -121,11 +121,13 @@ bool PublicationPreparer::is_ready(const ImportJob& job) {
   }
   const ImportJob* prepared_job =
       preparation_ ? context_.jobs.imports.find_by_number(preparation_->id.import_number) : nullptr;
-  if (!prepared_job) {
-    context_.request_wakeup(context_.environment.now);
-  }
   // Publishing into a slot would discard that slot's preparation.
-  return !(prepared_job && prepared_job->slots.overlaps(job.slots)) && !should_prepare(job);
+  const bool can_publish =
+      !(prepared_job && prepared_job->slots.overlaps(job.slots)) && !should_prepare(job);
+  if (!can_publish && !prepared_job) {
+    context_.request_wakeup(context_.environment.now);  // The next batch starts its preparation.
+  }
+  return can_publish;
 }
 
 bool PublicationPreparer::delays_migration(const IncomingMigration& migration) {

@@ -284,5 +284,15 @@ TEST_F(PartLockTest, ImportCommitWaitsForThePreparesOfItsSlots) {
   EXPECT_EQ(client.run_command({"MGET", seat, seat + "2"}), "[1, x]");
 }
 
+TEST_F(PartLockTest, EventLoopSleepsWhileAnImportCommitWaitsForAPrepare) {
+  ASSERT_EQ(client.run_command({"IMPORT", "BEGIN", "job", "SLOTSRANGE", "8000", "8000"}), "OK");
+  const std::string vote = prepare_commands(1, {{"SET", seat, "1"}});
+  client.send_command({"IMPORT", "COMMIT", "job", "0"});
+  expect_wait(client, 1s);
+  EXPECT_THAT(world.get_violations(), testing::IsEmpty());
+  ASSERT_EQ(decide_transaction(1, {vote}), "[]");
+  EXPECT_THAT(client.receive_text(), testing::Not(StartsWith("-")));
+}
+
 }  // namespace
 }  // namespace slotkv::simulation
