@@ -11,17 +11,16 @@ namespace {
 
 constexpr size_t kMaxPendingRequests = 12;
 
-bool is_expected_error(const Reply& reply, const FeatureSet& features) {
+bool is_expected_error(const Reply& reply, const FeatureSet& features, bool is_proxied) {
   constexpr std::array<std::string_view, 5> kCodes{"MOVED", "ASK", "CROSSSLOT", "CLUSTERDOWN",
                                                    "UNKNOWN"};
-  const bool is_lock_error = reply.has_error_code("LOCKED") || reply.has_error_code("TXCONFLICT") ||
-                             reply.has_error_code("TXSTALE");
   return reply.has_error_code("ASSERTFAILED") ||
          (features.contains(Feature::kLowMemory) && reply.text.find("OOM ") != std::string::npos) ||
          (reply.has_error_code("TRYAGAIN") && features.contains(Feature::kProxy)) ||
          // A cross-shard workload locks keys, and so does a proxy's request for a split group.
-         (is_lock_error &&
+         (reply.has_error_code("LOCKED") &&
           (features.contains(Feature::kProxy) || features.contains(Feature::kCrossShard))) ||
+         (is_proxied && (reply.has_error_code("TXCONFLICT") || reply.has_error_code("TXSTALE"))) ||
          (reply.has_error_code("NOREPLICAS") && features.contains(Feature::kForcedRecovery)) ||
          std::ranges::count(kCodes, client::get_error_code(reply.text)) > 0 ||
          (reply.text.starts_with("EXECABORT Transaction rolled back") &&
@@ -277,8 +276,8 @@ Invocation DataClient::send_request(const Connection& connection, std::vector<Co
                                    format_endpoint(machine->get_address().get_client_endpoint()));
           const bool is_proxy_redirect = machine == nullptr && client::parse_redirect(reply.text);
           if (reply.is_error() && !(allows_command_errors && is_command_error(reply)) &&
-              (index + 1 < reply_count || !is_expected_error(reply, features_) || names_itself ||
-               is_proxy_redirect)) {
+              (index + 1 < reply_count || !is_expected_error(reply, features_, proxy_ != nullptr) ||
+               names_itself || is_proxy_redirect)) {
             world_.report_violation(
                 format_text("{} sent the unexpected error {}", server.get_name(), reply.text));
           }

@@ -233,6 +233,14 @@ TEST_F(ProxyTransactionTest, RefusedWatchAffectsNoLaterTransaction) {
   EXPECT_EQ(application.receive_text(), "OK");
   EXPECT_EQ(application.run_transaction({{"INCR", key}}), "[2]");
 
+  // The refusal does not end the watch that follows it.
+  application.send_command({"WATCH", foreign_key});
+  application.send_command({"WATCH", key});
+  EXPECT_THAT(application.receive_text(), StartsWith("-CLUSTERDOWN"));
+  EXPECT_EQ(application.receive_text(), "OK");
+  ASSERT_EQ(other_application.run_command({"INCR", key}), "3");
+  EXPECT_EQ(application.run_transaction({{"INCR", key}}), "nil");
+
   // One of its keys is not watched, so the transaction must not run.
   application.run_command({"WATCH", foreign_key, key});
   EXPECT_EQ(application.run_transaction({{"INCR", key}}), "nil");
