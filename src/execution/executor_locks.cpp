@@ -53,6 +53,12 @@ Admission Executor::admit_command_locks(const Request& request, const Unit& unit
       return refuse_cross_shard("reaches unnamed keys, so it must run on the deciding shard alone",
                                 command);
     }
+    // The proxy cannot see the commands of a script when it selects the decider.
+    if (part != nullptr && !part->header.decider_has_first_key && request.keys.empty() &&
+        !command.flags.has_slot_argument) {
+      return refuse_cross_shard(
+          "covers the shard of the first key, which is not the deciding shard", command);
+    }
     if (has_listing_scope(command)) {
       return {};
     }

@@ -73,6 +73,8 @@ struct PartHeader {
   bool is_guarded = true;         // False for a MULTI without any WATCH or ASSERT.
   bool needs_validation = false;  // For kRead: a kValidate follows within `timeout`.
   bool observes_watches = false;  // Otherwise it ignores the watches of its circuit.
+  // Whether the decider owns the request's first key, whose shard a keyspace-wide command covers.
+  bool decider_has_first_key = true;
   std::vector<ExportedKey> exports;
   std::vector<std::string_view> votes;  // Of all other parts.
 

@@ -159,13 +159,16 @@ void CrossShardRequest::send_prepares() {
 }
 
 PartHeader CrossShardRequest::make_header(PartKind kind) const {
-  return {.kind = kind,
-          .id = id_,
-          .decider_id = parts_[kDeciderIndex].get_shard().id,
-          .start_time_us = start_time_us_,
-          .timeout = timeout_,
-          .is_guarded = !is_transaction_ || !watches_.empty() || layout_.has_assertion,
-          .observes_watches = !watches_.empty()};
+  return {
+      .kind = kind,
+      .id = id_,
+      .decider_id = parts_[kDeciderIndex].get_shard().id,
+      .start_time_us = start_time_us_,
+      .timeout = timeout_,
+      .is_guarded = !is_transaction_ || !watches_.empty() || layout_.has_assertion,
+      .observes_watches = !watches_.empty(),
+      .decider_has_first_key = layout_.keys.empty() ||
+                               layout_.keys.front().placement.shard_index == layout_.decider_index};
 }
 
 void CrossShardRequest::add_votes(PartHeader& header) const {

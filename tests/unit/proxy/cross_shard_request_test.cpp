@@ -39,6 +39,21 @@ TEST_F(CrossShardRequestTest, MultiKeyCommandsSpanShards) {
   EXPECT_EQ(get_statistics().cross_shard_retry_count, 0);
 }
 
+TEST_F(CrossShardRequestTest, ScriptCoversNoShardButThatOfTheFirstKey) {
+  ASSERT_EQ(application.run_command({"MSET", key, "1", other_key, "1", foreign_key, "1"}), "OK");
+  for (const std::string name : {"DBSIZE", "FLUSHALL"}) {
+    EXPECT_THAT(application.run_transaction({{"GET", key},
+                                             {"INCR", foreign_key},
+                                             {"EVAL", "return redis.call(ARGV[1])", "0", name}}),
+                HasSubstr("covers the shard of the first key"));
+  }
+  EXPECT_EQ(application.run_command({"MGET", key, foreign_key}), "[1, 1]");
+  EXPECT_EQ(
+      application.run_transaction(
+          {{"INCR", key}, {"GET", foreign_key}, {"EVAL", "return redis.call('DBSIZE')", "0"}}),
+      "[2, 1, 2]");
+}
+
 TEST_F(CrossShardRequestTest, ScriptUsesItsDeclaredKeys) {
   const std::string source = "for _, key in ipairs(KEYS) do redis.call('INCR', key) end return 7";
   EXPECT_EQ(application.run_command({"EVAL", source, "2", key, foreign_key}), "7");
