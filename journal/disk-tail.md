@@ -85,7 +85,7 @@ Eighteen nodes with 400 MB of checkpoints on a tmpfs of 1,000 MB, for 40 s at 12
 | Early checkpoints | 73 | 64, refusing writes | 7,640 |
 | **Also no segments kept for reuse** | 108 | 150-380 | 12,000 |
 
-`min-free-disk-space` still reserves a fixed amount and not a checkpoint, so data that outgrows a third of the disk can still fill it.
+[full-disks.md](full-disks.md) closes the remaining gaps.
 
 ## Slow syncs: a longer tick (rejected)
 

@@ -15,6 +15,7 @@ PrimaryMoveReason get_move_reason(Impairment impairment) {
       return PrimaryMoveReason::kDrain;
     case Impairment::kSlowClock:
       return PrimaryMoveReason::kSlowClock;
+    case Impairment::kCriticalDiskSpace:
     case Impairment::kFailedDisk:
       return PrimaryMoveReason::kFailedDisk;
     case Impairment::kNone:

@@ -16,6 +16,7 @@ enum class Impairment : uint8_t {
   kNone,
   kSuspected,  // It is in its hold-off, or most nodes of its host are slow.
   kSlow,
+  kCriticalDiskSpace,
   kDraining,
   kSlowClock,
   kFailedDisk,

@@ -72,9 +72,8 @@ void ShardManager::sample_disk_space(MonotonicTime now) {
   if (now >= next_disk_sample_time_ && node_.process != nullptr) [[unlikely]] {
     next_disk_sample_time_ = now + kDiskSampleInterval;
     const uint64_t free_bytes = node_.process->read_free_disk_bytes();
-    is_disk_space_low_ = free_bytes < node_.settings.min_free_disk_bytes;
-    log_.record_free_disk_bytes(free_bytes);
-    log_.set_disk_space_low(is_disk_space_low_);
+    is_disk_space_low_ =
+        log_.record_free_disk_bytes(free_bytes, node_.settings.min_free_disk_bytes);
   }
 }
 
@@ -129,9 +128,10 @@ std::vector<HealthProblem> ShardManager::list_health_problems() const {
                           "cluster recover` once every shard has a primary");
   }
   if (is_disk_space_low_) {
-    problems.emplace_back(HealthProblemKind::kCheckpoints,
-                          format_text("the disk has less free space than min-free-disk-space={}",
-                                      node_.settings.min_free_disk_bytes));
+    problems.emplace_back(
+        HealthProblemKind::kCheckpoints,
+        format_text("the disk has less free space than min-free-disk-space={} plus a checkpoint",
+                    node_.settings.min_free_disk_bytes));
   }
   if (node_.process != nullptr && node_.process->is_data_directory_deleted()) {
     problems.emplace_back(HealthProblemKind::kLogWrites, std::string(kDeletedDirectoryProblem));

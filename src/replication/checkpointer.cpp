@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "util/byte_size.h"
 #include "util/log.h"
 
 namespace slotkv {
@@ -35,8 +36,7 @@ bool Checkpointer::poll_start() {
   if (requested_index_ > active_index) {
     return true;
   }
-  if (is_space_scarce() && !output_.is_other_checkpoint_open() &&
-      free_space_.permits_checkpoint(output_.count_log_bytes(), log_.get_state_bytes())) {
+  if (poll_early_start()) {
     return true;
   }
   const CheckpointSchedule::Inputs inputs{
@@ -51,8 +51,45 @@ bool Checkpointer::poll_start() {
          (!output_.is_other_checkpoint_open() || inputs.log_bytes > inputs.max_log_bytes * 3 / 2);
 }
 
+// With low space, writes may be refused, so that no log grows. Even a short one must then be
+// released, because it pins the later segments of its server. That is limited to a low mean rate.
+bool Checkpointer::poll_early_start() {
+  constexpr Duration kMinLowSpaceInterval = 5s;
+  constexpr uint64_t kLowSpaceBytesPerMillisecond = 8 * kKiB;
+  if (!is_space_scarce() || output_.is_other_checkpoint_open()) {
+    return false;
+  }
+  const uint64_t state_bytes = log_.get_state_bytes();
+  if (free_space_.permits_checkpoint(output_.count_log_bytes(), state_bytes)) {
+    return true;
+  }
+  if (!is_space_low() || state_bytes >= free_space_.get_free_bytes() ||
+      clock_.get_time() < next_low_space_start_time_) {
+    return false;
+  }
+  next_low_space_start_time_ = clock_.get_time() + kMinLowSpaceInterval +
+                               Milliseconds(state_bytes / kLowSpaceBytesPerMillisecond);
+  return true;
+}
+
+DiskSpaceLevel Checkpointer::record_free_disk_bytes(uint64_t byte_count, uint64_t min_free_bytes) {
+  free_space_.record_free_bytes(byte_count, min_free_bytes);
+  // A node that awaits a snapshot has no state, but will get one like its last.
+  uint64_t checkpoint_bytes =
+      log_.has_state() ? log_.get_state_bytes() : output_.get_active_bytes();
+  // A checkpoint may use the space that was reserved for it, until its predecessor is removed.
+  if (is_releasing_files_ || output_.get_phase() != CheckpointOutput::Phase::kClosed) {
+    checkpoint_bytes = subtract_saturating(checkpoint_bytes, output_.get_appended_bytes());
+  }
+  return free_space_.get_level(checkpoint_bytes);
+}
+
+bool Checkpointer::is_space_low() const {
+  return free_space_.get_level(log_.get_state_bytes()) >= DiskSpaceLevel::kLow;
+}
+
 bool Checkpointer::is_space_scarce() const {
-  return free_space_.is_space_scarce(output_.count_log_bytes());
+  return is_space_low() || free_space_.is_space_scarce(output_.count_log_bytes());
 }
 
 uint64_t Checkpointer::get_log_offset() const {
@@ -117,6 +154,7 @@ void Checkpointer::remove_unused_files_if_scarce() {
 
 void Checkpointer::flush_output() {
   if (!reader_) {
+    is_releasing_files_ = is_releasing_files_ && output_.count_pending_requests() > 0;
     if (!poll_start()) {
       remove_unused_files_if_scarce();
       return remove_unused_files_if_idle();
@@ -139,6 +177,7 @@ void Checkpointer::flush_output() {
     if (is_space_scarce()) {
       output_.remove_unused_files(/*is_space_scarce=*/true);
     }
+    is_releasing_files_ = true;
     free_space_.record_checkpoint();
   } else if (output_.get_phase() == CheckpointOutput::Phase::kFailed ||
              reader_->get_phase() == SnapshotReader::Phase::kFailed) {
@@ -147,6 +186,15 @@ void Checkpointer::flush_output() {
                     ? reader_->get_error().message
                     : "its file cannot be written");
     backoff_.record_failure(clock_.get_time());
+    if (is_space_scarce()) {
+      // Checkpoints of several servers that fit only one at a time fail together. Each node has its
+      // own share of the delay, so that they do not retry together.
+      constexpr int64_t kShareCount = 16;
+      const auto share = static_cast<int64_t>(log_.get_node_id().value % kShareCount);
+      backoff_.set_delay(clock_.get_time(),
+                         backoff_.get_delay() * (kShareCount + share) / kShareCount);
+      next_low_space_start_time_ = clock_.get_time();
+    }
     close_checkpoint();
   }
 }

@@ -26,7 +26,7 @@ class Checkpointer {
     requested_index_ = log_.get_state_position().index;
     backoff_.clear_failures();
   }
-  void record_free_disk_bytes(uint64_t byte_count) { free_space_.record_free_bytes(byte_count); }
+  DiskSpaceLevel record_free_disk_bytes(uint64_t byte_count, uint64_t min_free_bytes);
   // Releases the CheckpointOutput. Fails if the file is already being synced or activated.
   bool try_cancel();
   // While `is_suspended`, no chunk is read.
@@ -42,7 +42,9 @@ class Checkpointer {
   CheckpointPacer::Progress get_progress() const;
   MonotonicTime get_next_chunk_time() const;
   void advance_copy();
+  bool is_space_low() const;
   bool is_space_scarce() const;
+  bool poll_early_start();
   void close_checkpoint();
   void remove_unused_files_if_idle();
   void remove_unused_files_if_scarce();
@@ -57,10 +59,12 @@ class Checkpointer {
   FreeSpaceTracker free_space_;
   std::optional<CheckpointPacer> pacer_;  // Of `reader_`.
   bool is_suspended_ = false;
+  bool is_releasing_files_ = false;  // Those that the last checkpoint has superseded.
   LogIndex requested_index_;
   RetryBackoff backoff_{1s, 16s};
   MonotonicTime idle_check_time_ = clock_.get_time();
   MonotonicTime next_removal_time_ = clock_.get_time();
+  MonotonicTime next_low_space_start_time_ = clock_.get_time();
   uint64_t idle_check_log_offset_ = 0;
 };
 

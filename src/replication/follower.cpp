@@ -202,7 +202,8 @@ void RaftFollower::flush_output(bool is_serving) {
       .moved_members = session_.address_digest == log_.get_addresses().get_digest()
                            ? std::vector<MemberAddress>{}
                            : log_.get_addresses().get_members(),
-      .is_disk_space_low = resources_.is_disk_space_low};
+      .is_disk_space_low = resources_.disk_space_level >= DiskSpaceLevel::kLow,
+      .is_disk_space_critical = resources_.disk_space_level == DiskSpaceLevel::kCritical};
   messenger_.send_message(session_.leader, reply);
 }
 

@@ -5,6 +5,7 @@
 #include "health/disk_health_monitor.h"
 #include "health/observer_clock.h"
 #include "replication/barrier_tracker.h"
+#include "replication/disk_space_level.h"
 #include "replication/lag_tracker.h"
 #include "replication/local_log.h"
 #include "replication/replication_config.h"
@@ -17,7 +18,7 @@ namespace slotkv {
 struct MemberResources {
   MemoryLimits memory_limits;
   bool is_copier_backlogged = false;
-  bool is_disk_space_low = false;
+  DiskSpaceLevel disk_space_level = DiskSpaceLevel::kSufficient;
   NodeProfile profile;
 };
 

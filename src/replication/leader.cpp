@@ -15,6 +15,10 @@ constexpr Duration kMemoryLimitLifetime = 2s;
 
 NodeId get_member_id(const Replicator& replicator) { return replicator.get_peer().id; }
 
+Impairment get_space_impairment(bool is_disk_space_critical) {
+  return is_disk_space_critical ? Impairment::kCriticalDiskSpace : Impairment::kNone;
+}
+
 }  // namespace
 
 RaftLeader::RaftLeader(const ReplicationConfig& config, const ObserverClock& clock, LocalLog& log,
@@ -159,6 +163,28 @@ bool RaftLeader::needs_low_disk(bool is_own_disk_low) const {
     }
     const Replicator& replicator = get_replicator(id);
     return replicator.is_responsive() && !is_low(replicator);
+  });
+}
+
+void RaftLeader::update_disk_space(DiskSpaceLevel own_level) {
+  is_disk_space_critical_ = own_level == DiskSpaceLevel::kCritical;
+  for (Replicator& replicator : replicators_) {
+    replicator.set_paused(replicator.is_disk_space_critical() && can_pause_member(replicator));
+  }
+}
+
+// If the others lack space too, writes that add data are refused, and a member in sync gets few
+// entries. The backlog of one that is behind would still fill its disk.
+bool RaftLeader::can_pause_member(const Replicator& member) const {
+  const bool is_behind = member.is_paused() || !member.is_serving();
+  return has_quorum(log_, [&](NodeId id) {
+    if (id == log_.get_node_id()) {
+      return is_behind || !is_disk_space_critical_;
+    }
+    const Replicator& other = get_replicator(id);
+    return &other != &member && !other.is_paused() && other.is_serving() &&
+           other.get_last_reply()->is_disk_healthy &&
+           (is_behind || !other.is_disk_space_critical());
   });
 }
 
@@ -384,7 +410,8 @@ std::vector<SuccessorCandidate> RaftLeader::list_successor_candidates() const {
     if (is_eligible_successor(replicator)) {
       candidates.push_back(
           {.id = get_member_id(replicator),
-           .impairment = health_.get_impairment(get_member_id(replicator)),
+           .impairment = std::max(health_.get_impairment(get_member_id(replicator)),
+                                  get_space_impairment(replicator.is_disk_space_critical())),
            .is_caught_up = replicator.get_match_index() >= selection_commit_index_ &&
                            !health_.get_detector().has_bad_samples(get_member_id(replicator)),
            .match_index = replicator.get_match_index().value});
@@ -456,7 +483,8 @@ Impairment RaftLeader::get_own_impairment() const {
   }
   return shard_clock_.is_too_slow_to_lead()
              ? Impairment::kSlowClock
-             : health_.get_impairment(log_.get_node_id(), /*is_primary=*/true);
+             : std::max(health_.get_impairment(log_.get_node_id(), /*is_primary=*/true),
+                        get_space_impairment(is_disk_space_critical_));
 }
 
 void RaftLeader::check_primary_selection() {

@@ -9,6 +9,7 @@
 #include "health/disk_health_monitor.h"
 #include "health/observer_clock.h"
 #include "replication/commit_window.h"
+#include "replication/disk_space_level.h"
 #include "replication/health_exchange.h"
 #include "replication/local_log.h"
 #include "replication/replication_config.h"
@@ -43,6 +44,8 @@ class RaftLeader {
   bool is_behind_quorum() const;
   // Whether the voters that answer are no quorum without one whose disk space is low.
   bool needs_low_disk(bool is_own_disk_low) const;
+  // Takes this node's level, and decides whether members with a critical one are needed.
+  void update_disk_space(DiskSpaceLevel own_level);
   bool has_lagging_member() const;
   bool has_backlogged_member() const;
   uint64_t count_uncommitted_bytes() const;
@@ -113,6 +116,7 @@ class RaftLeader {
   LogIndex compute_remote_quorum_index() const;
   void record_log_progress();
   bool has_failed_disk() const;
+  bool can_pause_member(const Replicator& member) const;
   bool must_leave_at_once() const;
   bool needs_disk_probe() const;
   Impairment get_own_impairment() const;
@@ -137,6 +141,7 @@ class RaftLeader {
   uint64_t address_digest_ = 0;     // Of the AddressTable at the last reply.
   LeaderStatus status_;
   CommitWindow commit_window_;
+  bool is_disk_space_critical_ = false;
   bool is_waiting_for_clocks_ = false;
   std::optional<MonotonicTime> clock_wait_start_time_;  // Set while the time is unconfirmed.
   // The latest request of each member that arrived in that interval.

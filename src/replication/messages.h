@@ -73,6 +73,7 @@ struct AppendReply {
   // leader may have lost what it acknowledged, and every quorum includes a voter that knows this.
   std::vector<MemberAddress> moved_members;
   bool is_disk_space_low = false;
+  bool is_disk_space_critical = false;  // See DiskSpaceLevel.
 
   bool is_valid() const;
 };

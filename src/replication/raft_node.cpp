@@ -420,6 +420,7 @@ void RaftNode::flush_output() {
   if (leader_) {
     advance_replacement(*leader_, get_node_id());
     advance_suspension(*leader_, log_);
+    leader_->update_disk_space(resources_.disk_space_level);
     leader_->flush_output();
   } else if (!is_inactive()) {
     if (recovery_) {

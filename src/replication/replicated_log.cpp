@@ -154,17 +154,17 @@ bool ReplicatedLog::has_backlogged_member() const {
   return leader != nullptr && leader->has_backlogged_member();
 }
 
-void ReplicatedLog::set_disk_space_low(bool is_low) {
-  node_->get_resources().is_disk_space_low = is_low;
-}
-
-void ReplicatedLog::record_free_disk_bytes(uint64_t byte_count) {
-  node_->get_checkpointer().record_free_disk_bytes(byte_count);
+bool ReplicatedLog::record_free_disk_bytes(uint64_t byte_count, uint64_t min_free_bytes) {
+  const DiskSpaceLevel level =
+      node_->get_checkpointer().record_free_disk_bytes(byte_count, min_free_bytes);
+  node_->get_resources().disk_space_level = level;
+  return level >= DiskSpaceLevel::kLow;
 }
 
 bool ReplicatedLog::needs_low_disk() const {
   const RaftLeader* leader = node_->find_leader();
-  return leader != nullptr && leader->needs_low_disk(node_->get_resources().is_disk_space_low);
+  return leader != nullptr &&
+         leader->needs_low_disk(node_->get_resources().disk_space_level >= DiskSpaceLevel::kLow);
 }
 
 void ReplicatedLog::set_copier_backlogged(bool is_backlogged) {

@@ -95,7 +95,7 @@ class ReplicatedLog : public StoredStateLoader {
   bool has_lagging_member() const;
   // Whether a working member reports set_copier_backlogged.
   bool has_backlogged_member() const;
-  // Whether commits depend on a member that reports set_disk_space_low.
+  // Whether commits depend on a member whose disk space is low.
   bool needs_low_disk() const;
   // Whether a forced recovery has left one voter, so that an entry commits with only one copy.
   bool has_single_voter() const { return get_committed_membership().count_voters() == 1; }
@@ -163,9 +163,8 @@ class ReplicatedLog : public StoredStateLoader {
   // Sets whether this node reports that its checkpoint has fallen behind the writes.
   void set_copier_backlogged(bool is_backlogged);
   // Sets whether this node reports that its disk is almost full.
-  void set_disk_space_low(bool is_low);
-  // A checkpoint starts early if the logs would leave no room for it.
-  void record_free_disk_bytes(uint64_t byte_count);
+  // Returns whether `byte_count` is less than `min_free_bytes` plus the space for a checkpoint.
+  bool record_free_disk_bytes(uint64_t byte_count, uint64_t min_free_bytes);
   // Sets the profile that this node reports to its primary.
   void set_profile(const NodeProfile& profile);
 

@@ -98,6 +98,9 @@ bool Replicator::handle_reply(IncarnationId incarnation, const AppendReply& repl
   }
   peer_.incarnation = incarnation;
   last_reply_ = reply;
+  // No decision may count on a paused member, just as on one whose log writes fail.
+  last_reply_->is_disk_healthy =
+      reply.is_disk_healthy && !(is_paused_ && reply.is_disk_space_critical);
   if (reply.profile) [[unlikely]] {
     profile_ = reply.profile;
   }
@@ -114,7 +117,7 @@ bool Replicator::handle_reply(IncarnationId incarnation, const AppendReply& repl
   acknowledged_round_ = std::max(acknowledged_round_, reply.round);
   match_index_ = std::max(match_index_, reply.match_index);
   resume_index_ = std::max(resume_index_, match_index_);
-  update_progress(reply);
+  update_progress(*last_reply_);
   update_wait_start_time();
   return true;
 }
@@ -129,6 +132,15 @@ void Replicator::update_progress(const AppendReply& reply) {
   } else if (is_current && reply.send_time) {
     progress_ = ReplicateState{match_index_, match_index_};
   }
+}
+
+void Replicator::set_paused(bool is_paused) {
+  // A member that accepts a snapshot discards its state, and can then write no checkpoint.
+  if (is_paused && is_sending_snapshot() && last_reply_->has_state && !is_paused_) {
+    exchange_id_ = messenger_.allocate_exchange_id();
+    progress_ = ProbeState{};
+  }
+  is_paused_ = is_paused;
 }
 
 void Replicator::grant_barrier(BarrierId barrier) {
@@ -182,7 +194,7 @@ bool Replicator::can_send_entries() const {
   const MemoryLog& entries = log_.get_entries();
   const auto* state = std::get_if<ReplicateState>(&progress_);
   return state != nullptr && state->sent_index < entries.get_last().index && is_responsive() &&
-         state->window_index >= entries.get_base().index &&
+         !is_paused_ && state->window_index >= entries.get_base().index &&
          entries.count_bytes(state->window_index, state->sent_index) < config_.max_inflight_bytes;
 }
 

@@ -41,6 +41,7 @@ class Replicator {
   bool is_replicating() const {
     return std::holds_alternative<ReplicateState>(progress_) && is_responsive();
   }
+  bool is_disk_space_critical() const { return last_reply_ && last_reply_->is_disk_space_critical; }
   // Whether the member is writing entries, but is more than two windows behind the commit index.
   bool is_lagging() const;
   // The size of the entries that are sent and not yet durable on the member.
@@ -74,6 +75,9 @@ class Replicator {
     hedge_time_ = hedge_time;
   }
   void request_heartbeat() { needs_heartbeat_ = true; }
+  // A paused member gets no entries or snapshot, so that its own checkpoint fits on its disk.
+  void set_paused(bool is_paused);
+  bool is_paused() const { return is_paused_; }
 
   // Sends at most one AppendRequest.
   void flush_output(bool should_campaign);
@@ -126,6 +130,7 @@ class Replicator {
   MonotonicTime next_send_time_;
   MonotonicTime hedge_time_;
   std::optional<MonotonicTime> wait_start_time_;
+  bool is_paused_ = false;
   bool is_eager_ = true;
   bool needs_heartbeat_ = true;
   RetryBackoff snapshot_backoff_ = kSnapshotBackoff;

@@ -11,18 +11,9 @@
 #include "server/loading_responder.h"
 #include "util/log.h"
 #include "util/text_file.h"
+#include "wal/posix_file_system.h"
 
 namespace slotkv {
-namespace {
-
-// Returns the maximum value if the file system of `path` does not report its size.
-uint64_t read_available_bytes(const std::string& path) {
-  std::error_code error;
-  const std::filesystem::space_info space = std::filesystem::space(path, error);
-  return space.capacity == 0 ? UINT64_MAX : space.available;
-}
-
-}  // namespace
 
 ServedNode::ServedNode(NodeSettings settings, NodeResources resources, const ServerIo& io)
     : settings_(std::move(settings)),

@@ -49,6 +49,7 @@ Server::Server(ServerOptions options, ServerResources resources)
       log_(*options_.log_directory, options_.log_path, open_posix_directory,
            {.durability = options_.settings.durability,
             .reads_ahead = true,
+            .read_free_bytes = [this] { return read_available_bytes(options_.log_path); },
             .read_clock = read_monotonic_clock},
            generate_random_seed()) {}
 

@@ -32,6 +32,8 @@ struct LogOptions {
   // the time (journal/restart-time.md). Off by default, because a simulated disk is not
   // thread-safe.
   bool reads_ahead = false;
+  // The free space of the log's file system, which limits the size of new segments.
+  std::function<uint64_t()> read_free_bytes = [] { return UINT64_MAX; };
   // Times log writes and the prewriting of segments.
   std::function<MonotonicTime()> read_clock = [] { return MonotonicTime{}; };
 };

@@ -366,6 +366,12 @@ Result<std::shared_ptr<FileSystem>> open_posix_directory(const std::string& path
   return {std::make_shared<PosixFileSystem>(std::move(directory), path)};
 }
 
+uint64_t read_available_bytes(const std::string& path) {
+  std::error_code error;
+  const std::filesystem::space_info space = std::filesystem::space(path, error);
+  return space.capacity == 0 ? UINT64_MAX : space.available;
+}
+
 Result<std::string> resolve_directory_path(const std::string& path) {
   std::error_code error;
   std::string canonical_path = std::filesystem::canonical(path, error);

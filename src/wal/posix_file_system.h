@@ -15,4 +15,7 @@ Result<std::shared_ptr<FileSystem>> open_posix_directory(const std::string& path
 // Returns the absolute path of an existing directory, without symbolic links.
 Result<std::string> resolve_directory_path(const std::string& path);
 
+// Returns the maximum value if the file system of `path` does not report its size.
+uint64_t read_available_bytes(const std::string& path);
+
 }  // namespace slotkv

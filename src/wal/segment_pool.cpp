@@ -1,6 +1,7 @@
 #include "wal/segment_pool.h"
 
 #include <algorithm>
+#include <bit>
 #include <tuple>
 
 #include "wal/segment_format.h"
@@ -71,9 +72,37 @@ void SegmentPool::keep_fewer_segments() {
   std::ignore = remove_released_segments(/*should_recycle=*/true);
 }
 
+// No checkpoint releases the last segment or the spare one, and several servers can share a disk.
+uint64_t SegmentPool::compute_max_segment_bytes() const {
+  constexpr uint64_t kFreeSpaceDivisor = 16;
+  return std::clamp(std::bit_floor(options_.read_free_bytes() / kFreeSpaceDivisor),
+                    options_.min_segment_bytes, options_.max_segment_bytes);
+}
+
+Status SegmentPool::remove_oversized_segment(uint64_t max_bytes) {
+  if (temporary_ && temporary_->segment.capacity_bytes > max_bytes) {
+    temporary_.reset();
+    due_fraction_ = kNeverDue;
+    return file_system_.remove_file(kTemporarySegmentName);
+  }
+  std::unique_lock lock(mutex_);
+  if (!spare_ || spare_->capacity_bytes <= max_bytes) {
+    return {};
+  }
+  // It has no batch, so a restart may find it or not. Its replacement takes the same number.
+  const std::optional<OpenSegment> spare = std::exchange(spare_, std::nullopt);
+  --last_number_;
+  lock.unlock();
+  return file_system_.remove_file(format_file_name(kSegmentFile, spare->number));
+}
+
 Status SegmentPool::maintain_segments(bool should_recycle) {
+  constexpr uint64_t kOversizeFactor = 2;  // Keeps a small change from replacing a segment.
+  const uint64_t max_bytes = compute_max_segment_bytes();
+  should_recycle = should_recycle && max_bytes == options_.max_segment_bytes;
   SLOTKV_ASSIGN_OR_RETURN(const std::optional<std::string> recycled_name,
                           remove_released_segments(should_recycle));
+  SLOTKV_RETURN_IF_ERROR(remove_oversized_segment(kOversizeFactor * max_bytes));
   if (const std::scoped_lock lock(mutex_); spare_) {
     return {};
   }
@@ -148,7 +177,7 @@ Status SegmentPool::create_temporary_segment() {
   SLOTKV_ASSIGN_OR_RETURN(OpenSegment segment,
                           open_segment(kTemporarySegmentName, /*should_create=*/true));
   segment.capacity_bytes =
-      std::clamp(2 * last_capacity_bytes_, options_.min_segment_bytes, options_.max_segment_bytes);
+      std::clamp(2 * last_capacity_bytes_, options_.min_segment_bytes, compute_max_segment_bytes());
   std::unique_lock lock(mutex_);
   const BatchStatistics batches = batch_statistics_;
   lock.unlock();

@@ -68,6 +68,9 @@ class SegmentPool {
   static constexpr double kNeverDue = std::numeric_limits<double>::infinity();
 
   bool is_prewriting() const { return options_.durability == Durability::kFsync; }
+  uint64_t compute_max_segment_bytes() const;
+  // Removes the spare or temporary segment if its capacity exceeds `max_bytes`.
+  Status remove_oversized_segment(uint64_t max_bytes);
   Result<std::vector<uint64_t>> list_segment_numbers();
   // Returns the name of a released segment that was kept for reuse, if there is one.
   Result<std::optional<std::string>> remove_released_segments(bool should_recycle);

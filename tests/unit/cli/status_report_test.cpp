@@ -58,6 +58,22 @@ TEST_F(StatusReportTest, SummarizesAHealthyClusterInAFewLines) {
   EXPECT_GT(format_summary(snapshot, /*is_verbose=*/true).size(), 30);
 }
 
+TEST_F(StatusReportTest, NamesEachFullDiskBeforeTheProblemsThatItCauses) {
+  for (const NodeRecord& node : snapshot.map.list_members()) {
+    NodeState& state = *snapshot.states.at(node.id);
+    state.role = NodeRole::kUnavailable;
+    if (node.get_host() == "h11") {
+      state.problems = {"log writes fail: cannot write wal-1: No space left on device"};
+    } else if (node.get_host() == "h12") {
+      state.problems = {"the disk has less free space than min-free-disk-space=1"};
+    }
+  }
+  const ReportLines lines = format_health(snapshot, find_problems(snapshot), /*is_verbose=*/false);
+  EXPECT_THAT(lines[0], MatchesRegex("DISK FULL: host h11 .* 12 of its nodes, .* on device"));
+  EXPECT_THAT(lines[1], MatchesRegex("DISK FULL: host h12 .* 12 of its nodes, .*space=1"));
+  EXPECT_THAT(lines[2], StartsWith("Problem: "));
+}
+
 TEST_F(StatusReportTest, ListsStoppedShardsFirstAndADeadHostOnce) {
   stop_host("h11");
   const ReportLines lines = format_summary(snapshot, /*is_verbose=*/false);

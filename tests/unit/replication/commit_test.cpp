@@ -121,7 +121,7 @@ TEST_F(CommitTest, QuorumRoundNeedsAReplyToALaterMessage) {
 
 TEST_F(CommitTest, LowDiskSpaceMattersOnlyIfEveryQuorumHasIt) {
   const auto set_low = [&](TestNode& node) {
-    node.run_iteration([](ReplicatedLog& log) { log.set_disk_space_low(true); });
+    node.run_iteration([](ReplicatedLog& log) { log.record_free_disk_bytes(kGiB, 2 * kGiB); });
     shard.run_for(100ms);
   };
   set_low(replica);

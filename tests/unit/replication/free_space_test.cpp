@@ -25,10 +25,24 @@ TEST(FreeSpaceTrackerTest, PermitsOnlyACheckpointThatFitsAndReleasesEnough) {
   EXPECT_FALSE(tracker.permits_checkpoint(200 * kMiB, 101 * kMiB));
 }
 
+TEST(FreeSpaceTrackerTest, LevelReservesTheSpaceForACheckpoint) {
+  FreeSpaceTracker tracker;
+  EXPECT_EQ(tracker.get_level(kGiB), DiskSpaceLevel::kSufficient);
+  tracker.record_free_bytes(200 * kMiB, 64 * kMiB);
+  EXPECT_EQ(tracker.get_level(136 * kMiB), DiskSpaceLevel::kSufficient);
+  EXPECT_EQ(tracker.get_level(137 * kMiB), DiskSpaceLevel::kLow);
+  EXPECT_EQ(tracker.get_level(169 * kMiB), DiskSpaceLevel::kCritical);
+  tracker.record_free_bytes(200 * kMiB, kGiB);
+  EXPECT_EQ(tracker.get_level(168 * kMiB), DiskSpaceLevel::kLow);
+}
+
 class FreeSpaceTest : public ShardFixture {
  protected:
+  static constexpr uint64_t kMinFreeBytes = 64 * kMiB;
+
   static void report_free_bytes(TestNode& node, uint64_t byte_count) {
-    node.run_iteration([&](ReplicatedLog& log) { log.record_free_disk_bytes(byte_count); });
+    node.run_iteration(
+        [&](ReplicatedLog& log) { log.record_free_disk_bytes(byte_count, kMinFreeBytes); });
   }
 
   void consume_half_of_the_space(TestNode& node) {
@@ -58,6 +72,67 @@ TEST_F(FreeSpaceTest, EarlyCheckpointWaitsForAnotherOfItsServer) {
   replica.set_other_checkpoint_open(false);
   shard.run_for(1s);
   EXPECT_EQ(replica.get_checkpoint_start_count(), 1);
+}
+
+TEST_F(FreeSpaceTest, LowSpaceReleasesEvenAShortLogAtALimitedRate) {
+  shard.commit_writes(1);
+  report_free_bytes(replica, kMinFreeBytes - 1);
+  shard.run_for(1s);
+  EXPECT_EQ(replica.get_checkpoint_start_count(), 1);
+  shard.commit_writes(1);
+  shard.run_for(1s);
+  EXPECT_EQ(replica.get_checkpoint_start_count(), 1);
+  shard.run_for(5s);
+  EXPECT_EQ(replica.get_checkpoint_start_count(), 2);
+}
+
+TEST_F(FreeSpaceTest, CriticalReplicaReceivesNoEntriesUntilItHasSpace) {
+  report_free_bytes(replica, kMiB);
+  shard.run_for(200ms);
+  const LogIndex index = replica.get_log().get_commit_index();
+  shard.commit_writes(100);
+  shard.run_for(3s);
+  EXPECT_EQ(replica.get_log().get_commit_index(), index);
+  report_free_bytes(replica, kGiB);
+  EXPECT_TRUE(wait_until_converged());
+  EXPECT_EQ(primary.get_log().get_term(), initial_term);
+}
+
+TEST_F(FreeSpaceTest, CriticalReplicaReceivesEntriesOnceTheQuorumNeedsIt) {
+  report_free_bytes(replica, kMiB);
+  shard.run_for(200ms);
+  shard.commit_writes(100);
+  shard.run_for(3s);
+  other_replica.kill_process();
+  const LogPosition position = primary.propose_write();
+  EXPECT_TRUE(
+      shard.run_until([&] { return replica.get_log().get_commit_index() >= position.index; }));
+}
+
+TEST_F(FreeSpaceTest, CriticalReplicaGetsNoBacklogWhenTheOthersBecomeCritical) {
+  report_free_bytes(replica, kMiB);
+  shard.run_for(200ms);
+  const LogIndex index = replica.get_log().get_commit_index();
+  shard.commit_writes(100);
+  report_free_bytes(other_replica, kMiB);
+  shard.run_for(200ms);
+  report_free_bytes(primary, kMiB);
+  shard.commit_writes(1);
+  shard.run_for(3s);
+  EXPECT_EQ(replica.get_log().get_commit_index(), index);
+  EXPECT_EQ(other_replica.get_log().get_commit_index(), primary.get_log().get_commit_index());
+}
+
+TEST_F(FreeSpaceTest, CriticalPrimaryMovesOnlyToAMemberWithSpace) {
+  for (TestNode* node : {&replica, &other_replica, &primary}) {
+    report_free_bytes(*node, kMiB);
+    shard.run_for(200ms);
+  }
+  shard.commit_writes(10);
+  shard.run_for(5s);
+  EXPECT_EQ(primary.get_log().get_term(), initial_term);
+  report_free_bytes(other_replica, kGiB);
+  EXPECT_TRUE(shard.run_until([&] { return other_replica.has_role(ServingRole::kPrimary); }));
 }
 
 }  // namespace

@@ -91,6 +91,33 @@ TEST_F(CommonLogTest, ScarceSpaceRemovesTheSegmentsThatAnotherNodeWouldReuse) {
   EXPECT_EQ(count_segments(), 2);
 }
 
+TEST_F(CommonLogTest, LittleFreeSpaceReplacesTheSpareSegmentWithASmallerOne) {
+  const auto free_bytes = std::make_shared<uint64_t>(UINT64_MAX);
+  options.max_segment_bytes = 8 * options.min_segment_bytes;
+  options.read_free_bytes = [free_bytes] { return *free_bytes; };
+  restart_server();
+  load_node(kFirst);
+  load_node(kSecond);
+  MemoryFileSystem& directory = get_directory(kLogPath);
+  const auto get_spare_bytes = [&] {
+    const uint64_t number = find_file_numbers(kSegmentFile, *directory.list_names()).back();
+    return directory.get_contents(format_file_name(kSegmentFile, number)).size();
+  };
+  write_entries(kFirst, 3, 200);
+  ASSERT_GT(get_spare_bytes(), 2 * options.min_segment_bytes);
+
+  *free_bytes = 0;
+  ASSERT_TRUE(server_->run_request(kFirst, MaintainFiles{}));
+  write_entries(kFirst, 201, 400);
+  EXPECT_EQ(get_spare_bytes(), options.min_segment_bytes);
+
+  server_.reset();
+  directory.lose_power();
+  restart_server();
+  EXPECT_EQ(load_node(kFirst).contents.payloads.size(), 400);
+  expect_complete_node(kSecond);
+}
+
 TEST_F(CommonLogTest, CountsOnlyTheLogBytesOfOtherNodes) {
   const NodeDiskQueue& queue = server_->find_node(kFirst)->queue;
   const uint64_t old_bytes = queue.count_other_log_bytes();

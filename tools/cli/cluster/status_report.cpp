@@ -1,6 +1,8 @@
 #include "cli/cluster/status_report.h"
 
 #include <algorithm>
+#include <cerrno>
+#include <system_error>
 
 #include "cli/cluster/cluster_summary.h"
 #include "cli/cluster/placement.h"
@@ -35,6 +37,31 @@ ReportLines describe_stopped_shards(const ClusterSnapshot& snapshot,
       line += format_text(", {} {}", format_address(node.address),
                           describe_role(snapshot.find_state(node.id)));
     }
+  }
+  return lines;
+}
+
+bool is_disk_space_problem(const std::string& problem) {
+  return problem.find("min-free-disk-space") != std::string::npos ||
+         problem.ends_with(std::generic_category().message(ENOSPC));
+}
+
+// One line for each host, because the problems that a full disk causes can exceed the listed count.
+ReportLines describe_full_disks(const ClusterSnapshot& snapshot) {
+  std::map<std::string, ReportLines> problems_by_host;
+  for (const NodeRecord& node : snapshot.map.list_members()) {
+    if (const NodeState* state = snapshot.find_state(node.id)) {
+      if (const auto problem = std::ranges::find_if(state->problems, is_disk_space_problem);
+          problem != state->problems.end()) {
+        problems_by_host[std::string(node.get_host())].push_back(format_text(
+            "{}: {}", format_address(node.address), sanitize_text(*problem, kMaxLineWidth)));
+      }
+    }
+  }
+  ReportLines lines;
+  for (const auto& [host, problems] : problems_by_host) {
+    lines.push_back(format_text("host {} lacks disk space for {} of its nodes, such as {}", host,
+                                problems.size(), problems.front()));
   }
   return lines;
 }
@@ -149,6 +176,7 @@ ReportLines format_health(const ClusterSnapshot& snapshot, std::vector<std::stri
                           bool is_verbose) {
   ReportLines lines;
   append_list(list_warnings(snapshot), "Warning: ", is_verbose, lines);
+  append_list(describe_full_disks(snapshot), "DISK FULL: ", is_verbose, lines);
   if (!is_verbose && snapshot.map.get_shards().size() > kMaxListedCount) {
     problems = merge_host_problems(snapshot, std::move(problems));
   }
