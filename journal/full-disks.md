@@ -31,6 +31,12 @@ The changes were measured only together.
 | 350 MB, 200 MB, 24 nodes, `min-free-disk-space 0` | 16 shards stopped, and all 24 after a reboot | No write refused, also after the reboot |
 | 1,500 MB before and 1,400 MB after, 600 MB, 6 nodes | One host had no room for a checkpoint after a reboot | No write refused |
 
+## An export that did not load
+
+One node then failed every start after an orderly stop: "the write at index 5316 replaces committed entries". The retry of a failed write is appended twice. The export split
+its first copy into chunks of 256 KiB, so the load took the first chunk as committed before the second copy repeated it. Chunks now end only between writes.
+A loader that skips repeated entries would have accepted real corruption too.
+
 ## Not done
 
 The servers of a file system do not coordinate their checkpoints, so two that fit only in turn can both fail. They retry after different delays.

@@ -12,14 +12,16 @@ constexpr size_t kChunkBytes = 256 * kKiB;
 
 }  // namespace
 
-Status EntryFileWriter::append_entry(const LogEntry& entry) {
-  const LogIndex index = entry.get_position().index;
+Status EntryFileWriter::append_write(std::span<const LogEntry> entries) {
+  const LogIndex index = entries.front().get_position().index;
   if (!chunk_.empty() && (index != last_index_ + 1 || chunk_.size() >= kChunkBytes)) {
     SLOTKV_RETURN_IF_ERROR(write_chunk());
   }
-  chunk_.append(entry.get_encoded());
-  last_index_ = index;
-  max_index_ = std::max(max_index_, index);
+  for (const LogEntry& entry : entries) {
+    chunk_.append(entry.get_encoded());
+  }
+  last_index_ = entries.back().get_position().index;
+  max_index_ = std::max(max_index_, last_index_);
   return {};
 }
 

@@ -2,6 +2,7 @@
 
 #include <functional>
 #include <optional>
+#include <span>
 #include <vector>
 
 #include "wal/state_records.h"
@@ -15,8 +16,11 @@ class EntryFileWriter {
   EntryFileWriter(FileSystem& file_system, uint64_t file_number, uint32_t salt)
       : writer_(file_system, kEntryFile, file_number, salt) {}
 
-  // An entry whose index the log already has replaces the log from there on.
-  Status append_entry(const LogEntry& entry);
+  // `entries` are consecutive and not empty. If the log has the first one's index, they replace it
+  // from there on. They stay in one chunk: a load takes the entries of earlier chunks as final once
+  // they are committed, but the retry of a write repeats all of it.
+  Status append_write(std::span<const LogEntry> entries);
+  Status append_entry(const LogEntry& entry) { return append_write({&entry, 1}); }
   // Makes the file durable. Returns no file if there was no entry.
   Result<std::optional<EntryFile>> finish_file();
 

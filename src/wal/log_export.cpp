@@ -25,10 +25,7 @@ std::vector<EntryFile> select_merged_files(const std::vector<EntryFile>& files,
 Status copy_entries(FileSystem& file_system, CommonLog& log, LogExport& log_export) {
   EntryFileWriter writer(file_system, log_export.file_number, log_export.salt);
   const auto append_write = [&](std::vector<LogEntry>& entries) -> Status {
-    for (const LogEntry& entry : entries) {
-      SLOTKV_RETURN_IF_ERROR(writer.append_entry(entry));
-    }
-    return {};
+    return writer.append_write(entries);
   };
   const PartitionSource source = log.copy_partitions(log_export.partitions);
   log_export.merged_files = select_merged_files(log_export.merged_files, source);

@@ -118,6 +118,27 @@ TEST_F(CommonLogTest, LittleFreeSpaceReplacesTheSpareSegmentWithASmallerOne) {
   expect_complete_node(kSecond);
 }
 
+// The retry is appended twice, and its later entries show its earlier ones to be committed.
+TEST_F(CommonLogTest, ExportOfALargeRetriedWriteLoads) {
+  constexpr uint64_t kLastIndex = 12;
+  WriteLog write;
+  for (uint64_t index = 3; index <= kLastIndex; ++index) {
+    write.entries.emplace_back(
+        LogEntryHeader{.position = {Term{1}, LogIndex{index}}, .commit_index = LogIndex{index - 1}},
+        std::string(100 * kKiB, 'x'));
+  }
+  get_directory(kLogPath).get_faults().is_full = true;
+  ASSERT_FALSE(server_->run_request(kFirst, write));
+  get_directory(kLogPath).get_faults().is_full = false;
+  ASSERT_TRUE(server_->run_request(kFirst, write));
+  server_->remove_node(kFirst);
+  server_->run_until_idle();
+  ASSERT_THAT(find_file_numbers(kEntryFile, *get_directory(kFirst).list_names()), Not(IsEmpty()));
+
+  ASSERT_TRUE(server_->add_node(kFirst));
+  EXPECT_EQ(server_->find_node(kFirst)->loaded.contents.payloads.size(), kLastIndex);
+}
+
 TEST_F(CommonLogTest, CountsOnlyTheLogBytesOfOtherNodes) {
   const NodeDiskQueue& queue = server_->find_node(kFirst)->queue;
   const uint64_t old_bytes = queue.count_other_log_bytes();
