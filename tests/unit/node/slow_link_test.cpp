@@ -91,8 +91,10 @@ class LightWriterBurst : public SlowLinkTest {
 // The outage depends on the phases of the timers, so one run shows neither its median nor its
 // maximum. The maximum is an expected failure: see docs/known-issues.md.
 TEST(SlowLinkBurstTest, BurstOfLightWritersStopsWritesForAtMostTwoSeconds) {
+  constexpr int kRunCount = 61;
   std::vector<Duration> outages;
-  for (int index = 0; index < 61; ++index) {
+  outages.reserve(kRunCount);
+  for (int index = 0; index < kRunCount; ++index) {
     outages.push_back(LightWriterBurst().measure_outage_after_delay(index * 7ms));
   }
   std::ranges::sort(outages);
