@@ -40,7 +40,7 @@ deciders waited for each other's prepares until the timeout, and the on-sale fel
 They now wait only for the keys that their result depends on, under the usual rule for deadlocks: 150,000/s and 18 ms.
 
 Such a command still fixes the decider, so that its checkout locks the hot counters exclusively. With two hot counters and 250 of
-those checkouts per second, the on-sale collapses to 63,000 operations/s.
+those checkouts per second, the on-sale collapsed to 63,000 operations/s, until [listings shared them](cross-shard-liveness.md).
 
 ## The early vote
 

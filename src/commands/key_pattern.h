@@ -14,4 +14,9 @@ inline bool has_key_pattern(const Request& request) {
          });
 }
 
+// Whether the result of `command` depends on a few unnamed keys, which are known only afterwards.
+inline bool has_listing_scope(const CommandSpec& command) {
+  return command.name == "scan" || command.name == "randomkey";
+}
+
 }  // namespace slotkv

@@ -136,6 +136,7 @@ class Executor {
     const SlotKey* key = nullptr;  // Without one, the unit polls.
     bool is_yielding = false;      // No holder conflicts with it, but other requests go first.
     bool is_observer = false;      // See LockWait.
+    LockRequest request;           // For `key`.
   };
   class ScriptCommandRunner;
   struct UndeclaredKey {

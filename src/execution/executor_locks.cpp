@@ -23,16 +23,15 @@ bool reads_unnamed_keys(const CommandSpec& command) {
          command.name != "cluster|slot-stats";
 }
 
-// Its result depends on a few keys, which are known only afterwards.
-bool has_listing_scope(const CommandSpec& command) {
-  return command.name == "scan" || command.name == "randomkey";
-}
-
-// Wait-die: a transaction that holds locks waits only for younger ones.
-bool may_wait_for(const TransactionPart* part, const PrepareRecord& holder) {
-  return part == nullptr || part->header.kind == PartKind::kRead || part->header.holds_no_locks ||
-         std::tie(part->header.start_time_us, part->header.id) <
-             std::tie(holder.start_time_us, holder.id);
+LockRequest make_lock_request(const TransactionPart* part, LockMode mode) {
+  if (part == nullptr) {
+    return {mode};
+  }
+  const PartHeader& header = part->header;
+  if (header.kind == PartKind::kRead || header.holds_no_locks) {
+    return {mode, header.decider_id};
+  }
+  return {mode, header.decider_id, std::pair(header.start_time_us, header.id)};
 }
 
 Admission refuse_cross_shard(std::string_view reason, const CommandSpec& command) {
@@ -49,7 +48,8 @@ Admission Executor::admit_command_locks(const Request& request, const Unit& unit
     return {};
   }
   if (reads_unnamed_keys(command) || has_key_pattern(request)) [[unlikely]] {
-    if (part != nullptr && (part->collects_keys() || part->borrowed_keys != nullptr)) {
+    if (part != nullptr && (part->collects_keys() ||
+                            (part->borrowed_keys != nullptr && !has_listing_scope(command)))) {
       return refuse_cross_shard("reaches unnamed keys, so it must run on the deciding shard alone",
                                 command);
     }
@@ -154,16 +154,18 @@ Admission Executor::admit_key_lock(const SlotKey& key, LockMode mode, const Unit
   // Nothing may observe the expiry of a locked key, because a decider's clock can be behind.
   const bool has_expired = has_expired_parts(make_key_reader(), key);
   const TransactionTable::LockHolder& oldest = holders.front();
-  if (!has_expired && oldest.mode == mode &&
-      (mode == LockMode::kRead || (mode == LockMode::kSharedWrite &&
-                                   oldest.prepare->record.decider_id == part->header.decider_id))) {
+  const LockRequest request = make_lock_request(part, mode);
+  if (!has_expired && request.is_compatible_with(oldest.mode, oldest.prepare->record)) {
     const KeyWaitQueues::Queue* queue = transactions_.get_wait_queues().find_queue(key);
     const LockWait* wait = attempt.session.lock_wait.get();
     const bool must_yield = takes_lock && queue != nullptr &&
                             queue->sleepers.size() > queue->observer_count &&
                             (wait == nullptr || !wait->has_turn);
-    return must_yield ? wait_for_lock({key.get_slot(), &key, /*is_yielding=*/true}, unit, attempt)
-                      : Admission{};
+    return must_yield
+               ? wait_for_lock(
+                     {.slot = key.get_slot(), .key = &key, .is_yielding = true, .request = request},
+                     unit, attempt)
+               : Admission{};
   }
   // A read of one key can take effect before every transaction that was prepared after its arrival.
   // So can a listing, which is no snapshot.
@@ -175,11 +177,11 @@ Admission Executor::admit_key_lock(const SlotKey& key, LockMode mode, const Unit
                                attempt);
   }
   if (!std::ranges::all_of(holders, [&](const TransactionTable::LockHolder& holder) {
-        return may_wait_for(part, holder.prepare->record);
+        return request.may_wait_for(holder.prepare->record);
       })) {
     return {.refusal = make_conflict_error(key.get_slot())};
   }
-  return wait_for_lock({key.get_slot(), &key}, unit, attempt);
+  return wait_for_lock({.slot = key.get_slot(), .key = &key, .request = request}, unit, attempt);
 }
 
 Admission Executor::admit_unnamed_keys(const Request& request, const Unit& unit, Attempt& attempt) {
@@ -191,9 +193,10 @@ Admission Executor::admit_unnamed_keys(const Request& request, const Unit& unit,
   const auto locks_slot = [&](const TransactionTable::Prepare& prepare) {
     return !slot || std::ranges::count(prepare.keys, *slot, &SlotKey::get_slot) > 0;
   };
-  if (unit.part != nullptr &&
+  if (const LockRequest lock_request = make_lock_request(unit.part, LockMode::kRead);
+      lock_request.priority &&
       std::ranges::any_of(transactions_.get_prepares(), [&](const auto& prepare) {
-        return !may_wait_for(unit.part, prepare.record) && locks_slot(prepare);
+        return !lock_request.may_wait_for(prepare.record) && locks_slot(prepare);
       })) {
     return {.refusal = make_conflict_error(slot.value_or(Slot{}))};
   }
@@ -266,6 +269,7 @@ Admission Executor::wait_for_lock(const LockObstacle& obstacle, const Unit& unit
     lock_claims_.add_claim(claim);
   }
   wait.has_turn = false;
+  wait.request = obstacle.request;
   wait.retry_time = obstacle.key == nullptr ? now + kPollInterval : wait.start_time + timeout;
   if (obstacle.key == nullptr) {
     wait.registration.reset();

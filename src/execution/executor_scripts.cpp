@@ -1,8 +1,10 @@
 // The commands of a script are unknown in advance. Each is admitted when the script calls it, by
 // the rules of a transaction, and is then added to the needs of the unit.
 
+#include "commands/key_pattern.h"
 #include "commands/scripts/script_context.h"
 #include "execution/executor.h"
+#include "execution/transaction_part.h"
 
 namespace slotkv {
 
@@ -22,6 +24,14 @@ class Executor::ScriptCommandRunner final : public ScriptHost {
         !command.flags.has_slot_argument && runs_on_arbitrary_shard()) [[unlikely]] {
       unit_.outcome.refusal = Error{
           "CROSSSLOT A script covers one shard, so its keyspace-wide commands need a declared key"};
+      return false;
+    }
+    // The proxy cannot know that a script lists keys, so any shard of its keys may be the decider.
+    if (unit_.part != nullptr && unit_.part->borrowed_keys != nullptr && has_listing_scope(command))
+        [[unlikely]] {
+      unit_.outcome.refusal = make_error(
+          "CROSSSLOT '{}' covers one shard, so the keys of its script must be on one shard",
+          command.name);
       return false;
     }
     AdmissionRequirements requirements{.keys = request.keys};

@@ -17,6 +17,23 @@ size_t count_poppable_elements(const Entry* entry) {
   return is_poppable ? count_collection_elements(*entry) : 0;
 }
 
+bool is_lock_available(const TransactionTable& table, const SlotKey& key, const LockWait& wait) {
+  const auto holders = table.get_lock_holders(key);
+  if (holders.empty() || wait.generation != table.get_generation()) {
+    return true;
+  }
+  const TransactionTable::Prepare& oldest = *holders.front().prepare;
+  return wait.is_observer ? oldest.ordinal > wait.arrival_ordinal
+                          : wait.request.is_compatible_with(holders.front().mode, oldest.record);
+}
+
+bool violates_wait_die(const TransactionTable& table, const SlotKey& key,
+                       const LockRequest& request) {
+  return std::ranges::any_of(table.get_lock_holders(key), [&](const auto& holder) {
+    return !request.may_wait_for(holder.prepare->record);
+  });
+}
+
 }  // namespace
 
 void RequestRunner::serve_waiters(bool honors_reservations) {
@@ -58,29 +75,40 @@ void RequestRunner::serve_queue(KeyWaitQueues::Queue& queue, bool honors_reserva
   }
 }
 
+// A waiter that stays blocked keeps its position, and is not run again.
 void RequestRunner::serve_lock_waiters() {
-  lock_queues_.visit_signaled_queues([this](const KeyWaitQueues::Queue& queue) {
-    const bool is_free = node_.keyspace.get_transactions().get_lock_holders(queue.key).empty();
-    if (!is_free && queue.observer_count == 0) {
+  const TransactionTable& table = node_.keyspace.get_transactions();
+  lock_queues_.visit_signaled_queues([&](const KeyWaitQueues::Queue& queue) {
+    const bool was_free = table.get_lock_holders(queue.key).empty();
+    if (!was_free && queue.observer_count == 0) {
       return;
     }
     // The blocked clients go first, as they do after any other write.
     if (key_queues_.has_signals()) {
       serve_waiters();
     }
-    std::vector<ClientConnection*> connections;
-    for (const KeyWaitQueues::Position& position : queue.sleepers) {
-      ClientConnection& connection = clients_.get_connection(position.client_id);
-      if (is_free || connection.session.lock_wait->is_observer) {
-        connections.push_back(&connection);
+    const auto run_selected_waiters = [&](auto is_selected) {
+      std::vector<ClientConnection*> connections;
+      for (const KeyWaitQueues::Position& position : queue.sleepers) {
+        connections.push_back(&clients_.get_connection(position.client_id));
       }
-    }
-    for (ClientConnection* connection : connections) {
-      connection->session.lock_wait->registration.reset();
-      connection->session.lock_wait->has_turn = true;
-      if (connection->wait.reason == WaitReason::kLock && !connection->session.is_closing) {
-        run_waiter(*connection);
+      for (ClientConnection* connection : connections) {
+        if (LockWait& wait = *connection->session.lock_wait; is_selected(wait)) {
+          wait.registration.reset();
+          wait.has_turn = true;
+          if (connection->wait.reason == WaitReason::kLock && !connection->session.is_closing) {
+            run_waiter(*connection);
+          }
+        }
       }
+    };
+    run_selected_waiters([&](const LockWait& wait) {
+      return (was_free || wait.is_observer) && is_lock_available(table, queue.key, wait);
+    });
+    if (was_free) {  // A new holder may be older than a waiter, which is then refused.
+      run_selected_waiters([&](const LockWait& wait) {
+        return wait.request.priority && violates_wait_die(table, queue.key, wait.request);
+      });
     }
   });
 }

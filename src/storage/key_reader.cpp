@@ -21,6 +21,15 @@ bool matches_filter(const Entry& entry, const KeyFilter& filter) {
          (!filter.pattern || filter.pattern->matches(entry.get_key()));
 }
 
+// No listing includes the copies of another shard's keys. See Keyspace::set_slot_borrowed.
+bool is_borrowed_slot(const Keyspace& keyspace, Slot slot) {
+  return keyspace.get_slot_status(slot).state != keyspace.get_slot_state(slot);
+}
+
+bool is_borrowed_entry(const Keyspace& keyspace, const Entry& entry) {
+  return is_borrowed_slot(keyspace, compute_slot(entry.get_key()));
+}
+
 }  // namespace
 
 bool KeyReader::check_field_liveness(UnixTime deadline) {
@@ -127,6 +136,10 @@ uint64_t KeyReader::scan_keys(uint64_t cursor, size_t count, const KeyFilter& fi
   while (const auto slot =
              summaries.find_next_slot(cursor / kEndTablePosition, has_unmarked_keys)) {
     const uint64_t slot_cursor = slot->value * kEndTablePosition;
+    if (is_borrowed_slot(keyspace_, *slot)) [[unlikely]] {
+      cursor = slot_cursor + kEndTablePosition;
+      continue;
+    }
     cursor = std::max(cursor, slot_cursor);
     if (count == 0) {
       listing_scope_.slots.last = *slot;
@@ -142,7 +155,7 @@ uint64_t KeyReader::scan_slot(Slot slot, uint64_t cursor, size_t count, const Ke
                               std::vector<const Entry*>& entries) {
   depend_on_marks();
   const EntryTable* table = get_tables().find_served_table(slot);
-  if (table == nullptr) {
+  if (table == nullptr || is_borrowed_slot(keyspace_, slot)) {
     return 0;
   }
   count = std::max<size_t>(count, 1);
@@ -230,7 +243,8 @@ const Entry* KeyReader::sample_key_from_index(const KeyFilter& filter, Random& r
     const Entry* entry = get_tables().get_pattern_indexes().sample_match(
         filter.pattern->get_text(), get_tables().get_served_counters().key_count, random);
     if (entry == nullptr ||
-        (check_liveness(*entry) && matches_filter(*entry, {.type = filter.type}))) {
+        (check_liveness(*entry) && matches_filter(*entry, {.type = filter.type}) &&
+         !is_borrowed_entry(keyspace_, *entry))) {
       return entry;
     }
   }
@@ -244,7 +258,8 @@ const Entry* KeyReader::sample_key_by_rejection(const KeyFilter& filter, Random&
   for (size_t draw_count = 0; draw_count < kMinDrawCount + total.unmarked_key_count / kKeysPerDraw;
        ++draw_count) {
     const Entry* entry = sample_live_entry(random, expired_count);
-    if (entry == nullptr || matches_filter(*entry, filter)) {
+    if (entry == nullptr ||
+        (matches_filter(*entry, filter) && !is_borrowed_entry(keyspace_, *entry))) {
       return entry;
     }
   }
@@ -255,7 +270,7 @@ const Entry* KeyReader::sample_key_by_scan(const KeyFilter& filter, Random& rand
   const Entry* sample = nullptr;
   uint64_t match_count = 0;
   visit_matching_keys(filter, [&](const Entry& entry) {
-    if (random.draw_below(++match_count) == 0) {
+    if (!is_borrowed_entry(keyspace_, entry) && random.draw_below(++match_count) == 0) {
       sample = &entry;
     }
   });

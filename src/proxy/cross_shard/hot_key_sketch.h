@@ -12,19 +12,25 @@ namespace slotkv {
 class HotKeySketch {
  public:
   // Counts one transaction with the distinct `key_hashes`, and returns the hottest one if it is
-  // hot. Keys of similar rates rank by their hash, so that all proxies select the same one.
+  // hot. Among keys of similar rates, one that often pins the decider ranks first. Otherwise they
+  // rank by their hash, so that all proxies select the same one.
   std::optional<uint64_t> record_transaction(std::span<const uint64_t> key_hashes);
+  // Counts a transaction whose decider has to be the owner of that key.
+  void record_pinned_decider(uint64_t key_hash);
   bool is_hot(uint64_t key_hash) const;
 
  private:
   struct Counter {
     uint32_t tag = 0;
-    uint32_t count = 0;
+    uint16_t count = 0;
+    uint16_t pin_count : 15 = 0;
+    bool is_pinning : 1 = false;
   };
 
   // Returns the new count of the key, which is zero while another key has its counter.
   uint32_t increment_count(uint64_t key_hash);
-  uint32_t get_count(uint64_t key_hash) const;
+  // Returns an empty Counter while another key has it.
+  Counter get_counter(uint64_t key_hash) const;
 
   std::array<Counter, 4096> counters_{};
   uint32_t transaction_count_ = 0;

@@ -29,9 +29,10 @@ bool can_span_shards(const Request& request) {
          !(command.flags.is_pubsub && request.keys.size() > 1);
 }
 
-// Prefers the hottest written key, and then the first one.
+// Prefers `pinned_slot`, then the hottest written key, and then the first one.
 std::optional<Slot> select_decider_slot(const RequestList& requests, HotKeySketch& sketch,
-                                        std::span<KeyLayout::Key> keys) {
+                                        std::span<KeyLayout::Key> keys,
+                                        std::optional<Slot> pinned_slot) {
   std::optional<Slot> first_written_slot;
   boost::container::small_vector<uint64_t, 16> written_hashes;
   boost::container::small_vector<uint64_t, 4> counter_hashes;
@@ -47,20 +48,25 @@ std::optional<Slot> select_decider_slot(const RequestList& requests, HotKeySketc
     }
   }
   if (written_hashes.empty() || keys.size() > kMaxRecordedKeyCount) {
-    return first_written_slot;
+    return pinned_slot ? pinned_slot : first_written_slot;
   }
   std::ranges::sort(written_hashes);
   written_hashes.erase(std::ranges::unique(written_hashes).begin(), written_hashes.end());
   const std::optional<uint64_t> hottest_hash =
       sketch.record_transaction({written_hashes.data(), written_hashes.size()});
+  if (pinned_slot == keys.front().slot &&
+      std::ranges::binary_search(written_hashes, keys.front().hash)) {
+    sketch.record_pinned_decider(keys.front().hash);
+  }
   if (!hottest_hash) {
-    return first_written_slot;
+    return pinned_slot ? pinned_slot : first_written_slot;
   }
   for (KeyLayout::Key& key : keys) {
     key.is_shared = std::ranges::count(counter_hashes, key.hash) > 0 && sketch.is_hot(key.hash);
     key.placement.runs_on_decider |= key.is_shared;
   }
-  return std::ranges::find(keys, *hottest_hash, &KeyLayout::Key::hash)->slot;
+  return pinned_slot ? pinned_slot
+                     : std::ranges::find(keys, *hottest_hash, &KeyLayout::Key::hash)->slot;
 }
 
 }  // namespace
@@ -72,6 +78,7 @@ std::optional<KeyLayout> KeyLayout::create_layout(const RequestList& requests,
   const std::span<const SlotKey> all_keys = requests.get_all_keys();
   const Slot first_slot = all_keys.empty() ? default_slot : all_keys.front().get_slot();
   std::optional<Slot> pinned_slot;
+  bool forbids_exports = false;
   for (size_t index = 0; index < requests.size(); ++index) {
     const Request request = requests.get_request(index);
     const std::optional<Slot> slot = find_pinned_slot(request, first_slot);
@@ -83,16 +90,18 @@ std::optional<KeyLayout> KeyLayout::create_layout(const RequestList& requests,
     // Only the decider can publish a script's messages, or serve its undeclared keys.
     const bool is_script = request.command->is_script();
     layout->reaches_whole_shard |= is_script || (slot && !request.command->flags.is_pubsub);
+    forbids_exports |= slot && !has_listing_scope(*request.command);
     layout->has_assertion |= request.command->name == "assert";
     for (const SlotKey& key : request.keys) {
       layout->keys.push_back({key.get_hash(), key.get_slot(), {.runs_on_decider = is_script}});
     }
   }
   layout->is_decider_pinned = pinned_slot.has_value();
-  // A command that reaches unnamed keys cannot run beside exported ones, so none is shared then.
   const std::span keys(layout->keys.data(), layout->keys.size());
   layout->decider_slot =
-      pinned_slot ? *pinned_slot : select_decider_slot(requests, sketch, keys).value_or(first_slot);
+      forbids_exports
+          ? *pinned_slot
+          : select_decider_slot(requests, sketch, keys, pinned_slot).value_or(first_slot);
   layout->update_owners(routes);
   return layout;
 }

@@ -79,6 +79,46 @@ TEST_F(PartLockTest, OlderPartWaitsAndYoungerPartIsRefused) {
   EXPECT_EQ(receive_part_reply(younger).text, "[3]");
 }
 
+TEST_F(PartLockTest, UnlockRunsOnlyTheWaiterThatGetsTheLock) {
+  constexpr uint64_t kWaiterCount = 20;
+  const CommandStatistics& statistics =
+      participant.get_services()
+          .statistics.commands[find_command("txn") - get_command_table().data()];
+  std::string vote = prepare_commands(1, {{"INCR", seat}});
+  std::vector<BlockingClient> waiters;
+  for (uint64_t index = 0; index < kWaiterCount; ++index) {
+    PartHeader header = make_header(index + 2);
+    header.holds_no_locks = true;
+    waiters.push_back(open_circuit(participant));
+    send_part(waiters.back(), header, {{"INCR", seat}});
+    expect_wait(waiters.back(), 5ms);
+  }
+  const uint64_t old_call_count = statistics.call_count;
+  for (uint64_t index = 0; index < kWaiterCount; ++index) {
+    ASSERT_EQ(decide_transaction(index + 1, {vote}), "[]");
+    const PartReply reply = receive_part_reply(waiters[index]);
+    EXPECT_EQ(reply.text, format_text("[{}]", index + 2));
+    vote = reply.vote;
+  }
+  EXPECT_EQ(statistics.call_count - old_call_count, kWaiterCount);
+}
+
+TEST_F(PartLockTest, WaiterIsRefusedOnceAnOlderPartSharesTheLock) {
+  const std::string vote = prepare_commands(9, {{"INCR", seat}});
+  std::vector<BlockingClient> waiters;
+  for (const auto& [number, name] : {std::pair(7, "GET"), {5, "INCR"}, {3, "GET"}}) {
+    waiters.push_back(open_circuit(participant));
+    send_part(waiters.back(), make_header(number), {{name, seat}});
+    expect_wait(waiters.back());
+  }
+  ASSERT_EQ(decide_transaction(9, {vote}), "[]");
+  const Duration start_time = world.get_elapsed();
+  EXPECT_EQ(receive_part_reply(waiters[0]).text, "[1]");
+  EXPECT_EQ(receive_part_reply(waiters[1]).text, "-TXCONFLICT 8000");
+  EXPECT_EQ(receive_part_reply(waiters[2]).text, "[1]");
+  EXPECT_LT(world.get_elapsed() - start_time, 100ms);
+}
+
 TEST_F(PartLockTest, OlderDecisionWaitsForAllLocksAndYoungerDecisionIsRefused) {
   const std::string vote = prepare_commands(5, {{"SET", seat, "sold"}});
   const auto make_decision_header = [&](uint64_t number) {

@@ -1,5 +1,8 @@
 // Requests whose keys are on several shards.
 
+#include <gtest/gtest-spi.h>
+
+#include "storage/transaction_table.h"
 #include "unit/proxy/proxy_fixture.h"
 
 namespace slotkv::simulation {
@@ -22,6 +25,18 @@ class CrossShardRequestTest : public ProxyTest {
     return reply;
   }
   std::string read_both_keys() { return other_application.run_command({"MGET", key, foreign_key}); }
+  // Pipelines `count` transactions, and returns the time until all have committed.
+  Duration measure_transactions(int count,
+                                const std::function<std::vector<Command>(int)>& make_commands) {
+    const Duration start_time = world.get_elapsed();
+    for (int index = 0; index < count; ++index) {
+      send_transaction(make_commands(index));
+    }
+    for (int index = 0; index < count; ++index) {
+      EXPECT_THAT(receive_transaction(), StartsWith("["));
+    }
+    return world.get_elapsed() - start_time;
+  }
 
   const std::string other_foreign_key = make_key(kForeignSlot + 1);
 };
@@ -174,6 +189,94 @@ TEST_F(CrossShardRequestTest, PipelinedCheckoutsOnTwoHotCountersOverlap) {
   run_checkouts(1, 10);
   const Duration single_duration = run_checkouts(11, 1);
   EXPECT_LT(run_checkouts(12, kCheckoutCount), kCheckoutCount / 10 * single_duration);
+}
+
+TEST_F(CrossShardRequestTest, ListingsOverlapWithCheckoutsOnTwoHotCounters) {
+  // One order has the counter with the lower hash first.
+  for (const bool is_swapped : {false, true}) {
+    const std::string first_key = is_swapped ? foreign_key : key;
+    const std::string second_key = is_swapped ? key : foreign_key;
+    const auto make_commands = [&](int index) {
+      std::vector<Command> commands = {{"INCR", first_key}, {"INCR", second_key}};
+      if (index % 10 == 9) {
+        commands.push_back(index % 20 == 9 ? Command{"RANDOMKEY"} : Command{"SCAN", "0"});
+      }
+      return commands;
+    };
+    measure_transactions(100, make_commands);
+    world.run_for(100ms);
+    const Duration single_duration = measure_transactions(1, make_commands);
+    EXPECT_LT(measure_transactions(200, make_commands), 20 * single_duration);
+    // The next iteration starts with an empty HotKeySketch.
+    const_cast<HotKeySketch&>(proxy.get_services().cross_shard.hot_keys) = {};
+  }
+}
+
+TEST_F(CrossShardRequestTest, ListingOmitsCopiedKeys) {
+  const auto list_beside_copy = [&](const Command& listing) {
+    return application.run_transaction({{"EXISTS", key}, {"SUNION", key, foreign_key}, listing});
+  };
+  ASSERT_EQ(application.run_command({"SADD", foreign_key, "a"}), "1");
+  EXPECT_EQ(list_beside_copy({"RANDOMKEY"}), "[0, [a], nil]");
+  EXPECT_EQ(list_beside_copy({"SCAN", "0"}), "[0, [a], [0, []]]");
+  EXPECT_EQ(list_beside_copy({"SCAN", "0", "MATCH", foreign_key}), "[0, [a], [0, []]]");
+  ASSERT_EQ(application.run_command({"SADD", key, "a"}), "1");
+  for (int index = 0; index < 20; ++index) {
+    EXPECT_EQ(list_beside_copy({"RANDOMKEY"}), format_text("[1, [a], {}]", key));
+    EXPECT_EQ(list_beside_copy({"RANDOMKEY", "MATCH", "*"}), format_text("[1, [a], {}]", key));
+    EXPECT_EQ(list_beside_copy({"RANDOMKEY", "MATCH", "*" + foreign_key}), "[1, [a], nil]");
+  }
+  EXPECT_EQ(list_beside_copy({"SCAN", "0"}), format_text("[1, [a], [0, [{}]]]", key));
+  EXPECT_THAT(list_beside_copy({"DBSIZE"}), StartsWith("-CROSSSLOT"));
+  EXPECT_THAT(
+      application.run_command({"EVAL", "return redis.call('RANDOMKEY')", "2", key, foreign_key}),
+      StartsWith("-CROSSSLOT"));
+}
+
+// See docs/known-issues.md.
+TEST_F(CrossShardRequestTest, ListingsOfAnotherShardOverlapWithCheckoutsOnAHotCounter) {
+  const auto make_commands = [&](int index) {
+    std::vector<Command> commands = {{"SET", make_key(kForeignSlot, std::to_string(index)), "sold"},
+                                     {"INCR", key}};
+    if (index % 10 == 9) {
+      commands.push_back({"RANDOMKEY"});
+    }
+    return commands;
+  };
+  measure_transactions(100, make_commands);
+  world.run_for(100ms);
+  const Duration single_duration = measure_transactions(1, make_commands);
+  const Duration duration = measure_transactions(200, make_commands);
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(duration, 20 * single_duration), "single_duration");
+}
+
+// See docs/known-issues.md.
+TEST_F(CrossShardRequestTest, DecisionsBehindWaitingRequestsDoNotDeadlock) {
+  BlockingClient first_holder = proxy.connect();
+  BlockingClient second_holder = proxy.connect();
+  first_holder.send_command({"MSET", key + "a", "0", foreign_key + "b", "0"});
+  second_holder.send_command({"MSET", foreign_key + "a", "0", key + "b", "0"});
+  const auto has_prepares = [](const Machine& machine) {
+    return machine.get_services().keyspace.get_transactions().has_prepares();
+  };
+  ASSERT_TRUE(
+      world.run_until([&] { return has_prepares(primary) && has_prepares(foreign_primary); }, 1s));
+  // Those locks delay the first SET, so that the other client's MSET locks the key of the second.
+  const auto send_requests = [](BlockingClient& sender, const std::string& own_prefix,
+                                const std::string& other_prefix) {
+    sender.send_command({"SET", own_prefix + "b", "1"});
+    sender.send_command({"SET", own_prefix + "locked", "2"});
+    sender.send_command({"MSET", own_prefix + "c", "3", other_prefix + "locked", "3"});
+  };
+  const Duration start_time = world.get_elapsed();
+  send_requests(application, key, foreign_key);
+  send_requests(other_application, foreign_key, key);
+  for (int index = 0; index < 3; ++index) {
+    EXPECT_EQ(application.receive_text(), "OK");
+    EXPECT_EQ(other_application.receive_text(), "OK");
+  }
+  const Duration duration = world.get_elapsed() - start_time;
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(duration, kDefaultPrepareTimeout / 2), "duration");
 }
 
 TEST_F(CrossShardRequestTest, ConflictsAreRetriedInsideTheProxy) {
