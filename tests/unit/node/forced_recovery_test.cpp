@@ -59,8 +59,10 @@ class RecoveredShardTest : public testing::Test {
   template <typename Body>
   void drop_transfer_messages() {
     network.set_message_filter([](const Endpoint&, PeerChannel channel, std::string& bytes) {
-      return channel != PeerChannel::kTransfer ||
-             !std::holds_alternative<Body>(decode_value<TransferMessage>(bytes)->body);
+      // The channel also carries the outcomes of cross-shard transactions.
+      const auto message =
+          channel == PeerChannel::kTransfer ? decode_value<TransferMessage>(bytes) : std::nullopt;
+      return !message || !std::holds_alternative<Body>(message->body);
     });
   }
 

@@ -174,8 +174,9 @@ TEST_P(LaggingSurvivorTest, KeepsEveryAcknowledgedWriteOfASurvivingCopy) {
     if (channel != PeerChannel::kTransfer) {
       return true;
     }
-    const bool is_decision =
-        std::holds_alternative<DecisionNotice>(decode_value<TransferMessage>(bytes)->body);
+    // The channel also carries the outcomes of cross-shard transactions.
+    const auto message = decode_value<TransferMessage>(bytes);
+    const bool is_decision = message && std::holds_alternative<DecisionNotice>(message->body);
     return random.draw_boolean(is_decision ? decision_probability : 0.4);
   });
   const Migrator migrator(cluster, world.get_elapsed() + 10s);
