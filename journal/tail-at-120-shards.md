@@ -73,3 +73,31 @@ A server with 21 nodes and seven proxies has 175 operations in a tick, and takes
 | Avoiding read barriers on replicas | A replica has only 5 to 8 a second |
 
 The proxy's profile is flat, with 17% in the kernel and at most 7% in one function.
+
+## On an idle machine
+
+A 32-vCPU AMD EPYC VM, 120 shards of 50,000 keys, seven proxies and the customer's transfers. Each group of rows is one VM, with three alternating runs
+of 5 or 6 s. Cells are medians (ranges).
+
+| Build | Data on | Server µs | Proxy µs | Checkout p99, ms |
+|---|---|---|---|---|
+| db41b42 | tmpfs | 10.7 | 3.8 | 174 (147-197) |
+| 77df9d5, in which transfers pause during bursts | tmpfs | 10.6 | 4.1 | 47 (39-50) |
+| | | | | |
+| fc76d2d, with bound loops and a current map | tmpfs | 10.6 (10.5-11.2) | 3.8 | 46 (20-82) |
+| 0b0aa3c, with profile-guided optimization | tmpfs | 9.8 (9.5-9.9) | 3.6 | 20 (15-32) |
+| The same with 15 servers and eight proxies | tmpfs | 9.5 (8.9-9.5) | 4.1 | 30 (17-43) |
+| | Disk | 9.4 (9.3-9.5) | 4.1 | 139 (102-266) |
+| | | | | |
+| 3421cc7, before all of this | tmpfs | 10.0 (9.0-10.2) | 3.8 | 162 (125-926) |
+| 0b266de | tmpfs | 9.6 (8.8-9.8) | 3.4 | 23 (17-113) |
+| 3421cc7 | Disk | 10.0 (9.9-10.4) | 3.8 | 614 (283-877) |
+| 0b266de | Disk | 9.6 (9.3-9.8) | 3.6 | 463 (164-516) |
+
+- **Profile-guided optimization saves 8% here, not the 17% of the paired runs.** A faster loop misses fewer ticks, so it runs more and smaller batches.
+  That is our inference from its wake-ups, which rose by a quarter.
+- **The disk's tail is not solved.** Its ranges overlap, although it now writes 335 instead of 543 bytes per operation. The disk's interrupt is on core 31,
+  which a proxy shares in the default layout and a server in the layout with 15 servers.
+- Binding the loops shows no gain in p99 beyond the noise, and huge pages for the heap showed none in CPU time.
+- One group of runs looked like a regression to 900 ms. Its VM had waited 84 to 253 s for the host's cores, against 1 to 8 s in the repetition.
+- With every checkout across shards, 0b266de served only 790,000 operations/s on tmpfs, at 18.6 µs and 8.8 in the proxies. Nobody has profiled that.
