@@ -19,6 +19,7 @@ from checker.workload import Workload
 # for whatever the old primary answers.
 SHORT_TIMEOUT_SECONDS = 0.5
 LONG_TIMEOUT_SECONDS = 15
+MAX_FINAL_PASS_COUNT = 5
 
 
 @dataclass(frozen=True)
@@ -75,9 +76,27 @@ def record_history(
             stop_event.set()
     for future in futures:
         future.result()
-    for register in workload.registers:
-        final_reader.read_final_state(Request([register]))
-    for registers in workload.import_register_groups:
-        final_reader.read_final_state(Request(registers))
-    for register in itertools.chain(*workload.mset_register_groups):
-        final_reader.read_final_state(Request([register], is_transaction=False))
+    read_stable_state(final_reader, workload)
+
+
+def read_stable_state(reader: RequestWorker, workload: Workload) -> None:
+    """Reads every register until two passes agree.
+
+    A transaction that has timed out can still commit between two reads of one pass, and would then
+    appear to be applied in part. Another recorder may still write, so the passes are limited.
+    """
+    requests = [
+        *(Request([register]) for register in workload.registers),
+        *(Request(registers) for registers in workload.import_register_groups),
+        *(
+            Request([register], is_transaction=False)
+            for register in itertools.chain(*workload.mset_register_groups)
+        ),
+    ]
+    previous_versions = None
+    for _ in range(MAX_FINAL_PASS_COUNT):
+        operations = [reader.read_final_state(request) for request in requests]
+        versions = [access.version for operation in operations for access in operation.accesses]
+        if versions == previous_versions:
+            return
+        previous_versions = versions

@@ -47,7 +47,7 @@ class RequestWorker:
             address = generator.choice(shard.replicas) if use_replica else shard.primary
             self._send_request(request, address, readonly)
 
-    def read_final_state(self, request: Request) -> None:
+    def read_final_state(self, request: Request) -> Operation:
         """Sends a read of one shard to its primary, which exposes a lost last write."""
         registers = request.registers
         deadline = time.monotonic() + FINAL_READ_TIMEOUT_SECONDS
@@ -55,7 +55,7 @@ class RequestWorker:
             address = self._router.get_shard(compute_slot(registers[0])).primary
             operation = self._send_request(request, address, readonly=False)
             if operation.outcome == "ok":
-                return
+                return operation
             if time.monotonic() > deadline:
                 raise TimeoutError(f"the final read of {registers[0]} failed: {operation.error}")
             time.sleep(RETRY_INTERVAL_SECONDS)
