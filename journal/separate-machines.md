@@ -39,3 +39,33 @@ all. The recorded history had no violation, but **it lacks its final reads, beca
 3.3 GB of checkpoints. In seven minutes only 2 to 8 of a machine's 30 nodes had written a checkpoint, so each server's log had grown to 1.5 GB. Its
 replay took up to 15 s. The logs then filled every disk, and no checkpoint that could have released them fitted.
 The disks were smaller than the manual advises, but the rule for starting a checkpoint ignored the free space.
+
+## Second run
+
+Build 0ffcd9d without profile-guided optimization, which checkpoints early on a disk that fills ([full-disks.md](full-disks.md)). The machines and
+the 60 million keys are as before. With the customer's transfers, 1.5 million operations/s through eight proxies took 26.9 server cores, at a checkout
+p50 of 74 ms and a p99 of 1,065 ms. The echo's were 6.4 and 46 ms. So **the latency target is still missed by far**.
+
+Faults at 600,000 operations/s through proxies, with migrations and 1 GB of imports. The latencies are the longest of every third second.
+
+| Fault | Longest checkout |
+|---|---|
+| One machine loses power for 5 s | 0.6 to 0.8 s |
+| A zone is cut off | 0.6 s |
+| Ten seconds later, a second machine loses power for 2 s | 8.6 s. Its shards served again while the zone was still cut off |
+| All machines lose power for 2 s | 12.5 s |
+
+The generators found no violation in 92 million operations, and no operation failed. About 420,000 had an unknown outcome. The cluster was whole
+afterwards without an operator. **While 30 of the 120 shards were down, the clients completed nothing**, because every pipelined connection waited for one of them.
+
+### One reported violation, probably the checker's
+
+The recorded history had one `partial_transaction`. A cross-shard write had timed out in the recorder's last second, 50 s after the last fault. The final
+reads found it absent from register 6, and present in another; its only other write was to register 138, which is read later. The final reads were one pass, so a
+commit between the two reads gives exactly that report. **We released the machines before fetching the history, so this cause is inferred.**
+
+The recorder now repeats its final reads until two passes agree. A third run, with 12 million keys and the same faults, had no violation in four
+histories of about 37,000 requests, or in eleven short ones after them. From 20 s after the last power loss, 17 of its 10,442 successful
+cross-shard requests took over 1 s, so a commit that late does occur.
+
+Not run: 12 minutes with the 40 GB import, a destroyed machine, packet loss, slow zones and disks, Valkey, the opening minute, and the second question.
