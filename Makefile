@@ -91,7 +91,7 @@ format: packages-lint ## Format all C++ and Python files
 	scripts/create_environments.sh lint
 	scripts/lint.sh --format
 
-docs: build-tests ## Regenerate the tables of docs/commands.md
+docs: build-tests ## Regenerate the tables of docs/reference/commands.md
 	SLOTKV_UPDATE_DOCS=1 $(PYTEST) tests/clients/test_command_reference.py
 
 clean: ## Delete the build directory

@@ -1,7 +1,7 @@
 """Compares slotkv with Valkey and Redis on the on-sale workload.
 
 Each run starts a fresh cluster for every system and profile in turn, and searches for the highest
-open-loop rate whose checkout p99 meets the limit. docs/performance.md describes the method.
+open-loop rate whose checkout p99 meets the limit. docs/reference/performance.md has the method.
 """
 
 import argparse

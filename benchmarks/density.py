@@ -63,7 +63,7 @@ def parse_options() -> argparse.Namespace:
         nargs="?",
         const="repeat",
         choices=["repeat", "customer"],
-        help="move 2.5 slots per shard and import into them; see docs/benchmark.md",
+        help="move 2.5 slots per shard and import into them; see docs/reference/benchmark.md",
     )
     add(
         "--import-scale",

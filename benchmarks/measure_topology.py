@@ -1,6 +1,6 @@
 """Measures a large local cluster: start time, idle cost, map convergence and CLUSTER SLOTS.
 
-docs/topology.md has the results.
+docs/internals/topology.md has the results.
 """
 
 import argparse

@@ -1,7 +1,7 @@
 """Usage: cross_shard_checkout.py PROXY_HOST PROXY_PORT BUYER EVENT SEAT...
 
 Holds the seats, and buys them in one transaction whose keys may be on any shards. Running it again
-is safe. docs/transactions.md has the guarantees.
+is safe. docs/guide/transactions.md has the guarantees.
 """
 
 import sys

@@ -33,7 +33,7 @@ The price is that all shards finish together, instead of half of them in half th
 the other. Writes that a snapshot forwards are not charged, since a hot shard's copy would otherwise never end.
 
 A fixed rate was not enough. On real machines whose links carried about 110 MB/s, 300 MiB/s raised the checkout p99 to 3 to
-8 s, while 190 MiB/s at half the load left it at 13 to 38 ms ([docs/repair.md](../docs/repair.md#measured)). No default fits
+8 s, while 190 MiB/s at half the load left it at 13 to 38 ms ([docs/operating/repair.md](../docs/operating/repair.md#measured)). No default fits
 every network, so `CopyThrottle` lowers the rate while commits are slower than before the copy. The chunks' own round trips
 were the other candidate signal, but they include the spare's disk syncs, which no client waits for. It cannot see a
 saturated link that carries no commit, such as one to the clients alone.

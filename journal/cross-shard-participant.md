@@ -1,6 +1,6 @@
 # Cross-shard transactions on nodes
 
-[The protocol](../docs/cross-shard-protocol.md) is last-agent commit. All figures are single runs of 3-4 s with 12 shards, three
+[The protocol](../docs/internals/cross-shard-protocol.md) is last-agent commit. All figures are single runs of 3-4 s with 12 shards, three
 simulated hosts, two proxies and data on tmpfs, on a machine that was loaded by other work.
 
 ## Decisions

@@ -4,7 +4,7 @@
 
 Two Raft groups must agree on which of them owns a slot, without a coordinator, while either can
 fail over and messages can arrive arbitrarily late. Writes to the moving slots should stop for a few
-commits only. The protocol is in docs/transfers.md. The choices below were made by reasoning and
+commits only. The protocol is in docs/internals/transfers.md. The choices below were made by reasoning and
 model checking. The rejected options were not built.
 
 | Question | Chosen | Rejected, and why |

@@ -74,4 +74,4 @@ With `expired` events on, a commit has three duties: it is one log entry, it ann
 key that expired unseen. Events leave only as fast as subscribers read them. If more keys are replaced than one entry may announce, the commit must wait, drop events or
 disconnect subscribers. It waits. A pull cannot wait, because its slots are served by no shard meanwhile. Finding the replaced keys takes one lookup for each key of the smaller side,
 about 1 s at 2 million. The CLI's jobs of at most 32 MiB stay far below that, except for the first job of `--follow`. An incremental search would have to track a set that grows with the clock, inside the prepared merge.
-Neither case loses data or answers wrongly, so both are listed as limits in `docs/transfers.md`.
+Neither case loses data or answers wrongly, so both are listed as limits in `docs/internals/transfers.md`.

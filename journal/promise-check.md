@@ -305,7 +305,7 @@ from writes to a newly promoted primary. C, without failovers, had none.
   their deadline: 44 of 325 reads exceeded the 25 ms tolerance. That is the one-way delay, as
   the guarantees said then. With a correct clock it returned none.
 - The three nodes of a recreated shard, first restarted behind a partition, served reads and acknowledged writes,
-  as [operations.md](../docs/operations.md#discarded-nodes) warns. They stopped within 0.8 s after it healed.
+  as [operations.md](../docs/operating/operations.md#discarded-nodes) warns. They stopped within 0.8 s after it healed.
 
 ### The checks can fail
 

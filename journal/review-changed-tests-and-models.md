@@ -73,7 +73,7 @@ A fifth reviewer (a model), who wrote none of them, read the changes to existing
 | The migration tests | They share a fixture | As strict: the steps and shard counts are the same |
 | Two lists of scripts that may publish | One more script each | Stricter |
 
-That reviewer also read the changes from b204d86 through 5a25c8e to the guarantees, and to the exceptions in `docs/operations.md`.
+That reviewer also read the changes from b204d86 through 5a25c8e to the guarantees, and to the exceptions in `docs/operating/operations.md`.
 
 | Change | Verdict |
 |---|---|

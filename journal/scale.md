@@ -1,6 +1,6 @@
 # Runs on separate machines
 
-docs/scale.md has the hardware and the final figures. Every figure here is from a single run.
+docs/operating/sizing.md has the hardware and the final figures. Every figure here is from a single run.
 
 ## Eight shards on six machines
 

@@ -46,7 +46,7 @@ moved to the lossy host for balance. Seconds until the host had left the map, on
 | A stall counts for 300 ms more, and the idle link need only reach the threshold | 1.2, 2.0, 1.8 |
 | Also, evidence does not decay within 800 ms of stalls on all links | 1.6, 1.6, 1.4 |
 
-The 30 minutes of overload in `docs/slow-hosts.md` ran before these two changes, as did the first run of each other
+The 30 minutes of overload in `docs/operating/slow-hosts.md` ran before these two changes, as did the first run of each other
 fault there. Its one verdict, in the audit, was a scheduling delay of 47 ms against 2 ms. An idle replica's delay says
 little about the share of a core that it would get as the primary, so a read-only overload of primaries can look like
 a slow host. Comparing whole hosts' run queues would avoid that, and was not tried.

@@ -37,7 +37,7 @@ Two other findings of run 1 changed the metrics:
   by -0.8 to +0.3 MB in run 2.
 
 An hour on `2df0a55` also overwrote and read a 20 KB string in each background transaction, because replies
-now refer to such strings. It passed, and [testing.md](../docs/testing.md#soak) has its figures.
+now refer to such strings. It passed, and [testing.md](../docs/internals/testing.md#soak) has its figures.
 
 ## Not covered
 

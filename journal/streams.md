@@ -32,7 +32,7 @@ empty stream is not an empty list. Entries come last, so `XADD` appends. The sea
 
 ## Results
 
-CPU µs of three nodes, as the median of three runs on a loaded machine. `docs/performance-survey.md` has the ranges and more cases.
+CPU µs of three nodes, as the median of three runs on a loaded machine. `journal/survey-results.md` has the ranges and more cases.
 
 | | slotkv | Valkey 9.1 with `WAIT 1` |
 |---|---|---|

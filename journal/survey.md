@@ -1,7 +1,7 @@
 # What the survey found
 
 Old and new alternated three times with `--durability replicated`, by the method of
-docs/performance-survey.md. All changes were measured together; each row names those on its path.
+journal/survey-results.md. All changes were measured together; each row names those on its path.
 
 ## Collections of a million elements
 

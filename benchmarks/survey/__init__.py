@@ -1,1 +1,1 @@
-"""Times many kinds of requests on slotkv, Valkey and Redis. See docs/performance-survey.md."""
+"""Times many kinds of requests on slotkv, Valkey and Redis. See docs/reference/benchmark.md."""

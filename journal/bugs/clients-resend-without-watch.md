@@ -29,7 +29,7 @@ a client that intends an unconditional transaction, which it must apply. No iden
 | Abort all transactions without a watch on those keys for some time | It aborts unconditional transactions, whose callers do not expect null, and the resend has no time bound |
 | Match connections by address or `CLIENT SETNAME` | All connections of a pool share both |
 
-`ASSERT` and scripts carry their condition in the resent bytes. docs/clients.md says so.
+`ASSERT` and scripts carry their condition in the resent bytes. docs/guide/clients.md says so.
 
 **Test.** `tests/clients/test_resent_transaction.py`, which is expected to fail. ioredis and node-redis overwrite the seat after a redirect and
 after a new slot map, and ioredis also after a lost connection to a node or a proxy. The same program passes without a fault.

@@ -9,5 +9,5 @@
 **Test.** `test_monitor_sees_no_value_that_a_script_returns_as_its_error`.
 
 The same review named two more leaks, which break no promise and are unchanged. A value that a client sends as a key is a key name in the
-slow log. Scan cursors let a reader test guesses of the cluster secret, which is futile for the random secret that docs/security.md
+slow log. Scan cursors let a reader test guesses of the cluster secret, which is futile for the random secret that docs/operating/security.md
 prescribes. A minimum length would stop existing clusters at their upgrade, and another derivation would invalidate cursors during it.

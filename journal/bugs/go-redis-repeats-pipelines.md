@@ -15,7 +15,7 @@ The table counts the calls that succeeded with a value above the number of calls
 **Cause.** The library resends after a lost connection, and resends a whole pipeline if its first reply is `TRYAGAIN` or `CLUSTERDOWN`.
 Those errors say only that this one request was not applied.
 
-**Remedy.** With `MaxRetries: -1` the plain client repeated nothing in any row, so docs/clients.md now requires it. `MaxRedirects: -1` does
+**Remedy.** With `MaxRetries: -1` the plain client repeated nothing in any row, so docs/guide/clients.md now requires it. `MaxRedirects: -1` does
 the same for the cluster client, but 38% of its commands then failed during migrations. Other error codes in the proxy would avoid the
 resend, but both codes are released, and a lost connection to the proxy would still cause it.
 

@@ -21,7 +21,7 @@ discard C, and let A, D and E serve and then lose power.
 1. C's disk and all that it receives equal those after the loss of both other disks. That recovery is promised, so C must serve.
 2. A, D and E start while C is cut off. Their disks and messages equal those of a plain power loss, so they must serve without an operator.
 
-Both then acknowledge writes, whatever their epochs. Only emptying C's disk breaks step 1, and docs/guarantees.md already requires
+Both then acknowledge writes, whatever their epochs. Only emptying C's disk breaks step 1, and docs/guide/guarantees.md already requires
 that before the next repair.
 
 **Tests.** `RecoveredShardTest.SurvivorDiscardsTheMembersOfARecoveryThatItHasNotHeardOf`, `EpochExceedsThatOfTheClusterMap` and

@@ -9,7 +9,7 @@ every process still ran the old one.
 link is missing or belongs to another installation.
 
 **Cost.** None. An agent of 0.2.0 still restarts from its resolved path, so that upgrade needs SIGKILL and a new start.
-Another tester (a model) found that the upgrade steps omitted this. docs/agent.md now says it.
+Another tester (a model) found that the upgrade steps omitted this. docs/operating/agent.md now says it.
 
 **Tests.** `test_cluster_restart_follows_the_link_of_the_installation` and `test_link_to_only_the_agent_finds_the_server` in
 `tests/integration/test_agent_supervisor.py`.

@@ -7,7 +7,7 @@ Another client's writes failed for 18 to 27 s, where 2 s are promised. No data i
 
 - A replica counts each received byte as activity of its leader, and so starts no election.
 - A leadership transfer needs a successor that has the whole log, and times out.
-- The [detection](../../docs/slow-hosts.md#detection) gave no verdict during one large write.
+- The [detection](../../docs/operating/slow-hosts.md#detection) gave no verdict during one large write.
 - Replicas that [receive an entry](large-entry-on-slow-link.md) postpone the primary's commit timeout.
 
 **Tried**, with real processes and the tester's script at 20 Mbit/s. Each value is the outage of one run, in seconds.

@@ -19,7 +19,7 @@ struct BackupCut {
 };
 
 // A SlotCopier of the whole state that a client reads, and the pause of writes with which that
-// client cuts the copiers of all shards at one instant. See docs/backup.md.
+// client cuts the copiers of all shards at one instant. See docs/operating/backup.md.
 //
 // Commands run inside a batch, where a SlotCopier cannot be read, so the node reads ahead between
 // batches. Chunks and cuts may include uncommitted effects.

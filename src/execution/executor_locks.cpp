@@ -1,5 +1,5 @@
 // Admits each command, of a request, a transaction, a script or a part, against the locks of
-// cross-shard transactions. See docs/cross-shard-protocol.md.
+// cross-shard transactions. See docs/internals/cross-shard-protocol.md.
 
 #include "commands/key_pattern.h"
 #include "execution/executor.h"

@@ -1,5 +1,5 @@
 // Runs this shard's part of a cross-shard transaction as a variant of EXEC. See
-// transaction/part_protocol.h and docs/cross-shard-protocol.md.
+// transaction/part_protocol.h and docs/internals/cross-shard-protocol.md.
 
 #include "execution/executor.h"
 #include "execution/memory_admission.h"

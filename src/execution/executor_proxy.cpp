@@ -1,5 +1,5 @@
 // The additional admission rules for the requests of a proxy, whose client believes that it talks
-// to one server. See docs/proxy.md.
+// to one server. See docs/guide/proxy.md.
 
 #include "execution/executor.h"
 #include "protocol/link_frame.h"

@@ -1,5 +1,5 @@
 // Every message is an effect in the primary's log. A replica collects those of a request, and its
-// PublishForwarder sends them there. See docs/pubsub.md.
+// PublishForwarder sends them there. See docs/guide/pubsub.md.
 
 #include "execution/executor.h"
 #include "pubsub/event_demand.h"

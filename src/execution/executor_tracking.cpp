@@ -1,4 +1,4 @@
-// Records what a client with CLIENT TRACKING reads and writes. See docs/tracking.md.
+// Records what a client with CLIENT TRACKING reads and writes. See docs/guide/tracking.md.
 
 #include "execution/executor.h"
 #include "pubsub/tracking_table.h"

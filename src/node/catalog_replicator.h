@@ -45,7 +45,7 @@ struct CatalogMessage {
   using Body = std::variant<StoreRequest, Confirmation, Announcement, PullRequest, PullReply>;
 };
 
-// Keeps the ScriptCatalog in the log of every shard. See docs/scripting.md.
+// Keeps the ScriptCatalog in the log of every shard. See docs/guide/scripting.md.
 //
 // The node that has a command's change runs two rounds with all primaries: one reads the highest
 // sequence, and the other stores the entries with the next one. Announcements repair what a shard

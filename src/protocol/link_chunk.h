@@ -1,7 +1,7 @@
 #pragma once
 
 // A proxy's links to the nodes of one server share a TCP connection, on which their bytes travel in
-// *chunks*. To a node, each link is a client connection. docs/formats.md describes the protocol.
+// *chunks*. To a node, each link is a client connection. docs/internals/formats.md has details.
 
 #include "protocol/link_frame.h"
 

@@ -1,7 +1,7 @@
 #pragma once
 
 // A *link* is a proxy's connection to a node. It carries many *circuits*, each of which the node
-// serves as a client connection of its own. docs/formats.md describes the protocol.
+// serves as a client connection of its own. docs/internals/formats.md describes the protocol.
 
 #include <cstdint>
 #include <cstring>

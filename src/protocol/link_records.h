@@ -1,7 +1,7 @@
 #pragma once
 
-// The payloads of the frames that identify a link and describe its routes. docs/formats.md
-// describes the protocol.
+// The payloads of the frames that identify a link and describe its routes.
+// docs/internals/formats.md describes the protocol.
 
 #include <algorithm>
 #include <cstdint>

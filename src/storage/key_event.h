@@ -1,6 +1,6 @@
 #pragma once
 
-// The events of keyspace notifications, with Valkey's names and classes. See docs/pubsub.md.
+// The events of keyspace notifications, with Valkey's names and classes. See docs/guide/pubsub.md.
 
 #include <array>
 #include <cstdint>

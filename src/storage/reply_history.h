@@ -13,7 +13,7 @@
 namespace slotkv {
 
 // The replies to the recent writes of proxies, which travel in the log entries of those writes. A
-// proxy that has lost a reply asks the shard's next primary for it. See docs/proxy.md.
+// proxy that has lost a reply asks the shard's next primary for it. See docs/guide/proxy.md.
 //
 // It has the record of every write that an entry after its start index contains. A *record* is a
 // u64 write ID and a sized reply, which is empty if the reply was too large.

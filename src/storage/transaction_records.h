@@ -1,7 +1,7 @@
 #pragma once
 
 // The replicated state of cross-shard transactions, as the value of a kChangeTransactions effect.
-// docs/cross-shard-protocol.md describes the protocol.
+// docs/internals/cross-shard-protocol.md describes the protocol.
 
 #include <string>
 #include <string_view>

@@ -1,7 +1,7 @@
 #pragma once
 
 // The messages of PeerChannel::kTransfer. Each but a sealed chunk states a committed fact, and
-// handling one is safe however late or often it arrives. docs/transfers.md describes the protocol.
+// handling one is safe however late or often it arrives. See docs/internals/transfers.md.
 
 #include <optional>
 #include <string_view>

@@ -5,7 +5,7 @@
 namespace slotkv {
 
 // The generation of all disk and peer formats. A program reads every version up to its own.
-// docs/formats.md describes how nodes and shards agree on the one that they write.
+// docs/internals/formats.md describes how nodes and shards agree on the one that they write.
 using FormatVersion = uint8_t;
 
 inline constexpr FormatVersion kFormatVersion1 = 1;

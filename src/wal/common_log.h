@@ -37,7 +37,7 @@ struct PartitionOwnerPath {
 };
 
 // The write-ahead log of all nodes of one server. A node has a partition for each of its runs, and
-// releases the writes that a checkpoint or an export supersedes. docs/formats.md has the layout.
+// releases the writes that a checkpoint or an export supersedes. See docs/internals/formats.md.
 //
 // All functions may be called concurrently, except that there is one append_batch at a time. No
 // other function delays that by any I/O.

@@ -1,7 +1,7 @@
 #pragma once
 
 // What the files of a data directory have in common: a versioned header, checksummed records and
-// numbered names. docs/formats.md describes the layouts.
+// numbered names. docs/internals/formats.md describes the layouts.
 
 #include <array>
 #include <cstdint>

@@ -1,7 +1,7 @@
 #pragma once
 
 // Reads the shared log of an agent of format version 2 or 3. After a crash it has the latest log
-// writes of the host's nodes. docs/formats.md describes it.
+// writes of the host's nodes. docs/internals/formats.md describes it.
 
 #include <map>
 #include <optional>

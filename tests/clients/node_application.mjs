@@ -1,6 +1,6 @@
 // Usage: node node_application.mjs CLIENT PORT...
 // The application of test_applications.py for each Node.js client, with the settings of
-// docs/clients.md.
+// docs/guide/clients.md.
 
 import { readFileSync } from "node:fs";
 import { setTimeout as sleep } from "node:timers/promises";

@@ -1,7 +1,7 @@
 """Usage: redis_py_application.py CLIENT PORT...
 
 The application of test_applications.py for each variant of redis-py, with the settings of
-docs/clients.md. It runs under the interpreter that has the version to test.
+docs/guide/clients.md. It runs under the interpreter that has the version to test.
 """
 
 import asyncio

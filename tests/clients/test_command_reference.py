@@ -1,10 +1,10 @@
-"""Keeps the tables of docs/commands.md equal to the command table. `make docs` rewrites them."""
+"""Compares docs/reference/commands.md with the command table. `make docs` rewrites its tables."""
 
 import os
 
 from harness import REPOSITORY_ROOT
 
-REFERENCE_PATH = REPOSITORY_ROOT / "docs/commands.md"
+REFERENCE_PATH = REPOSITORY_ROOT / "docs/reference/commands.md"
 MARKER = "<!-- `make docs` generates the rest of this page from the command table. -->\n"
 GROUP_TITLES = {
     "string": "Strings and counters",

@@ -1,4 +1,4 @@
-"""Libraries that apply a write twice, as the fault model in docs/guarantees.md says they may."""
+"""Libraries that apply a write twice, which the fault model in docs/guide/guarantees.md allows."""
 
 import subprocess
 

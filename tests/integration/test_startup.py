@@ -113,7 +113,7 @@ def test_manual_lists_every_setting():
     flags = re.findall(
         r"^  --([\w-]+)", run_program("slotkv-server", "--help").stdout, re.MULTILINE
     )
-    manual = (REPOSITORY_ROOT / "docs/configuration.md").read_text()
+    manual = (REPOSITORY_ROOT / "docs/reference/configuration.md").read_text()
     assert [flag for flag in flags if f"| `{flag}` |" not in manual] == ["version", "config"]
 
 

@@ -25,7 +25,7 @@ struct ClockConditions {
   Duration round_trip{};
 };
 
-// The tolerances of docs/guarantees.md, each only for the shard and the time of its conditions.
+// The tolerances of docs/guide/guarantees.md, each for the shard and time of its conditions only.
 class ClockToleranceLog {
  public:
   // Call it after each iteration of a primary.

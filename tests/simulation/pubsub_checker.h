@@ -40,7 +40,7 @@ struct PubSubHistory {
   bool is_complete = false;  // There was no fault, so no `expired` event may be missing.
 };
 
-// Returns the violations of docs/pubsub.md.
+// Returns the violations of docs/guide/pubsub.md.
 std::vector<std::string> check_pubsub_history(const PubSubHistory& history);
 
 }  // namespace slotkv::simulation

@@ -26,7 +26,7 @@ bool is_moved_learner(const Machine& machine, const Machine* primary) {
   return member != nullptr && !member->is_voter && member->address != machine.get_address();
 }
 
-// docs/repair.md gives this step only to a new node that has moved before it stored any of the log.
+// docs/operating/repair.md gives this step only to a new node that moved before storing any log.
 // The machine's own record decides that, because a node that has lost its log gives the same
 // advice.
 void restart_at_former_address(Machine& machine, const Membership& membership) {
@@ -168,7 +168,7 @@ void RecoveryOperator::assist_node(Machine& machine) {
     }
   } else if (seed_commands_.contains(shard.id) && is_recovering(&machine) &&
              is_moved_learner(machine, Cluster::find_primary(shard))) {
-    // docs/repair.md gives the seed to every moved node, but only a voter asks for it.
+    // docs/operating/repair.md gives the seed to every moved node, but only a voter asks for it.
     send_admin_command(&machine, seed_commands_.at(shard.id));
   }
 }

@@ -1,6 +1,6 @@
 #pragma once
 
-// The string that holds a HyperLogLog, called a *sketch*. docs/storage.md describes the format,
+// The string that holds a HyperLogLog, called a *sketch*. docs/internals/storage.md has the format,
 // which is that of Redis and Valkey. Equal updates produce equal bytes there.
 //
 // Every `sketch` parameter must have passed check_header. The runs of a sparse sketch are validated

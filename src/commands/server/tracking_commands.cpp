@@ -1,4 +1,4 @@
-// The subcommands of CLIENT for client-side caching. See docs/tracking.md.
+// The subcommands of CLIENT for client-side caching. See docs/guide/tracking.md.
 
 #include <array>
 

@@ -16,7 +16,7 @@ inline constexpr size_t kMaxTransactionShardCount = 512;
 inline constexpr size_t kMaxVoteBytes = 16 * kMiB;  // Of all parts together.
 
 // The coordinator of one PendingRequest whose keys or watches are on several shards. It runs
-// *attempts* until one has a reply. See docs/transactions.md and transaction/part_protocol.h.
+// *attempts* until one has a reply. See docs/guide/transactions.md and transaction/part_protocol.h.
 //
 // It sends the participants' parts on circuits of their own, while the request is kWaiting. The
 // pipeline then sends the decider's part as that request, which gives it the order, the retries and

@@ -1,7 +1,7 @@
 #pragma once
 
 // Splits a request whose keys are on several shards into one *part* for each shard, and merges the
-// replies of the parts. It does no I/O. See docs/transactions.md.
+// replies of the parts. It does no I/O. See docs/guide/transactions.md.
 
 #include <boost/container/small_vector.hpp>
 #include <span>

@@ -1,7 +1,7 @@
 #pragma once
 
 // The frames of a shared link, which carries the messages of all nodes of two servers. See
-// docs/formats.md. Nothing here performs I/O.
+// docs/internals/formats.md. Nothing here performs I/O.
 
 #include <array>
 #include <boost/unordered/unordered_flat_map.hpp>

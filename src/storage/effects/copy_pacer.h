@@ -14,7 +14,7 @@ struct BatchSample {
   MonotonicTime oldest_held_time = MonotonicTime::max();
 };
 
-// Decides when one copier has fallen behind the writes. See docs/copying.md.
+// Decides when one copier has fallen behind the writes. See docs/internals/copying.md.
 //
 // Each written byte may add one byte to the copier, now or when the cursor reaches it. It adds
 // kDebtPerWrittenByte to a debt that reading repays. If writers wait while is_backlogged, a copier

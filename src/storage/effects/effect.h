@@ -1,6 +1,6 @@
 #pragma once
 
-// The redo format of the log, checkpoints and migration copiers. docs/storage.md specifies it.
+// The redo format of the log, checkpoints and migration copiers. See docs/internals/storage.md.
 
 #include <cstdint>
 #include <span>

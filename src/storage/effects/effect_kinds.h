@@ -1,7 +1,7 @@
 #pragma once
 
 // The kinds of effects, and the one table that describes them. A new kind needs a row here, a case
-// in key_mutation.cpp or structural_mutation.cpp, and a row in docs/storage.md.
+// in key_mutation.cpp or structural_mutation.cpp, and a row in docs/internals/storage.md.
 
 #include <array>
 #include <cstddef>

@@ -1,7 +1,7 @@
 #pragma once
 
 // A stream is stored as a list of *records* in ascending order, so it has the effects, undo,
-// copying and compaction of a list. docs/storage.md specifies the format.
+// copying and compaction of a list. docs/internals/storage.md specifies the format.
 //
 // A record's first byte is its kind. An entry follows all other kinds. Any other record is a key,
 // which orders it, and then a state of fixed size, which changes in place.

@@ -1,7 +1,7 @@
 """Runs a command on slotkv and on a reference server, and compares the replies.
 
 Replies must be identical, except for what Valkey leaves unspecified and for the differences that
-docs/commands.md lists.
+docs/reference/commands.md lists.
 """
 
 import re
@@ -121,7 +121,7 @@ def scan_to_end(client: TypedClient, command: list[str]) -> Set[object]:
 
 
 def is_deliberate_refusal(command: list[str], reply: TypedReply) -> bool:
-    """Returns whether slotkv's `reply` is an error that docs/commands.md lists as a difference."""
+    """Returns whether `reply` is an error that docs/reference/commands.md lists as a difference."""
     name = command[0]
     match reply.text if reply.is_error() else None:
         case "ERR min or max is not a float":

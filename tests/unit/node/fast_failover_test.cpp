@@ -1,4 +1,4 @@
-// The settings with which docs/replication.md replaces a silent primary within 200 ms.
+// The settings with which docs/internals/replication.md replaces a silent primary within 200 ms.
 
 #include "unit/node/shard_fixture.h"
 

@@ -151,7 +151,7 @@ TEST_F(RecoveredShardTest, EpochExceedsThoseOfSeventeenMissedRecoveries) {
   EXPECT_TRUE(first.get_services().log.find_removal_record());
 }
 
-// Expected to fail: docs/guarantees.md excludes the recovery of a discarded node.
+// Expected to fail: docs/guide/guarantees.md excludes the recovery of a discarded node.
 TEST_F(RecoveredShardTest, EpochExceedsThatOfARecoveryThatHasDiscardedTheSurvivor) {
   second.kill_process();
   third.kill_process();

@@ -396,7 +396,7 @@ TEST_F(MissedPauseExpiryTest, WriteAfterAMissedPauseHasNoEffect) {
   }
 }
 
-// Expected to fail: this is outside the fault model. See "Clocks" in docs/guarantees.md.
+// Expected to fail: this is outside the fault model. See "Clocks" in docs/guide/guarantees.md.
 TEST_F(MissedPauseExpiryTest, WriteAfterAMissedPauseHasNoEffectIfThePrimaryDies) {
   persist_key_after_missed_pause();
   const ReplicatedLog& log = replica.get_services().log;

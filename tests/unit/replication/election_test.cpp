@@ -437,7 +437,8 @@ class CatchUpTest : public ShardFixture {
   }
 };
 
-// The voter stores 40 KB/s, so the other 216 KB/s of 5 s take it 27 s. See docs/guarantees.md.
+// The voter stores 40 KB/s, so the other 216 KB/s of 5 s take it 27 s.
+// See docs/guide/guarantees.md.
 TEST_F(CatchUpTest, WritesThatOutranAVoterResumeOnceItHasCaughtUp) {
   other_replica.set_disk_latency(100ms);
   offer_writes(5s);

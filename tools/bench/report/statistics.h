@@ -9,7 +9,7 @@
 
 namespace slotkv::bench {
 
-// Totals that add up over threads and processes. docs/benchmark.md defines each of them.
+// Totals that add up over threads and processes. docs/reference/benchmark.md defines each of them.
 enum class Metric : uint8_t {
   kReads,
   kReplicaReads,

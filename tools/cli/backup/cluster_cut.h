@@ -1,6 +1,6 @@
 #pragma once
 
-// Cuts the backup streams of all shards at one instant. docs/backup.md has the argument.
+// Cuts the backup streams of all shards at one instant. docs/operating/backup.md has the argument.
 
 #include <map>
 
