@@ -74,7 +74,7 @@ function has over 4% of the profile.
 
 ### Against the targets
 
-[proxy.md](../docs/guide/proxy.md#performance) has the final figures. Work per server CPU-second is 3.4 times Valkey's, against a target of 4.
+[proxy.md](../docs/guide/proxy.md) has the final figures. Work per server CPU-second is 3.4 times Valkey's, against a target of 4.
 With the proxy's time it is 2.5 times (target 3), and 1.2 times for pooled clients (target 2), whose `recv` and `send` for each
 request only move from the nodes to the proxy. With 40 proxies and 40 hosts, a link has 1.9 requests per tick, which computes to 0.9
 packets per operation. A quarter of direct clients' would need a longer tick there.

@@ -49,7 +49,7 @@ def test_metrics_are_well_formed_documented_and_cover_the_alert_rules(start_moni
         for value in values.split("|"):
             pattern = f'^{name}{{{label}="{value}"' if label else f"^{name}[ {{]"
             assert re.search(pattern, text, re.MULTILINE), f"no series matches {pattern}"
-    manual = (REPOSITORY_ROOT / "docs/operating/observability.md").read_text()
+    manual = (REPOSITORY_ROOT / "docs/reference/metrics.md").read_text()
     assert set(re.findall(r"`(slotkv_\w+)", manual)) == set(re.findall(r"# TYPE (\w+)", text))
 
 

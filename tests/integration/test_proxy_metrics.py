@@ -21,7 +21,7 @@ def test_metrics_are_well_formed_documented_and_count_requests(
     assert metrics["slotkv_proxy_request_duration_seconds_count"] == 10
     assert metrics["slotkv_proxy_primary_requests_total"] >= 10
     assert sum(value for name, value in metrics.items() if "proxy_shards{" in name) == 2
-    manual = (REPOSITORY_ROOT / "docs/guide/proxy.md").read_text()
+    manual = (REPOSITORY_ROOT / "docs/reference/proxy.md").read_text()
     assert set(re.findall(r"`(slotkv_\w+)", manual)) == set(re.findall(r"# TYPE (\w+)", text))
     run_program(
         find_optional_program("prometheus", "promtool"), "check", "metrics", input_text=text
