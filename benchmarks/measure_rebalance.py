@@ -1,6 +1,6 @@
 """Measures the throughput of a hot event on one shard, before and after `rebalance --by load`.
 
-The three nodes of a shard share one core. docs/operating/operations.md has the results.
+The three nodes of a shard share one core. journal/rebalance.md has the results.
 """
 
 import argparse

@@ -1,7 +1,7 @@
 """Watches a running cluster until spares have replaced lost nodes, and prints how long each took.
 
 Start it before the loss. The times count from when the map first shows the node as failed, so they
-include repair-delay-ms. docs/operating/repair.md has the procedure.
+include repair-delay-ms. journal/automatic-repair.md has the procedure.
 """
 
 import argparse

@@ -1,6 +1,6 @@
 """Measures a large local cluster: start time, idle cost, map convergence and CLUSTER SLOTS.
 
-docs/internals/topology.md has the results.
+journal/gossip.md has the results.
 """
 
 import argparse

@@ -2,7 +2,7 @@
 
 `local` runs everything on one machine. On separate machines, run `serve` on each host, `create`,
 `peak` and `record` on a client, `inject` on a host during the recording, and then `report`.
-docs/operating/slow-hosts.md has the procedure and the results.
+journal/slow-hosts.md has the procedure and the results.
 """
 
 import argparse

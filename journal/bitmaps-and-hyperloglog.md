@@ -41,3 +41,29 @@ but only 4.8 instead of 5.2 at a million, where I had expected 2. Together: 9.2 
   The import workload omits `OVERFLOW FAIL`.
 - The simulator's first `BITFIELD_RO` template read 64 bits, and 20 of 108 seeds failed. The template was
   wrong: Lua rounds integers beyond 53 bits.
+
+## Details as of 0.4.0: bitmaps and HyperLogLogs
+
+Both are strings, with the same bytes as in Valkey and Redis. A write logs the bytes that it changes, and
+keeps their old contents for undo. A string of up to 512 bytes is kept whole.
+
+| Write | Logs, besides the key and offset |
+|---|---|
+| `SETBIT`, `BITFIELD` | 1 to 9 bytes for each changed field |
+| `PFADD`, dense | 2 bytes for each changed register |
+| `PFADD`, sparse | The bytes from the first changed run to the last: about 3 for one register |
+| `PFMERGE`; `PFADD` of over 128 elements; `BITOP` over a destination of the result's size, from 1 KiB | The changed ranges, or the whole value if that is cheaper |
+
+An unsent reply may refer to a large string. A write then first copies the 4 KiB pages that it overwrites,
+once for all such replies (`string_snapshots.h`). A copier forwards the write and copies nothing.
+
+A HyperLogLog has 16,384 registers and a standard error of 0.81%. Its 16-byte header holds `HYLL`, the
+encoding, three unused bytes, and a little-endian cardinality whose highest bit marks it as stale.
+
+| Encoding | Registers |
+|---|---|
+| 0, dense | 6 bits each, from the least significant bit: 12,288 bytes |
+| 1, sparse | Runs: `00llllll` and `01llllll llllllll` are `l` + 1 zeros, and `1vvvvvll` is `l` + 1 registers of value `v` + 1. It becomes dense beyond 3,000 bytes or a value of 32 |
+
+`PFCOUNT` uses a cardinality that is not stale, but never stores one. Instead, each node caches its result
+beside a value that is not stored in the entry, until the value changes.

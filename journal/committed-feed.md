@@ -60,3 +60,31 @@ One of 4,800 unused seeds (910001334) showed a subscriber that stayed open acros
 migrated away meanwhile, and after the timeout of 10 s the consumer delivered the target's messages. It would have closed the subscriber only when the
 source's message arrived, which may be never. The timeout now closes the subscribers at once. The cost is one reconnection for subscribers whose channels
 had no such message. The two tests of that timeout expected the later message before the close, and now expect none.
+
+## Details as of 0.4.0: feeds
+
+Each member keeps the messages and events of its latest committed entries. A node or proxy with subscribers reads one *feed* per shard,
+by long polling with a cursor: the shard, its recovery epoch and a log index. It prefers the primary, and resumes at another member
+when that fails or is 300 ms late. A node reads its own shard from itself, and reads no other while it has only shard channels. So
+prefer shard channels on the nodes of a large cluster. An idle feed costs one request per second, and a busy one carries 512 KiB
+or one entry per round trip.
+
+A request carries the changes of the subscriber counts, and a filter of 2 KiB with one bit for each channel and for the literal prefix of
+each pattern. With 1,000 channels, 6% of other channels pass too. A pattern that starts with a wildcard passes all.
+`src/pubsub/feed_protocol.h` defines the messages.
+
+## Details as of 0.4.0: through the proxy
+
+A subscriber on a proxy receives the messages and events of all shards, and gets no `sunsubscribe`. Give all members of a
+shard the same `notify-keyspace-events`, because the proxy may read any of them.
+
+- The replies of `PUBLISH`, `SPUBLISH` and `PUBSUB` count the subscribers of all proxies and nodes. A primary counts those of the
+  processes that reach it, so its counts are incomplete for a moment after a failover, can lag for 2 s after it was late, and
+  keep a crashed node's for 5 s.
+- A connection that has subscribed reads from the primaries, so it sees every change that a message has announced.
+- `CONFIG SET notify-keyspace-events` goes to every member, and gets `UNKNOWN` if one does not answer. Only a member that its
+  primary reports as down is not awaited.
+- A connection's messages without keys go through one shard until that is removed. While it is down, they wait and fail like
+  requests for its keys, and a new connection selects another shard. A script or transaction with keys publishes on their shard.
+- A message waits for its connection's earlier writes on other shards. So does a script that has a `WATCH`, or whose connection has
+  published from a script. Any other script that publishes too early is rolled back and sent again.

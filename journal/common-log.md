@@ -77,3 +77,61 @@ it should be about 130 with the checkpoints (calculated). The target is 110.
 **Slow syncs.** With 1.95 ms added to each sync, the checkout median grew by 2.9, 3.7 and 7.0 ms in three runs: 1.5, 1.9 and 3.6
 syncs against a target of 1.5. A write then outlasts the tick, so an entry waits for the tick and for the running write, on two
 servers that are out of phase. A tick as long as the write would give about 1.2 syncs, and overlapping writes about 1 (both calculated).
+
+## Details as of 0.4.0: common log
+
+A server has one log, which is the only copy of its nodes' entries until a checkpoint or an export supersedes them. One batch is
+written and synced at a time, with a write of each node that has one. State files are written outside of that, on other threads.
+After a failed write, the batch with its retry is appended twice, so that a copy which holds the failed write has too few writes for the marker.
+
+| Name | Contents |
+|---|---|
+| `wal-state-00000000`, `wal-state-00000001` | Two copies of an encoded `CommonLogState`: the start of the log, the run ID and the partitions |
+| `wal-N` | A segment. Those before the start of the log wait to be reused |
+| `wal.tmp` | A segment that is being prepared |
+
+### Log segments
+
+The record holds the u64 segment number and a random u64 salt. Batches follow, one for each group commit.
+
+| Part | Fields |
+|---|---|
+| Batch header, 44 bytes | u64 salt, u64 run ID, u64 number of batches synced before it, u64 body size, u64 digest, u32 checksum of these |
+| Write | Varints for the partition's tag, the write's number, the node's state generation and the size of the entries, then the entries |
+| Entry, 41 bytes and payload | u32 checksum of the rest, u32 payload size, u64 term, u64 index, u64 commit index, i64 shard time in ms, u8 type, payload |
+
+- An entry of type 0 holds storage effects, and one of type 1 a membership.
+  Replicas receive the same bytes.
+- A write that starts at an index which the node's log already has replaces that log from that index on.
+- The digest is XXH3 over the previous batch's digest, the run ID and the body. The log ends before the first batch with a
+  wrong salt, checksum, run ID or digest.
+- Segment sizes double from 256 KiB to 32 MiB, or to a sixteenth of the free space. A segment grows further if its successor is not ready.
+- With `--durability fsync` a new segment is filled with zeros, in steps of 256 KiB while its predecessor fills. It is only allocated
+  if batches average 512 KiB, or 24 KiB while most syncs take five times as long as the fastest. If the zeros average under
+  50 MiB/s, as on a saturated disk, they stop and the rest is appended.
+
+### Partitions
+
+A node numbers its writes, and each of its runs has a *partition* with a random ID. A start adds that to the log's state, with the
+path of the data directory, and then to the node's state, with the path of the log. Both paths are relative, so a host's directory
+can be moved or restored as a whole. The node's entries are those of its entry files, followed by the writes of its partitions from
+`first_write` on. A checkpoint advances `first_write`, and a segment is reused once it has no write that any node needs.
+
+If a start finds none of the node's partitions, its state keeps naming them until it writes an entry or a checkpoint, or has recovered.
+So a shard whose logs were only unmounted gets its entries back at the next start, and can then be recovered with all its writes.
+Likewise, a partition records the ID of its data directory, and a start with another directory at the same path does not release it.
+A directory that was only unmounted or renamed thus keeps its entries, until the other nodes' writes cause an export.
+
+After a crash, a server verifies its log once and indexes the writes. Each node then reads only its own.
+
+### Exports
+
+An export copies a node's writes to an entry file in its own directory, names that in the state files, and then releases the writes.
+It merges the last entry files unless they are over twice as large, so their number stays logarithmic.
+
+| Occasion | What happens |
+|---|---|
+| A node stops in order or moves to another server | It exports everything, so its directory is complete by itself. A log in that directory needs no export |
+| A node starts in another server after a crash | It reads the former log without changing it, even while that is being written, and exports its entries as it loads them |
+| The log is over twice as long as its partitions need, plus 64 MiB | The running nodes with writes in the oldest segment are exported, while they continue to write. A partition needs its present size, or that before its last checkpoint |
+| The same, with partitions of nodes that the server does not run | If the data directory still names them, the server locks it and exports them, without changing its state generation. If it is missing or does not name them, they are dropped |

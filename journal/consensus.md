@@ -46,3 +46,20 @@ Each was inserted alone. The random test ran until its first failure, for at mos
 | A former incarnation's acknowledgement counts | yes | none |
 
 Neither kind of test would have been enough alone.
+
+## Details as of 0.4.0: commit
+
+The primary appends each batch of writes as one entry, and sends the same bytes to its disk and to the
+replicas. An entry commits when the primary and a majority of the voters hold it durably. Each node has one
+log write in flight, and whatever arrives meanwhile forms the next.
+
+| Mechanism | Behaviour |
+|---|---|
+| Messages | At most one per replica and loop iteration. The commit index, quorum rounds and barriers travel with entries. A commit index that finds no message for 2 ms is sent alone |
+| Slower replica | Members outside the fastest quorum get small batches once per four times `--replica-coalescing-us`, so their reads lag by that much more. If the faster replica acknowledges nothing for one such interval, they get everything at once |
+| Congestion | While a message is unacknowledged, the next small one follows no sooner than 1/16 of the smoothed round trip. So longer queues get fewer packets |
+| Flow control | 8 MiB in flight per replica. The primary stops executing writes once its uncommitted log holds what it has lately committed in 500 ms, but at least 512 KiB and at most `--max-uncommitted-size`. Heavy writers wait from half of that window, and while a responsive voter is over 16 MiB behind |
+| Loss | A replica rejects the next message, a heartbeat at the latest, and the primary rewinds |
+| Catch-up | From the log in memory, up to `--repl-backlog-size` and one entry, otherwise by snapshot. The disk is read only at startup |
+| Primary reads | Released after a quorum answers a round that began after the request. There is no lease |
+| Replica reads | Served while the replica has applied all that was committed `--replica-read-timeout-ms` ago. That time counts from its own clock readings that a heartbeat has echoed. A learner, or a replica whose wall clock has counted more, first takes a read index |

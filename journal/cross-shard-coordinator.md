@@ -55,3 +55,25 @@ The on-sale through one proxy: 12 shards on three cores, 75,000 operations/s, `-
 At twice the rate and the default `--scan-share 0.05`, two of three cross-shard runs did not finish in 22 s. `SCAN` and `RANDOMKEY` then waited for all
 locks of their shard, and with two hot counters failed beside the exports. In the third, `find_first_unanswered` led the proxy's profile with 7%, because each held
 request skipped the answered ones again. The pipeline now outputs those first. That gain was not measured by itself.
+
+## Details as of 0.4.0: how it runs
+
+One shard, the *decider*, runs last and takes no lock. Its log entry commits the transaction. Each other shard first runs its commands, logs their
+effects and locks their keys, and applies the effects when the decider says so. If the proxy dies, those shards ask the decider after
+250 ms. The decider is the shard of the key that the proxy's recent transactions have written most often, or else of the first written
+key. So one counter in every checkout is never locked. Further hot counters (`INCR`, `DECR`) share their lock among the transactions of one decider.
+
+| Commands | Run |
+|---|---|
+| On one shard | There |
+| `MGET`, `MSET`, `DEL`, `UNLINK`, `EXISTS`, `TOUCH`, `XREAD`, `XREADGROUP` | Split by key |
+| Others with keys on several shards, such as `RENAME` or `SUNIONSTORE`, and scripts | On the decider, with a *copy* of each key of another shard |
+| Without keys, such as `PUBLISH` | On the decider |
+| `SCAN`, `KEYS`, `DBSIZE`, `RANDOMKEY`, `FLUSHALL` | On the shard of the first key, which they cover. It decides, so put the hot counter first: one elsewhere is locked |
+
+The proxy sends a connection's requests for one shard in order. So a decision can wait behind a request that waits for a lock. If two connections
+wait for each other in this way, the 250 ms timeout ends that, and both transactions are retried. A request that
+is retried after a conflict delays its connection's later transactions with the same decider. If it times out, those fail at their first failure on its shard.
+
+A read-only request without a script takes no lock and logs nothing. It reads the shards, and then confirms that nothing has changed. After two
+failures it uses locks. cross-shard-protocol.md has the protocol and the limits of a node.

@@ -56,3 +56,38 @@ Only its upper bound was built: [the patch](../experiments/early-vote.patch) rel
 It gains at most about 1 ms at the median and stays at twice the single-shard latency. The likely reason is that the decision waits
 for the next tick however early the vote arrives. A safe version would also make each failover wait for other shards, so it does
 not ship. Failovers were not compared. On tmpfs a commit is cheap, so slow disks would favour it more.
+
+## Details as of 0.4.0: locks
+
+Every member holds the lock table.
+
+| Request | Waits for |
+|---|---|
+| A write | Every lock of its keys |
+| A transaction, a script or a read of several keys | The write locks of its keys, also of watched ones |
+| A read of one key | The write locks that preceded it |
+| Any use of a key or field whose deadline has passed | Every lock of that key. Nothing reclaims it meanwhile |
+| `DBSIZE`, `KEYS`, `FLUSHALL`, `IMPORT COMMIT`, a migration's freeze, `SORT` with patterns | All locks of its slots. It keeps new prepares out, unless a lock is overdue |
+| `SCAN`; `RANDOMKEY` | The write locks in the slots that it covers; those of the key that it draws |
+| `CLUSTERSCAN`, and other keyspace-wide reads on a replica | The prepares that preceded it, and those with an expired key |
+| The retirement of a shard | Its outboxes |
+
+Waiters run in the order of their arrival, and keep new holders out. One that goes on to wait for another key also keeps younger
+transactions from the keys that it has waited for. A request that has waited for `--unavailable-timeout-ms` gets
+`LOCKED` and has changed nothing. A replica redirects a read to its primary after `--slot-move-timeout-ms`.
+
+A part that holds locks waits only for younger transactions, also when it needs all locks of a slot. Otherwise it is refused, and the proxy retries it with its original age.
+
+The decider's clock must lie in the interval of every vote. It waits if it is early, and refuses the vote if it is late.
+
+## Details as of 0.4.0: limits
+
+| Of one shard | Limit | Beyond it |
+|---|---|---|
+| Exported values of a transaction | 1 MiB | The proxy makes that shard the decider, or answers with the limit |
+| Keys and changes of a prepare; values that return to it; all votes of a decision | 16 MiB each | An error that names the limit |
+| All prepares; all outboxes | 64 MiB each | New parts wait |
+| Prepares of one decider, while the oldest has timed out | 1,024 | New prepares of that decider wait |
+
+A prepare reserves the memory of its effects, so the resolution cannot fail with `OOM`. For exported keys, the vote states the participant's free
+memory, and the decider answers `OOM` if they and its unapplied outcomes need more. Several deciders can each use that memory at the same time.

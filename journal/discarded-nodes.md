@@ -63,3 +63,30 @@ A forced recovery added 2^20 to the term, and three places compared differences 
 field would still need that jump, since a log position must not repeat one that an absent voter holds, and
 version 1 nodes would drop every gossip message with the new field. So the epoch is the term's upper bits, a
 recovery starts at the first term of the next epoch, and comparisons are exact. Version 1 terms need no conversion.
+
+## Details as of 0.4.0: discarded nodes
+
+The nodes that `recover` or `recreate` discards are a quorum of their own, so neither command discards a
+node that may be running. Only a node that reports a member's ID counts as that member. A refused connection proves
+nothing, because a firewall can cause it and a member can run at another address.
+
+So `recreate` always needs `--fenced`, and `recover` needs it unless a quorum answers with its data. The flag asserts what
+slotkv cannot verify: **the process of every member that does not answer has ended.** A suspended virtual machine does not
+count as stopped.
+
+A discarded node that starts again cannot know of the repair. So after any start, a node answers data
+commands with `CLUSTERDOWN`, runs no transfer and announces no handoff or removal from its log until one of these confirms it, normally within a round trip:
+
+| Confirmation | Covers |
+|---|---|
+| One member that is confirmed itself | Any restart that another member's process outlives, even beside a dead member |
+| All other members, and a majority in each of over half of the other shards, or of 16. Those must have a primary, and serve or have heard from all their members. A shard that has always owned every slot needs none. An added shard counts once all its members have joined | A restart of the whole shard or cluster |
+| `slotkv shard recover` on the node. If the shard has elected a primary, this changes nothing else | A member or other shards that cannot return. Never use it on a discarded node |
+
+The log, `unavailable_reason` in `INFO replication` and `cluster check` name the missing answer.
+
+As soon as any node tells a discarded one of the repair, it records that on its disk and logs `this node
+was removed from the cluster`. From then on it neither votes nor serves, and it tells the other discarded
+nodes. `recover` refuses it, and so does `replace-node --new` until its data directory is empty.
+
+Empty those directories before the next repair, so that they cannot serve again.

@@ -90,3 +90,19 @@ unexplained: the longest loop iteration was 46 ms, and a profiled run with 8.5 m
 no iteration over 15 ms.
 
 Keys that expire during an outage, or arrive already expired, have no forecast.
+
+## Details as of 0.4.0: expiry
+
+A key is expired if its deadline is at or before the reader's time. Each bucket, group of eight
+buckets, segment, table and summary node keeps a lower bound on its deadlines. Advancing the index
+visits the due buckets and *marks* their expired keys. Counts exclude marked keys, scans and samples
+skip them, and the primary reclaims them with ordinary delete effects. Marks are local to a node, and
+are discarded if the time moves back. Staged keys never expire.
+
+A backlog of expired keys is reclaimed at a million keys per second plus the rate of new expiring keys.
+Marking is faster, but too slow for a command to wait for when millions of keys share a deadline. So each
+node samples the deadlines of the next second, plus a quarter of a second per million keys. If over about
+130,000 fall within 16 ms, it builds a *forecast* in slices (`expiry_forecast.h`): a deadline histogram for
+each table segment, which writes keep current. Counts and samples use it until the marks have caught up.
+A forecast is local to a node and lasts three of those periods. It is not counted as used memory, and
+takes about 1 MiB, plus 8 bytes per segment and distinct deadline in that time.

@@ -42,3 +42,32 @@ the simulated network and disk. Cache misses were not measured, and each compone
 - **Two commit timeouts, 3 s and 15 s,** in place of one that grows with the slowest recent commit. A low threshold
   lets one slow commit delay an error by 12 s, and a high one brings back step-downs on congested disks.
 - **A fixed election jitter.** It would not grow with the timeout, which slow links need to avoid split votes.
+
+## Details as of 0.4.0: failover
+
+`FailureDetector` in `src/health` judges each peer by its silence. The times are for the default settings.
+slow-hosts.md covers members that answer slowly, and which member should be the primary.
+
+| Event | Reaction |
+|---|---|
+| The link to the primary is reset | A pre-vote at once. It fails harmlessly if the other replica still hears the primary |
+| The primary is silent for 300 to 350 ms | A pre-vote |
+| A replica is silent for 450 ms | It is down, and leaves the map that clients see |
+| The primary hears no quorum for 900 ms | It steps down at its next heartbeat and rolls back its uncommitted writes |
+| Nothing commits for 3 s, and no replica is catching up or receiving the entry | The primary steps down, so that clients get an error |
+
+Slowness that another primary would share changes nothing:
+
+- Time in which a node did not run counts neither against its peers nor against its disk.
+- A member whose event loop is late is not silent, because its watchdog thread sends busy signals. They stop after
+  `--busy-timeout-ms`, or once the loop has been blocked for 2 s.
+- For 5 s after a live primary was silent for half the election timeout, that timeout is at least 450 ms.
+- Slow round trips raise all timeouts for silence. An overloaded machine raises the election timeout to at most
+  650 ms, and adds up to 2 s to the others, until a second after the overload.
+- After slow commits, the primary waits up to 15 s for the next one.
+
+`--heartbeat-interval-ms 25 --election-timeout-ms 150` on all nodes replaces a silent primary within 200 ms. Use it only on dedicated
+cores, because a stall of the primary's machine for 150 ms can then cause an election.
+
+A new primary commits only once the other survivor has its log. If that replica needs a snapshot, the shard waits
+for it. slow-hosts.md has the failover times.

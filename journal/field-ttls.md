@@ -68,3 +68,21 @@ in milliseconds, on a loaded machine.
 | The same, once the burst detector sampled field deadlines too | 13 | 14 |
 
 No key expired in the third case, so there was no forecast, and `DBSIZE` visited every hash whose bound was due.
+
+## Details as of 0.4.0: field deadlines
+
+A hash with a field deadline is an *expiring hash* (`expiring_hash.h`). Its entry stores the key's own deadline, and
+the earlier of that and its last field's. The expiry predicate, index and forecast use the latter, so a hash whose last
+field has expired is an expired key. Other hashes keep their size.
+
+| Encoding | Field deadlines | Extra memory |
+|---|---|---|
+| Packed | Six bytes after each value, within the same limits. It becomes an ordinary hash when none is left | 20 bytes, and 6 per field |
+| Large | In the field's entry. A counted B+ tree orders such fields by deadline, so `HLEN` takes logarithmic time | About 20 bytes per expiring field |
+
+Reads skip expired fields and never delete them. A replica treats the deadline of each field that a reply depends on
+like a key's. `WATCH` sees a field expire, but not its later deletion. Staged fields never expire.
+
+The deadline bounds also cover fields. Marking flags a group of buckets in which a live hash has expired fields, and the
+primary deletes those at up to a million per second plus the rate of new field deadlines.
+A node also builds a forecast before very many hashes lose a field at once, so that `DBSIZE` need not wait for the marking.

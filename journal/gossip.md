@@ -101,3 +101,72 @@ A healed partition took 15 to 289 ms over 12 seeds at 360 nodes. The likely caus
 a node whose senders are all on the other side: those records are not new to them, so they do not
 push, and the node waits for a digest. The digest interval bounds that case, and 500 ms keeps it
 under a second.
+
+## The cost at scale in build 2df0a55
+
+### Measured: 360 processes
+
+`python3 -m benchmarks.measure_topology` starts 120 shards on loopback. The figures are the median and
+the worst sample of three runs of build 2df0a55 on an idle 32-core AMD EPYC virtual machine.
+
+| | Median | Worst |
+|---|---|---|
+| `slotkv local start --shards 120` | 0.9 s | 1.0 s |
+| Idle CPU of a primary, in percent of a core | 0.25 | 0.33 |
+| Idle CPU of a replica | 0.14 | 0.21 |
+| Mean CPU of a node at 100 handoffs per second | 1.49 | 1.53 |
+| RSS of an empty node | 13.7 MB | 14.4 MB |
+| Disk of an empty node | 0.29 MB | 0.29 MB |
+| From `MIGRATESLOTS` of an empty slot until all nodes redirect correctly | 25 ms | 65 ms |
+| From SIGKILL of a primary until all nodes redirect correctly | 26 ms | 72 ms |
+| Server CPU for one `CLUSTER SLOTS`, 120 ranges (30 KB) | 0.11 ms | 0.11 ms |
+| Longest wait of another client while 500 connect to one node and request it | 59 ms | 79 ms |
+| Server CPU with the map fully fragmented, 16,322 ranges (4 MB) | 3.0 ms | 3.1 ms |
+| Longest wait of another client while 500 request that map, which takes them 4 s | 13 ms | 13 ms |
+
+The format of `CLUSTER SLOTS` repeats a shard's nodes for each range, about 245 bytes. Adding or
+removing one shard of N adds up to N ranges.
+
+### Simulated: 3,000 nodes
+
+`SLOTKV_GOSSIP_SHARDS=1000 build/release/tests/bin/topology_test` runs the production map and gossip
+code over a network with a one-way delay of 1 to 2 ms, in 1.3 GB. Without the variable it runs 9 and
+360 nodes. Cells show the time until all running nodes agree, and the mean payload that a node sent.
+
+| Seed 1 | 9 nodes | 360 nodes | 3,000 nodes |
+|---|---|---|---|
+| Outgoing links | 4 | 9 | 12 |
+| Idle traffic, at most | 84 B/s | 84 B/s | 84 B/s |
+| One failover | 4 ms, 0.4 KB | 8 ms, 1.0 KB | 11 ms, 1.4 KB |
+| One failover, a third of the nodes down | 4 ms, 0.3 KB | 8 ms, 0.7 KB | 11 ms, 0.9 KB |
+| 300 handoffs at once | 23 ms, 18 KB | 82 ms, 40 KB | 64 ms, 54 KB |
+| The last of 1,000 handoffs per second, at about 110 messages per node and second | 63 ms, 3 KB | 165 ms, 24 KB | 208 ms, 40 KB |
+| A third of the primaries fail at once | 4 ms, 0.4 KB | 45 ms, 33 KB | 64 ms, 368 KB |
+| A partition heals, after a failover and a handoff in a third of the shards | 382 ms, 0.6 KB | 17 ms, 21 KB | 302 ms, 234 KB |
+
+The last two rows grow with N because the number of changes does. Replies to digests can briefly
+double a node's outgoing links.
+
+An error on which `slotkv` acts ends with a reason code, such as `(reason=loading)`. `src/util/reason_codes.h` lists them.
+
+## Details as of 0.4.0: gossip
+
+The nodes form a ring in the order of their IDs. Each sends to the nodes at distances 1, 2, 4, ...
+
+- **Push.** A node forwards each record that is new to it to all those neighbors: at once after a
+  quiet period, and otherwise in one batch every 20 ms.
+- **Rate limit.** After a burst of 100 messages, slot assignments go to two neighbors every 20 ms, in
+  turn. Shard records, and so failovers, always go to all.
+- **Repair.** Every 500 ms a node sends a digest of its map to one neighbor. If it differs, the two
+  compare 128 bucket digests and exchange the buckets that differ.
+- **Start.** A new process sends a digest to all neighbors, or to one while the cluster is being created. A new
+  shard publishes its first record once all members serve, or after 1 s. Without slots it waits for all of them, or for a
+  new primary or member, because a record makes it a witness. If the cluster has a spare, a member's
+  silence of 5 s ends that wait.
+- **Clock.** Each digest is followed by the sender's *gossip time*, on which all nodes converge whatever
+  their wall clocks show. Only batch pacing uses it.
+- **Membership.** A new process asks its shard's members and the nodes of two other shards to
+  confirm it, every 20 ms. Once all members have answered, it asks one shard more than it needs.
+  After 1 s it asks the next ones every 100 ms.
+
+Gossip has no failure detector. Only the members of a shard watch each other.

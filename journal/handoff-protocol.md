@@ -49,3 +49,34 @@ The goal was 1.6 million 100-byte keys/s and a 20 ms stall. The first figures, 4
 conditions the event loops used 490 to 780 ns of CPU per key on the source and 650 to 960 ns on the
 target, which would allow 1.0 to 1.5 million keys/s with a core each. The largest item of the profile,
 with the logs on tmpfs, is the kernel zeroing new pages (22%). The lowest stall seen was 7.8 ms.
+
+## Details as of 0.4.0: the handoff protocol
+
+The source S decides alone. The target T stages the data and follows. A node holds each message until
+the state that it describes is committed. From format version 3, the sealed chunk and its unacknowledged predecessors leave at once, so the
+commits of step 3 overlap. Messages may be lost, repeated, reordered or late.
+
+| Step | S commits | Message | T commits |
+|---|---|---|---|
+| 1 | `copying`, attempt *n* | offer → | `queued`, then `receiving` with a reservation |
+| 2 | | numbered chunks →, ← progress | Each chunk, with the chunk count and a running digest |
+| 3 | `frozen`, once T has acknowledged the bulk | sealed chunk → | `prepared`, if key count and digest match |
+| 4 | The handoff at a higher epoch, or an abort | decision → | The activation, or the rollback |
+| 5 | The end of the job, which deletes the retained keys | ← confirmation | |
+
+For `IMPORT COMMIT`, T first asks S for an offer. The decision carries the
+slots' groups, import records and import hashes.
+
+| Event | Result |
+|---|---|
+| T fails over | The new primary continues at the committed chunk |
+| S fails over before deciding | The new primary resumes writes and copies again as attempt *n* + 1 |
+| T has not prepared within `migration-freeze-timeout-ms` (250 ms) | S resumes writes and revokes the seal with a further chunk. It freezes again, with twice the timeout, once T has acknowledged that |
+| S or T has a forced recovery | It takes no further step, and a slot plan ends the job |
+| The link between the primaries breaks | Messages take another path |
+| Silence for `migration-timeout-ms` (10 s) | S aborts, unless it has decided. T rolls back, unless it is prepared |
+| T asks about a job that S does not know | Abort. S forgets a handoff only after T's confirmation |
+| An offer arrives after its job has ended | T refuses it by its history or by the slots' epochs, or opens a job that S then aborts |
+
+`models/handoff.pml` checks with Spin that these rules and the slot plans are safe, and that a handoff finishes with any one
+link broken. `tests/unit/transfer` checks the code against a model of the keys, under failovers and message faults.

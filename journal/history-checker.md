@@ -80,3 +80,44 @@ the event loop for a counterexample.
   and its segments were then kept for reuse, as designed. The writer now waits for checkpoints.
 - redis-py 4.3 raised `IndexError` in its own replica balancer after a `MOVED` to another shard. The
   client test now reads from replicas after the migrations.
+
+## Details as of 0.4.0: history checker
+
+`tools/checker` records what clients send and receive, and checks the record. It needs only
+Python 3.11, and leaves its keys under `checker:`.
+
+```sh
+export PYTHONPATH=tools
+python3 -m checker record --seed HOST:PORT --duration 60 --transfers --output history.jsonl
+python3 -m checker check history.jsonl
+```
+
+Clients run multi-slot transactions on 48 contended *registers*, on primaries and replicas. A
+register is a version counter, the ID of its last writer, and a hold that lives for at most 250 ms.
+Its hash, set, sorted set and list must each hold exactly that ID.
+Some transactions also list keys, fail on purpose, or go to the wrong node. Three in ten are sent as
+Lua scripts, with and without declared keys and a `#!lua` line, to replicas too. `--transfers` moves slots
+0-299 back and forth by migration and import. Each write returns the version that it replaced, so
+the order of writes is known and checking needs no search.
+
+With `--proxy HOST:PORT`, which is repeatable, four in five requests go through proxies. There a `READONLY` connection
+also writes, and must read its own writes. Half of those requests choose registers of any shards, and some of them copy or move
+values between registers, watch a register that they do not use, or overwrite three with one `MSET`.
+
+| Violation | Meaning |
+|---|---|
+| `order_cycle` | No serial order fits: a stale read on a primary, a partly visible transaction or import, or a replica connection that went backward or skipped a write |
+| `lost_write`, `duplicate_write`, `unexplained_write` | A version has two writers, a writer has two versions, or a version has no writer |
+| `refused_write_applied` | A refused transaction or a rolled-back import is visible |
+| `partial_transaction` | A write with an unknown outcome was applied to only some of its keys |
+| `expired_hold_read`, `expired_hold_listed`, `hold_expired_early` | A hold ended more than 25 ms (`--expiry-tolerance-ms`) from its deadline |
+| `watch_ignored` | `EXEC` succeeded although a watched register had changed |
+| `hold_revived` | A hold was found or renewed after it had ended |
+| `listing_mismatch`, `unowned_key_listed` | `KEYS`, `SCAN` or `RANDOMKEY` disagrees with a read in its transaction, or shows another shard's key |
+
+To record from several machines, give every recorder the same new `--run-id`, and only one of them
+`--transfers`. Pass all files to `check`, with `--clock-error-ms` set to the largest error of their
+clocks. `--password-file` authenticates, and `--tls-ca-cert-file` turns on TLS.
+If anything else moves slots during the run, record without
+`--transfers` and check with `--unrecorded-moves`. `--scan-only` omits the listings that block a
+large node, for runs that also measure latency.

@@ -74,3 +74,53 @@ Redis 8.10.5 and 8.12.2 and Valkey 9.2.2 were built from source, since conda-for
 `--follow`, an RDB file, an append-only file with and without a preamble, and `RESTORE`, and compared key by key. The data had every older encoding,
 hash templates, Roaring bitmaps and thousands of random `LMOVEM`, `ZMOVE` and `ZMOVEMEMBER` calls, as far as each version has them.
 The tests keep small samples. Whole-file compression would need two more libraries for a setting that is off by default, and is refused by name.
+
+## Details as of 0.4.0: the cut-over
+
+Staged keys are invisible and do not expire, so no transaction shows in part and a hold that is renewed during the copy survives.
+Three quarters of a shard's import budget can be staged before the cut-over. The CLI reports any excess, which lengthens it.
+
+1. The CLI pauses the writes of the source's primaries, drains their streams, and fetches the keys that it could not follow.
+   The source resumes 5 s after a failure in this step.
+2. It fences every node, replicas included. Only then does it confirm that no node reports a failover or a migration, and that no client has
+   written since step 1.
+3. It ends the pause. The source answers every write, including those that were in flight, with `NOREPLICAS`.
+4. It commits the slots, and repeats the confirmation. After a failure the fence stays, since no run ends one: run the same command with `--resume`, or roll back.
+
+The fence adds 1,000,000,000 to `min-replicas-to-write` and `min-replicas-max-lag`, and runs `CONFIG REWRITE`, which the CLI also tries
+before the copy. `unfence` subtracts that again. A restart overrides the saved fence if the command line has either setting, or if the configuration file has it both itself and in a later `include`.
+No command reveals that, so check those files first.
+The nodes are those of the source's cluster, or the connected replicas of a standalone server and all servers that its Sentinel knows.
+
+| Case | Flag | Result with the flag |
+|---|---|---|
+| A node has no writable configuration file | `--allow-volatile-fence` | Its restart ends the fence |
+| A node forbids `CONFIG`, or is Redis 6.2, whose scripts ignore the settings | `--allow-volatile-fence` | It also stays paused until it restarts. `unfence` disconnects the clients whose writes it has held |
+| A replica or Sentinel of a standalone server is unreachable | `--confirm-primary` | The operator confirms that the replica has accepted no write, and will not be promoted |
+| A standalone server without Sentinel, or one of its replicas, has served more synchronizations than it has replicas, as after a promotion or a reconnection | `--confirm-primary` | The same. The CLI excludes its own synchronizations by sending a malformed `PFSELFTEST` with each |
+| A node of a cluster is unreachable. Entries without an address or slots are ignored | `--allow-incomplete` | The same |
+| The source must keep serving other slots, databases or keys, which a fence would stop too | `--no-fence` | The nodes only stay paused for `--pause-seconds` (300). Move the selected keys' clients meanwhile |
+
+A resumed run reads the source's backlog from the offsets that the finished slots have stored. If it finds a write, or the backlog or the
+replication ID is gone, it publishes nothing and names the slots that may be stale. An expiry counts as a write unless the source is fenced.
+
+Keys of any other earlier import, such as a rehearsal or a restored backup, cannot be verified. They would hide later writes and deletions, so
+`--follow` fails at its start if a slot that it is to import has keys, and an import has published keys in it. Delete the keys, or add `--merge` if none
+of them came from this source. With both `--merge` and `--replace`, imported keys win.
+
+## Details as of 0.4.0: followed commands
+
+The CLI replays most commands on the target. For the following, it fetches the keys during the pause instead, up to 64 MiB of key names and bookkeeping:
+
+- A command that slotkv lacks (`ARSET`), a stored geospatial search, an argument that it refuses (`AGGREGATE COUNT`), a range by name, or a relative expiry, as in Redis 6.2.
+- A command that spans slots or databases, or has both selected and other keys.
+- A change of the TTLs of several fields, and `HDEL`, `HGETDEL` or `COPY` of a hash that has had field TTLs. Their results depend on which fields had expired.
+- A command that may change too much at once, judged by its slot's size: over 8 MiB for `COPY` and the `STORE` commands, and otherwise 256 MiB.
+- An `HSETEX` of a key named `NX`, `XX`, `FNX` or `FXX`, which Valkey 9.1 replicates without the key.
+- A `PFCOUNT` that has stored its result, and a write to a key that `--skip-unsupported` has omitted.
+
+The CLI keeps up to 20 bytes for each omitted key, and for each hash with field TTLs. A broken stream resumes from the source's backlog.
+`FLUSHALL`, a `FLUSHDB` or `SWAPDB` of the imported database, and a script that Redis 6.2 replicates instead of its effects stop the import.
+
+The source never counts the CLI for `WAIT` or promotes it. It does count it for `min-replicas-to-write`, so the import fails as soon as
+the source would refuse writes without it. It also fails when the source begins to shut down, which would otherwise wait for it.

@@ -49,3 +49,26 @@ interrupted copy, which lacks any number of acknowledged writes.
 - "An AOF records a slot import." Valkey's does. Redis sends that state only to replicas, and its log
   has just a `FUNCTION RESTORE` before the keys. Comparing keys between logs was not enough, since the
   receiver can hold keys that the owner has deleted. Logs that share a slot after that marker are refused.
+
+## Details as of 0.4.0: append-only files
+
+Name an AOF by its directory, the server's `dir`, its manifest or any current part. Each reads the base
+and all incremental files. A single file, with or without an RDB preamble, works too.
+
+The CLI replays the commands itself and imports only the final state, so commands across slots,
+`FLUSHALL`, `SWAPDB` and `MOVE` are exact. No key expires during the replay. The keys that commands
+name must fit in the CLI's memory. The rest of an RDB base is streamed.
+
+A key is unsupported if its final value depends on a command that cannot be replayed: one that slotkv
+lacks (`ARSET`), a stored geospatial search, `SORT ... STORE` with a `BY` or `GET` pattern, an argument that only the source
+accepts (`BITOP DIFF`), a relative expiry, or a range whose result depends on the encoding. So is a hash whose
+value or deadline depends on whether a field had expired at a `COPY`, `RESTORE`, `HDEL`, `HEXPIRE` or `HPERSIST`, since the log has no
+times. A module's command or a logged `EVAL` stops the import, since its keys are unknown. `BGREWRITEAOF` on the source removes all
+of these.
+
+Redis 7.4.0 to 7.4.5 and 8.0.0 to 8.0.3, and Valkey before 9.0.2, log `HINCRBYFLOAT`, which keeps the field's TTL, as an `HSET` of one field, which removes it.
+An AOF does not record which version has appended a command. So in any AOF, such an `HSET` of a field with a TTL makes its hash unsupported, until a command unconditionally sets or removes the TTL of that field alone, or overwrites the field.
+From those versions, `--follow` fetches a hash that has had field TTLs after such an `HSET`.
+
+Valkey 9.1 and Redis 8.8 neither log nor replicate a `BITFIELD` whose writes all fail on overflow, although it
+may have padded or created its string. An AOF or a followed stream therefore lacks those zero bytes.

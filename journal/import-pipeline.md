@@ -68,3 +68,43 @@ because a stream of given slots breaks at each migration and import.
   once found the source writable afterwards. The CLI now pauses again before it exits.
 - **One fuzz target is enough.** With a keyspace for each input it ran 240 inputs/s, so the decoder
   has a target of its own.
+
+## Measurements of build 2df0a55
+
+```sh
+valkey-server --port 6379 --save '' --enable-debug-command local &
+slotkv local start --dir /tmp/cluster --shards 3
+python3 -m benchmarks.measure_import --source 127.0.0.1:6379 --seed 127.0.0.1:7000
+```
+
+Cells are the median (range) of three runs of build 2df0a55, with 1 GB in 1.5 million strings, at default
+durability. The source, the CLI and all nine nodes shared one disk of an idle 32-core AMD EPYC virtual
+machine.
+
+| | Time, s | MB/s | CPU time of the CLI, s | Peak memory of the CLI, MiB |
+|---|---|---|---|---|
+| Import | 5.3 (5.2-6.3) | 189 (158-191) | 5.5 (5.5-6.7) | 94 |
+
+## Details as of 0.4.0: how it works
+
+1. **Claim.** The run enters itself in the import record of each selected slot.
+2. **Read.** All source primaries send a snapshot at once, by `PSYNC`. The CLI verifies it and spools
+   it to disk by slot. Without `--follow`, it first waits for a running background save, whose older snapshot the source could reuse, and fails if that makes no progress within `--timeout`. If `PSYNC` is refused, it warns and uses `SCAN` and `DUMP`.
+   That is not a snapshot: it can miss concurrent writes and split transactions. So
+   unless `--scan` is given, a write or a save on the source during the scan fails the import.
+3. **Load.** All target shards load at once, each as a series of jobs of whole slots. A job takes at
+   most half the import budget or 32 MiB, unless one slot is larger. A single slot, or a slot group
+   that `--to-shard` moves, must fit in the budget. A large collection is sent as many commands.
+
+Reading and loading print their rate and time left each second. The CLI's memory is 64 MiB for the spool, about
+24 MiB for key names, up to 16 MiB for each target shard, and a few copies of the largest string or `DUMP` payload.
+
+| Event | Result |
+|---|---|
+| The source is truncated, corrupt or resharding, or restarts or fails over while it is read | An error. Nothing is published, since no job opens before the whole source is verified |
+| A replica in the source's cluster has been promoted without its primary's knowledge | An error. So is a replica of an imported shard that does not answer, unless `--allow-incomplete` is given. Each silent replica delays the start by about 10 s |
+| The connection to a source breaks | That shard is read again, in at most three attempts |
+| The connection to the target breaks, or the target fails over | The job resumes at its first unacknowledged command |
+| `IMPORTFULL` | Backs off. After 0.5 s the job is replaced by one of half the size |
+| The target rolls a job back | The job is repeated from the spool |
+| The CLI is interrupted or killed | Open jobs roll back. Run the same command with `--resume` |

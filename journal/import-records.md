@@ -75,3 +75,15 @@ key that expired unseen. Events leave only as fast as subscribers read them. If 
 disconnect subscribers. It waits. A pull cannot wait, because its slots are served by no shard meanwhile. Finding the replaced keys takes one lookup for each key of the smaller side,
 about 1 s at 2 million. The CLI's jobs of at most 32 MiB stay far below that, except for the first job of `--follow`. An incremental search would have to track a set that grows with the clock, inside the prepared merge.
 Neither case loses data or answers wrongly, so both are listed as limits in `docs/internals/transfers.md`.
+
+## Details as of 0.4.0: import records
+
+Each slot has one record of at most 32 *runs*. A run has an ID, the state `claimed` or `done`, and a value of up to 256 bytes that only its loader
+reads. The record commits and migrates with the slot's keys, nothing evicts it, and `FLUSHALL` clears it. `slotkv import` uses it as follows. A job without `RUN` neither reads nor changes it.
+
+1. `RECORDS [slots]` returns `owned_slots` among `slots` (such as `0-99,512`), those with keys as `populated_slots`, those in which a run has published keys as
+   `imported_slots`, their `digest`, and `runs` with `run_id`, `state`, `slots` and `value`.
+2. `SETRECORDS` replaces all runs of its slots, if `RECORDS` of those slots would still return `digest`. Otherwise, and while the slots change their owner, it answers `TRYAGAIN`.
+3. `COMMIT ... RUN` names each slot of the job once. It rolls back unless the run has claimed all of them, and makes the run `done` there, with the new values.
+
+Neither command takes a shard's records beyond 8 MiB. Run 0, with the value `legacy`, stands for the imports from before format version 4.

@@ -31,3 +31,21 @@ spent at most 0.46 ms on the linear search. An index would save that, but need r
 Migrating that slot took 132 ms, because its 1.5 MB of hashes travel with the decision. Sending them with the
 copy would avoid the stall, at the price of staging control records. That was not built: the CLI commits a few jobs
 per shard and import.
+
+## Details as of 0.4.0: retries
+
+Repeating an import with the same ID never applies it twice to a slot. `STATUS` and `LIST` know a shard's
+last 1,000 commits. Every commit also leaves an 8-byte hash of its ID, which follows each of the job's slots.
+
+| Repeated command | Among the shard's last 1,000 commits | Older, or committed on another shard |
+|---|---|---|
+| `BEGIN` | `already committed` | The same, on the slots' owner. Another shard opens a job, whose `COMMIT` fails with that reason |
+| `COMMIT` without `BEGIN` | `OK` | `UNKNOWN` once the shard has 1,000 commits, otherwise `unknown import` |
+
+A shard that holds a million hashes answers `BEGIN` with `IMPORTFULL` until an operator, who knows that no
+source will retry those jobs, runs `IMPORT FORGET`. The hashes lengthen a handoff of their slots by under 1 ms per
+thousand, and concurrent handoffs carry about 1 MiB of them.
+
+A shard records about 25,000 different sets of a few slot ranges, and 256 KiB of larger sets. A further hash counts twice and
+follows every handoff. Its ID then gets `was used for slots that are no longer recorded` for any slot, so make IDs unique in
+the cluster.

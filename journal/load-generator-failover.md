@@ -32,3 +32,30 @@ operations queued behind half a second of newer ones. They are now retried first
 That gave 609 to 788 ms: a checkout whose first attempt had applied read its order back in a second
 request, which queued behind the backlog too. The read is needed only if a migration has changed the
 seats between attempts. Without it, three pauses stalled checkouts for 507, 542 and 574 ms.
+
+## Details as of 0.4.0: clients
+
+| `--profile` | Connections to each node | In flight on each | Due operations are sent every |
+|---|---|---|---|
+| `multiplexed` | 1 per thread | Up to 4,096; 64 on average in a closed loop | 500 µs |
+| `pooled` | 256 over all threads | 1 | 100 µs |
+
+A pool uses its connections in turn, or with `--lifo` the one that became idle last. `--nagle` turns off `TCP_NODELAY`.
+`--proxy HOST:PORT` sends the load through a proxy, on 32 multiplexed or 512 pooled connections, and as many
+for replica reads.
+
+With `--cross-shard`, a checkout has its order, its seats and its counter on three shards, and the reads of orders and the audit
+use the proxy too. `--hot-keys 1` or `2` replaces the counter with that many which all checkouts of all processes increment. Their
+replies must be unique and ascending, and their final value must equal the confirmed orders. For several processes, `merge` checks that.
+
+With `--rate`, latency runs from an operation's scheduled time. It includes the wait for the next
+batch or a free connection, and all redirects and retries. The report gives the resulting mean batch
+size. Without `--rate` the loop is closed, which measures capacity but understates latency.
+
+When a primary's connection breaks, or all are silent for 50 ms, a thread queues that shard's operations
+and sends each member one small write every 2 ms until one accepts it. During a long outage the
+interval grows to 1/128 of its length, and after a second to 1/8, up to 500 ms. If all replies are
+slow, the 50 ms become eight mean reply times. Each process sends `CLUSTER SLOTS` once a second, or
+less often above 50 slot ranges: every 20 s at 1,000. After a `MOVED` to another shard it asks the
+redirecting node at once, but leaves 2 ms per slot range between two requests. A proxy sends no
+redirects, so with `--proxy` it always asks that often, and at most every 100 ms.

@@ -70,3 +70,18 @@ The replicas have spare capacity at the closed-loop peak, which explains the 240
 Two connections that each sent 100 reads every 50 ms through a proxy got `OVERLOADED` for 66% of them, and none on a node. Little's law needs the nodes' capacity,
 but idle nodes answer at the client's own rate, and each shed request lowered that further. Dividing by the busy time alone would still shed a burst that follows
 single requests. So the estimate is capped by the highest latency of the last two samples, which under overload is above the threshold anyway.
+
+## Details as of 0.4.0: the opening minute
+
+`--opening-minute --rate N` sets the defaults below. Each option also works alone.
+
+| Option | Effect |
+|---|---|
+| `--ramp 1` | The warm-up runs at 1% of the rate, which the first measured second reaches |
+| `--hot-slots 0-2` | These three hash tags get 80% of the traffic. Each is an event, so a buyer with a seat in one has all seats there |
+| `--seat-map-share 0.1` | These operations read one value of 7.5 KB, which one thread rewrites every 100 ms |
+| `--overload-factor 4` | After 5 s, the rate is four times as high for 60 s. A quarter of the excess competes with `SET NX GET` for the 50,000 seats of each hot tag, and is denied once they are held. The rest reads |
+| `--accept-shedding` | Connections send `CLIENT CAPA overload`. A shed read or claim of those seats is dropped, and any other shed write is repeated after 2 ms. Throughput and latency omit what is dropped |
+
+Checkouts buy other seats, so they continue after those are held. Every reply about a seat must name the same holder, and no reader may see the
+seat map's version decrease.

@@ -47,3 +47,26 @@ rules that followed.
 The primary took the minimum over every member's last reply, so a dead member's limit stayed for good.
 Dropping it with the link would let a short pause admit an import that the member cannot hold, so it expires
 after 2 s of silence.
+
+## Details as of 0.4.0: membership
+
+The log holds one uncommitted change at most. Until a change commits, elections and commits need a majority of both the old
+and the new voters. The primary refuses to remove itself, to leave fewer than two voters or no serving
+majority, and to promote a learner that has not caught up. Every message names its shard and its recipient,
+and a removed node's term does not depose a primary.
+
+`CLUSTER REPLACEMEMBER` stores a replacement in the membership. Whichever member leads then appends the next entry:
+
+| Entry | Voters, if D replaces C | Appended when |
+|---|---|---|
+| D is a learner | A, B, C | The command arrives |
+| The replacement is *swapping* | A, B, C | D serves, its disk is healthy, and it holds the previous entry. Reverted if D fails |
+| D is a voter and C a learner | A, B, D | D holds the previous entry |
+| C is removed | A, B, D | C does not lead. Otherwise it first transfers leadership |
+
+While the third entry is uncommitted, C or D may have the only log that can win an election. So both may
+campaign, and a recovering node probes both, as long as the replacement is swapping. Other changes are refused meanwhile.
+
+The primary enforces the smallest `maxmemory` and import budget among the members that have answered in the
+last 2 s. A member that returns with a smaller limit still copies all data, and writes that grow memory get
+`OOM` until its limit is raised.

@@ -40,3 +40,19 @@ The `ZUNIONSTORE` run took 32 s instead of 22 s on a loaded machine, since it no
   Effects now count three times toward the unit's limit.
 - A removal can add memory, when it merges two table segments or splits a list block. Such growth is
   exempt, or a `DEL` could fail on a full shard.
+
+## Details as of 0.4.0: fragmentation
+
+Deletions leave free blocks that serve only their own size class. Each node compacts them in slices. It
+moves every kind of block, served or staged: entries, strings, elements, tree nodes, buckets and tables. So
+free blocks never cause `OOM`.
+
+| Free blocks exceed | Result |
+|---|---|
+| 16 MiB, plus a quarter of the data or the unused serving memory, whichever is less | A compaction pass starts |
+| 20 MiB, plus the unused serving memory | The excess counts toward the import budget |
+| 40 MiB, plus the unused serving and staging memory | `denyoom` commands wait for compaction |
+| 40 MiB, plus the unused part of `maxmemory` | A replica or loading node compacts while it applies the log |
+
+Empty slabs return to the kernel beyond 16 MiB, and free blocks of whole pages beyond 32 MiB. Slab headers
+and rounding, less than 1% of the slabs, count as data beyond 16 MiB.

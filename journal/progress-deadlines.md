@@ -76,3 +76,23 @@ The second attempt at a fix made all writers wait while a voter is two windows b
 
 With throttling, one replica's disk stall of 900 ms also refused 422 of 1,000 writes. So one slow member would cause the outage that now needs a slow member and a failure,
 as [the argument](bugs/lagging-survivor.md) predicts. It stays a documented limit.
+
+## Details as of 0.4.0: client memory
+
+Input, queued transactions and output each have a node-wide limit.
+
+| Usage | Input | Output |
+|---|---|---|
+| Below half of the limit | A connection whose request waits is not read beyond 64 KiB, unless its output is blocked too. A blocked client is read until all input reaches an eighth of the limit, to detect its close | A connection stops executing at 4 MiB of unsent replies |
+| From half of the limit | Requests over 64 KiB are received one at a time. Beside one that takes over 2 s, others share a sixteenth of the limit. If one of them needs more, a sender of under 256 KiB/s is closed | A reply waits if it exceeds half of the free memory, or 64 KiB for a slow reader |
+| From half of the limit, with no progress for 2 s | The connection is closed | The connection is closed |
+| Over the limit | The largest user is closed | The largest blocked user is closed |
+
+A connection that awaits its turn makes no progress only if its socket has no unread input. For 2 s after a stalled sender
+is closed, one that is idle for 10 ms passes its turn to the latest sender, and is closed first if the limit is exceeded.
+
+Without TLS, a reply refers to a string of 16 KiB or more instead of copying it. A write before it is sent
+copies only the 4 KiB pages that it overwrites, and a deletion the whole string. It counts as output either way.
+
+A transaction that would exceed the queue limit gets `OOM` and is discarded at `EXEC`. A reply larger
+than half of the output limit is an error, and its transaction is rolled back.

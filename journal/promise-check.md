@@ -305,7 +305,7 @@ from writes to a newly promoted primary. C, without failovers, had none.
   their deadline: 44 of 325 reads exceeded the 25 ms tolerance. That is the one-way delay, as
   the guarantees said then. With a correct clock it returned none.
 - The three nodes of a recreated shard, first restarted behind a partition, served reads and acknowledged writes,
-  as [operations.md](../docs/operating/operations.md#discarded-nodes) warns. They stopped within 0.8 s after it healed.
+  as [operations.md](../docs/operating/disaster-recovery.md#discarded-nodes) warns. They stopped within 0.8 s after it healed.
 
 ### The checks can fail
 
@@ -360,3 +360,63 @@ replica records, and a seeded fault of the expiry forecast gave one wrong `DBSIZ
 - The repair of a lost handoff, an interrupted import or cut-over, RDB files from Redis, and over 1,000 imports.
 - The removal of reused files on an idle node, the time limit inside `cjson.decode`, and third-party clients
   other than redis-py.
+
+## The fault scenarios and their results
+
+Each scenario in `tests/faults` runs the recorder and `slotkv-bench onsale` together. Afterward,
+both must report no violation, every slot must have one owner, the transfer gauges must be zero,
+each node's slot counters must equal a recount, and a shard's three copies must be equal.
+
+| Scenario | Full size |
+|---|---|
+| Each of 12 faults of one node, during transfers. Before a kill, the peers are made to lag by 150 and 300 ms | 9 times, at 50,000 operations/s |
+| Random overlapping faults in two shards, in both durability modes | 20 pairs |
+| Proxies are paused and killed and lose links, during transfers and a fault of a primary or a replica | Each of the 12 faults |
+| Cross-shard checkouts with zero, one or two hot keys, while proxies are paused and killed, slots move and a primary fails | Each of the 12 faults twice |
+| A proxy, the deciding primary, a participant or every node dies while a transaction is prepared | Once each |
+| Proxies are killed twice a second under cross-shard transactions; no heap may grow by 4 MiB in the second half | 1,000,000 transactions |
+| Every node reboots | 6 times |
+| Two hosts of a shard lose power, and either returns with an old disk; everything restarts without a host or zone; a zone is lost, and two more processes crash or the shards repair and move back | Once each |
+| Shared servers: one or all agents are killed or paused; a server is paused; one or all hosts lose power | 6 times each, at 25,000 operations/s |
+| A random shared server is killed at a random time | 100 times |
+| A common log is full, stalled, old, empty or corrupt; directories are old or empty beside a current one; a node is disabled, or starts elsewhere after a crash; scripts stall a loop | Once each |
+| One node's clock steps by an hour either way, and the node restarts with it | Primary and replica |
+| Clients that never read, huge `MULTI` queues, `maxmemory`, no free descriptors | 900 clients, 10 GB queued |
+| F1: checkouts with `RANDOMKEY` or `SCAN` and short holds, while 300 slots move | 540,000 operations/s offered, one in ten a checkout |
+| F2: flapping and half-open import sources against a 64 MiB budget | 2,000 connections for 10 minutes |
+| F3: replica reads and read-only transactions, with writes mixed in | 1,100,000 operations/s |
+
+Figures from the full-size scenarios on a shared 32-core virtual machine:
+
+| Scenario | Result |
+|---|---|
+| F1 | 539,000 operations/s, beside the recorder's `KEYS` and `RANDOMKEY MATCH`; no violation; longest stall 127 ms |
+| F2 | At most 59 MiB of import memory on any node; peak RSS 199 MiB with `maxmemory` at 256 MiB; no serving operation failed |
+| F3 | 34.8 million operations at 1.1 million/s; no replica read refused, no replica write accepted, no reconnect |
+| 900 clients that never read; 10 GB of `MULTI` queues | Peak RSS 46 and 157 MiB, with each client buffer limit at 32 MiB |
+
+## Summary of the runs of builds b96230b and 9da8ea2
+
+An independent check compares what clients send and receive with the promises of these pages.
+promise-check.md lists each promise, each fault and what was not checked.
+scale.md has faults at full size.
+
+Eight shards of builds b96230b and 9da8ea2 ran under agents on six virtual machines of 4 cores in three zones, beside spare
+hosts, at a round trip of 2 ms and with a repair delay of 12 s. Two of three runs used TLS. Another machine ran the recorders and
+open-loop on-sales of 40,000 operations/s, half through proxies, with migrations and imports. A power
+loss killed the processes and dropped their markers and unsynced buffered writes. It kept direct writes and
+tore no block. Most faults ran once, not all of them hit a checkout, and the machines' speed varies.
+Those builds had the `election-timeout-ms` of 0.2.0 (180). At the present 300, the failover of a silent primary takes about 120 ms longer.
+
+| Fault of one machine, unless stated | Longest checkout stall |
+|---|---|
+| None; drain, rolling restart, new ports, a killed agent, clock steps of an hour | 0.1 s |
+| Power loss, also of a zone; pause; destruction and automatic repair | 0.3 s |
+| Partition, also of a zone (through the proxy of 241cba2) | 0.3 to 0.5 s |
+| Packets delayed by 100 ms, 20% packet loss, a slow disk | 0.7 s |
+| A clean reboot while a peer is cut off | 1.0 s |
+| Power loss of all machines, also with the loss of one disk or log | 4.9 s, including 1 s without power |
+
+There was no violation in 19.8 million on-sale operations, in the 93,690 writes and 231,884 reads of the history, or in 105,068 reads
+of field TTLs, bitmaps and HyperLogLogs. None of 1.3 million messages and events was uncommitted or repeated. As a control, a power
+loss of all machines under `--durability replicated` made all checkers report lost writes.

@@ -56,3 +56,71 @@ and each request for such a slot holds the later ones for the target for a round
 
 In the servers' profile, the multiplexer, the node's end of the links and the check of the view take 4.2% together. No function of
 theirs exceeds 0.7%. The rest is the nodes' work for each batch, storage and the kernel.
+
+## Details as of 0.4.0: links
+
+The proxy keeps one *link* to each node. A link carries a *circuit* for each client that has
+requests there. The node serves each circuit as a connection, with its own turn, waits, limits and 256 KiB window. Circuits
+are reused, and appear in the node's `CLIENT LIST`. A node accepts eight times `maxclients` of them.
+
+The links to the nodes of one server share one TCP connection. The proxy dials each node's client port, learns which server answers, and moves the
+link to the connection that it already has there. That connection belongs to the server, so it stays up when nodes join or leave. Each
+node authenticates its link and counts it as one client, and a node that waits delays no other. A node of 0.3.0 has a connection of its own.
+
+Nodes push the map: each its own shard's record, the removed shards and, with a refusal, all slots of the owner, and one node all changes.
+
+Under load, a server reads its clients only at ticks, and tells the proxies when those are. A proxy with over three requests per tick for that server then sends
+once, just before each tick. While all requests wait for ticks, the proxy reads its clients only in the half tick before each send.
+Without ticks, sends to a server are at least an eighth of its latency apart, which never delays a lone client.
+
+A client has at most 4,096 requests or 1 MiB in flight. One that reads nothing occupies up to 4 MiB, plus a window for each shard.
+
+formats.md has the protocol.
+
+## Details as of 0.4.0: proxy links
+
+A proxy authenticates on a node's client port and sends `CLIENT LINK 3`. After the `OK`, the connection belongs to the
+node's server, and both ends send *chunks* (`src/protocol/link_chunk.h`): u8 kind, u24 payload size, u32 link number, and a payload of up to 512 KiB.
+
+| Kind | Sender | Meaning |
+|---|---|---|
+| 0 Data | Both | Bytes of a link |
+| 1 Open | Proxy | Encoded number of a node, which gets the link as a new client connection. Link numbers start at 1 and increase |
+| 2 Close | Both | It gets no answer, and later chunks of that link are ignored |
+| 3 Greeting | Server | Its first chunk: encoded random ID of the process, and the number of the node that was dialed |
+| 4 Schedule | Server | u32 tick interval and u32 time to the next tick, in µs. An interval of 0 says that the ticks have ended |
+
+A server closes a connection that has had no link for 5 to 10 s. A node of 0.3.0 refuses version 3, and the proxy then uses the connection itself as
+the link, as a proxy of 0.3.0 does.
+
+On a link, the proxy authenticates and sends `CLIENT LINK 2`. After the `OK`, both ends send
+frames (`src/protocol/link_frame.h`): u8 kind, u24 payload size, u16 circuit, u16 client state, u64 value, payload.
+
+| Kind | Sender | Meaning |
+|---|---|---|
+| 0 Data | Both | RESP bytes of a circuit, which the first such frame opens. The state is a user index and three flags. The value is a log position: the least that may answer, or the one that has answered. From a proxy, 2^64 - 2 marks a script that must not publish |
+| 1 Credit | Both | The circuit may send `value` more bytes. From a proxy, 0 says that the client of a blocking command has hung up, so the node closes the circuit if that command waits |
+| 2 Close | Both | Each end sends one. From a node, the value 1 says that no unanswered request has run |
+| 3 Ping | Proxy | The node returns it on the socket |
+| 4 User | Proxy | Encoded name, password and role of the next user index |
+| 5 Subscribe | Proxy | Starts (1) or ends (0) the push of all map changes |
+| 6 Map | Node | Encoded cluster ID, shard ID, whether the map is complete, and records. Each node names all removed shards. The value is 1 if the node is no primary, and a change of that sends a map. 0.3.0 sends 0 |
+| 7, 8 | Proxy, node | Only 0.3.0 sends them. They are ignored |
+| 11 Identity | Proxy | Encoded random ID of the proxy's links to this node, and this link's generation. The node closes the earlier ones |
+| 12 View | Proxy | Encoded term, slots and slot epochs of the node's shard in the proxy's map, and whether the shard is down. It applies to the following data |
+| 13 Departures | Node | Encoded slots and target of each migration from the node's shard whose handoff is imminent |
+| 14 User access | Node | A value of 1 if the user with that index may read. Follows each user, and each change |
+| 15 Endpoint | Node | Encoded client endpoint that the node announces. Follows the identity. The proxy reconnects if it has dialed another member's |
+| 16 Log replies | Both | The proxy requests logged replies, only on a shared connection. From a node, it says that they are logged from now on. The value is a log position, and it is repeated after each ping |
+
+A write's ID is a hash of the link's identity and the circuit's index, plus the data bytes that the link has carried for that index through the end of the write.
+An entry ends with one effect of kind 48, whose records are a u64 ID and a sized reply. The reply is empty if it is too large.
+A write that has changed nothing gets a record in the next entry of the term, if there is room. `CLIENT OUTCOMES min-term position ids` on a primary returns, for each u64 of `ids`,
+the reply, an empty string if it is unknown, or null if no entry after `position` has it.
+
+A redirect or `CLUSTERDOWN` starts with `?` instead of `-`. So does `NOSCRIPT` on a circuit with a view and no watch.
+The node then closes the circuit, so no later request overtakes it.
+
+A blocking command that finds nothing is answered with a RESP3 push: its timeout in milliseconds, then the index and value of each
+argument to replace from now on. The circuit keeps its position in the keys' queues until it closes. Once a key is ready, the node sends
+the empty push `>0`, and the proxy sends the command again. So nothing is popped while the proxy waits.

@@ -74,7 +74,7 @@ function has over 4% of the profile.
 
 ### Against the targets
 
-[proxy.md](../docs/guide/proxy.md) has the final figures. Work per server CPU-second is 3.4 times Valkey's, against a target of 4.
+[proxy.md](#measurements-of-build-9d6f48e) has the final figures. Work per server CPU-second is 3.4 times Valkey's, against a target of 4.
 With the proxy's time it is 2.5 times (target 3), and 1.2 times for pooled clients (target 2), whose `recv` and `send` for each
 request only move from the nodes to the proxy. With 40 proxies and 40 hosts, a link has 1.9 requests per tick, which computes to 0.9
 packets per operation. A quarter of direct clients' would need a longer tick there.
@@ -87,3 +87,53 @@ raising p99, but direct clients' p99 was about 6 ms both before and after the ch
 - Holding a client's replies until the tick's last one, to save sends. The estimate is 1.3 µs, at a cost in latency.
 - Several threads in one proxy.
 - A hedge that keeps both reads and takes the first. With pipelining, two answers in flight could go backward.
+
+## Measurements of build 9d6f48e
+
+Twelve shards on three simulated hosts serve 150,000 operations/s on an idle 32-vCPU AMD EPYC VM. Figures are per operation, and are
+the median (range) of three runs of build 9d6f48e, in which each node was a process. Packets are TCP segments between application machines and servers.
+
+| Clients | Route | Server µs | Proxy µs | Packets | Checkout p99, ms |
+|---|---|---|---|---|---|
+| Multiplexed, 2 machines | Valkey 9.1, direct | 54.5 (54.2-55.2) | | 2.01 | 3.5 (3.5-3.8) |
+| | Direct | 27.1 (26.3-29.8) | | 1.60 | 5.8 (5.3-6.5) |
+| | Proxies with 8 connections each | 16.0 (14.8-17.7) | 5.4 | 0.13 | 5.1 (4.7-6.0) |
+| | Proxies with 64 connections each | 18.3 (17.3-19.9) | 11.4 | 0.14 | 7.3 (6.6-8.6) |
+| Pooled, 8 machines | Valkey, direct | 54.6 (54.3-55.2) | | 3.50 | 33 (13-40) |
+| | Direct | 33.3 (29.6-35.2) | | 2.66 | 8.7 (7.5-9.3) |
+| | Proxies | 19.9 (19.5-20.0) | 25.5 | 0.46 | 7.2 (6.9-9.1) |
+
+```sh
+python3 -m benchmarks.density --links direct proxy --duration 4 --server-cores 0-8 \
+    --generator-cores 10-17 --proxy-cores 20-27 \
+    --profiles multiplexed --generators 2 --generator-flags=--connections=1  # Or: --profiles pooled --generators 8
+```
+
+Most of a proxy's time goes to its clients' sockets, so use few connections. Use more than one, because a reply waits for the earlier ones of its connection. With pooled clients, a proxy costs more CPU time than it
+saves. The saving in packets shrinks with the requests per proxy, host and tick: eight multiplexed proxies need 0.45 per operation.
+
+This measures 600,000 checked reads/s of one seat map through four proxies:
+
+```sh
+python3 -m benchmarks.density --systems slotkv-fsync --links proxy --profiles multiplexed --shards 3 --shard-keys 10000 \
+    --shard-rate 200000 --generators 4 --server-cores 0-2 --generator-cores 3-7 --proxy-cores 8-11 \
+    --generator-flags='--connections=4 --seat-map-share=1'
+```
+
+`python3 -m benchmarks.measure_proxy` shows that a proxy adds about 60 µs to a lone read, 90 µs to a lone write, and at most 1.5 ms to
+the stall after a primary is killed or paused (five runs each).
+
+## Details as of 0.4.0: replica reads
+
+After `READONLY`, a connection's reads, read-only transactions, `EVAL_RO`, `EVALSHA_RO` and `FCALL_RO` go to a replica, and its writes
+to the primary. The proxy prefers a member in its zone, even if that is the primary. A connection that has subscribed uses no replica.
+
+Each connection remembers the log position that it has seen of each shard. A replica that is behind it catches up
+before it answers. So on each shard a connection reads its own writes and never goes backward, across replicas,
+failovers and migrations. After `UNKNOWN`, its next read on that shard needs the primary.
+
+Reads that a replica has not answered within `--hedge-delay-ms` go to another member, and that replica is avoided for a
+second. Scripts wait until it has been silent for 500 ms. So do `KEYS`, commands that combine keys (such as `SUNION`), requests of over
+64 KiB, reads that were already moved, and commands that `COMMAND` does not list as `fast` on a key of 16 MiB or more. While its primary reports it as up, these wait for 5.5 s, because it may be running them.
+
+Use separate connections for pipelined writes and replica reads. To keep the order, a pipeline with both runs on the primary.

@@ -54,3 +54,61 @@ Valkey's default expiry looked 400 times slower at p99. With its most aggressive
 Callgrind, on 2,500 pipelines of 20 commands to the primary and 14 to a replica, beside the parent commit with the event checks
 compiled out: 215.1, 219.9 and 221.5 million instructions against 218.0, 218.2 and 219.1 on the primary, and 148.3, 151.5 and 152.0
 against 148.3, 149.9 and 149.9 on the replica. The checks take about 12 instructions for each request and 50 for each iteration.
+
+## Latency and throughput before release 0.4.0
+
+```
+python3 -m benchmarks.measure_pubsub
+```
+
+One shard on loopback, each node on one core of a 32-core AMD EPYC virtual machine. For the first table, other jobs overloaded the
+machine, which lengthens every tail. Each figure is the median of three runs, with the worst in parentheses. slotkv has
+its default settings and syncs its log. Valkey 9.1 has no append-only file, and *tuned* means `hz 500` and
+`active-expire-effort 10`.
+
+| From the deadline to `expired`, in ms | slotkv | Valkey | Valkey, tuned |
+|---|---|---|---|
+| On-sale at 12,500 operations/s with 500,000 keys: p50 | 5.6 (5.6) | 950 (1,008) | 28 (29) |
+| p99 | 12 (12) | 4,784 (5,308) | 80 (85) |
+| Maximum | 20 (23) | 8,334 (10,040) | 97 (103) |
+| Maximum, on a replica | 47 (61) | No event | |
+| A million holds with one deadline: p50 | 729 (786) | 4,456 (4,915) | 1,475 (1,524) |
+| The last one | 1,554 (1,565) | 9,050 (9,438) | 2,376 (2,717) |
+
+Logging costs a message one commit. The next table compares it with release 0.3.0, which answered `PUBLISH` without one (add
+`--variant old=DIRECTORY`), in alternating runs on an idle machine. The publisher awaits each pipeline, so the log's sync time bounds the first rows.
+
+| One publisher, 64-byte messages | slotkv | 0.3.0 |
+|---|---|---|
+| Messages/s, in pipelines of 64: 1 subscriber | 74,000 (72,900) | 278,000 (269,000) |
+| 1 subscriber on a replica | 77,500 (77,200) | 235,000 (220,000) |
+| 100 subscribers | 38,600 (36,500) | 66,000 (66,000) |
+| 1,000 subscribers | 4,900 (4,700) | 5,200 (5,100) |
+| Median latency in open loop, in ms: 1 subscriber | 1.55 (1.57) | 0.19 (0.20) |
+| 1 subscriber on a replica | 1.6 (1.7) | 0.84 (0.86) |
+| 100 subscribers | 1.6 (1.6) | 0.76 (0.94) |
+| From a script that writes | 0.80 (0.90) | 0.73 (0.83) |
+
+While pub/sub and notifications are unused, a key takes no more memory, and a node keeps no history and sends no more messages.
+
+## Details as of 0.4.0: keyspace notifications
+
+The flags, channels, event names and their order are Valkey's. The classes `e` and `d` are accepted and have no events.
+Each node publishes what its own setting selects, and its primary logs what any member selects, also while that member is silent.
+
+| Case | Events |
+|---|---|
+| A rolled-back command, transaction or script | None |
+| A key reaches its deadline | `expired`, when the primary's deletion commits. The primary looks for such keys every 5 ms |
+| A write replaces a key that has just expired | `expired`, and then those of the write |
+| A hold is renewed in time | No `expired` |
+| Import, migration and `FLUSHALL` | None for the keys that arrive or leave |
+| A key reaches its deadline during a migration | One `expired`: from the source until the slot is frozen, otherwise from the target after the handoff |
+| A key reaches its deadline while an import stages it | None, unless the primary changes before it has deleted the published key, or over 128 MiB of other expiries are due at the commit |
+| A read finds no key (`m`) | `keymiss`, after the reply. It is dropped if the log cannot take it |
+
+A backlog of expired keys or fields is announced at up to a million events per second. The rate falls to 25,000 per second while
+even the fastest subscriber of that event is over 2 MiB behind, or while 24,576 events have yet to reach its node or proxy.
+
+An import's commit leaves such a backlog to that pace. It waits for the backlog of its slots only if it replaces over 8,192 expired keys, brings over
+131,072 (or 16 MiB of their names), or involves a hash with expired fields. Slots that it takes from another shard cannot wait, and are then announced at once.

@@ -46,3 +46,35 @@ while keys expired (717 against 674 µs, one run). A key that is known to be exp
 
 Random faults found a seeded read index without the quorum and first-commit checks only at seed 1,422, so a
 scripted test covers a deposed primary with a learner.
+
+## Details as of 0.4.0: replica barriers
+
+Some replica reads wait for a barrier. One barrier covers every request that arrived before it, on all
+connections.
+
+| Barrier | Needed by | Cost | The replica then has |
+|---|---|---|---|
+| Read index | `DBSIZE`, `SCAN`, `KEYS`, `RANDOMKEY` and the other keyspace-wide commands, which must not list a slot that has left. Also a key whose deadline lies between the replica's time and an upper bound of the primary's | One round trip to the primary | All that was committed before the request |
+| Log entry | A result that includes a key whose deadline lies between the last applied entry and the replica's time, or the time that the read index reported | One commit | The primary's present time, committed, so the key is expired or renewed for good |
+
+The read index needs no quorum round: the asking replica and the primary are a majority of three voters, and
+both were in the primary's term after the request arrived. A learner, a replica among more than three voters
+and one whose request stays unanswered for a heartbeat interval and two round trips use a log entry instead.
+
+A read waits for its barrier for `--unavailable-timeout-ms`. While the primary has been heard within that time, it waits
+up to `--replica-read-timeout-ms`, because a redirect would only add to the load that delays the barrier.
+
+After a barrier, the upper bound is the time that the primary sent with it, so keyspace-wide commands depend on
+no clock of the replica. For other reads, each heartbeat echoes the replica's last clock readings with the shard
+time at which they arrived. The bound is the later of:
+
+- that time, plus 1.25 times what the faster of the replica's two clocks has counted since. This holds at any
+  message delay.
+- the primary's last reported time, plus a round trip and 125 ms. This holds even with frozen clocks, while
+  heartbeats arrive on time.
+
+So only reads in about the last 125 ms of a key's life wait. After a restart, or a gap of 250 ms in its clock
+readings, a replica has no bound for up to two heartbeats, and takes a barrier for every key with a deadline.
+
+`TIME` and a remaining time to live use the replica's estimate of the present. Once the echoed readings are 375 ms old, or its two clocks
+differ by 80 ms about their age, they take a read index and use the time that it reports.

@@ -60,3 +60,40 @@ Polling the shards concurrently is the next step if larger clusters need it.
   file, which a server writes after binding.
 - A tombstone that the tool merges into the map would race with a migration to that shard. The removal
   is an entry in the shard's own log, after which the shard refuses incoming jobs.
+
+## Spreading a hot event in build 2df0a55
+
+`python3 -m benchmarks.measure_rebalance` runs a checked, closed-loop on-sale on 300 slots of one
+shard, then rebalances by load onto a second shard. Each shard's three nodes share one core. These are
+the median (range) of three runs of build 2df0a55 with `--generator-cores 2-4`, on an idle 32-core AMD EPYC
+virtual machine. One run gained nothing.
+
+| | Thousand operations/s | Server cores busy |
+|---|---|---|
+| Before | 536 (515-558) | 0.99 (0.98-0.99) |
+| The 5 s in which 66 slots (about 50 MB) moved, in 4.0 to 4.1 s | 479 (359-542) | 1.15 (1.14-1.15) |
+| After | 758 (493-805) | 1.95 (1.82-1.95) |
+
+## Details as of 0.4.0: rebalancing
+
+```sh
+slotkv cluster rebalance --seed host1:7000 --by load --keep-together 100-199,512 --dry-run
+```
+
+| `--by` | Evens out | Default `--tolerance` |
+|---|---|---|
+| `slots` | Slot counts | 0% |
+| `memory` | Bytes of keys and values | 5% |
+| `load` | Key accesses per second on all nodes, sampled for `--sample-seconds` (5). A write counts three times, since three nodes apply it | 5% |
+
+Nothing moves while every shard is within the tolerance of the mean. The heaviest slots move first. A
+slot is never split, so one hash tag is limited to the throughput of one shard. By `load`, slots with 15% of their shard's load
+first move apart, and a shard that then has 75% of its load in such slots keeps its other ones.
+
+A slot group moves in one step or not at all. `--keep-together` treats a further set of
+slots like that for one run, and joins it if it is split.
+
+The command needs a primary in every shard, and first waits for running migrations. A job has at most
+128 slots, 64 MB and an eighth of the import budget, unless a single slot or set is larger. A shard
+takes part in at most four jobs at once. A job that rolls back is started up to six times. Reserved
+slots stay where they are, and a slot with an open import fails its job.

@@ -68,3 +68,43 @@ The shards were almost empty, so the times exclude the copy of real data to empt
 
 The lagging-survivor test passed 1,000 seeds. It fails if the source deletes its keys at the handoff, or if a plan releases no slot.
 With its first message loss rates it missed the former bug, because decisions take all paths and nearly always arrived.
+
+## Details as of 0.4.0: recovering lost quorums
+
+1. Start every member that can run. If a member's disk is an old copy, empty its data directory first, because the shard could
+   resume by itself from it. Make sure that the processes of all other members have ended.
+2. Add a spare for each lost node.
+3. Run the command. `--dry-run` only prints what it would do. If it is interrupted, repeat it.
+
+   ```sh
+   slotkv cluster recover --seed host1:7000 --fenced
+   ```
+
+4. If it names a shard of which no member answers, recreate that shard.
+
+With 120 shards and 120,000 keys on one idle 32-core machine, every shard serves 2.7 s (2.4-3.7) after the command starts if two disks of each
+were lost, and 4.2 s (3.6-4.4) if two hosts were (`python3 -m benchmarks.measure_recovery`, three runs). Copying the data to spares follows.
+
+The command treats all shards at once. Each one that has no quorum continues from the newest log of its running members. If those
+are a quorum with their data, in which a suspended voter does not count, nothing is lost and `--fenced` is unnecessary. Otherwise the shard loses the writes that they had not
+received, and discards its other members. The command fails while a member is loading or paused.
+
+A lost write can be a step of a migration, so a recovered shard answers `CLUSTERDOWN` until all shards have committed one *slot plan*.
+The plan ends the migrations of recovered shards, and gives each slot to its newest surviving copy, which
+may be a retained or prepared one. That copy has every acknowledged write of the other copies, apart
+from writes that an earlier recovery has lost or that conflict with `--skip-other-shards`. The command names the slots whose copy may
+lack writes from during or after a migration. A reserved slot stays reserved if the commit of its import is lost: repeat the import. The command then adds spares to the shards
+that have fewer than three voters. A shard with one voter serves reads, answers writes with `NOREPLICAS`, and needs another recovery after a reboot.
+
+| Flag | Effect |
+|---|---|
+| `--accept-data-loss` | Serves the slots empty of which no shard has a copy. Without it they stay unserved, and the status is 1 |
+| `--drop-retained` | Deletes the copies that a plan has not selected. Until then they occupy memory and prevent `remove-shard`, and the command lists them |
+| `--skip-other-shards` | Lets recovered shards serve although other shards have no primary. It asserts that no slot has migrated to those unknown to the survivors: reads of such a slot are outdated, and writes to it end in an unserved copy. Recovered shards migrate no slot until you repeat the command with all shards present |
+
+`slotkv shard recover --node HOST:PORT` forces only the quorum of that member's shard, commits the same plan, and adds no spare: use
+`replace-node --shard`. If another shard has no primary, it warns and exits with status 0, so repeat it once that shard has one.
+On a shard that serves, it lifts the fences of a failed `recreate`.
+
+Both commands work during an upgrade. A shard whose primary has version 0.3.0 must have no transfer or backup running. If such a
+shard is recovered and keeps waiting for other shards, upgrade its members and repeat the command.

@@ -110,3 +110,57 @@ and the third until two entries commit at one index.
 | A copy of L recovers at a new address, and A never stores that epoch. A promotes the original. A commits with the original, and B with the copy | The learner has never moved |
 
 A repair meets all three conditions, unless its spare changes its address. That spare waits for the dead voter or an operator.
+
+## Details as of 0.4.0: restart
+
+**Every quorum consists of present members, each counted through one process that holds all that the member has promised.** The
+marker shows that a directory is as its last process left it. The address epoch shows that no other process has succeeded that
+one. The confirmation shows that no repair has discarded the member. A node that lacks one of these proofs gets it from its peers,
+or waits.
+
+| The data directory is | The node |
+|---|---|
+| At or beyond its marker, so only the process died | Votes at once |
+| Without a marker, as after a reboot | Recovers |
+| Behind its marker | Recovers, and reports itself damaged |
+| Empty or corrupt | Takes its identity from the first member that contacts it, and recovers as damaged |
+| From a clean stop beside a dead voter | Recovers. If its witness has heard of no process since, it needs no other answer |
+| That of a member at another address | Recovers, and reports that it has moved |
+| One that a copy has succeeded, at any address | Is ignored by its peers until it recovers |
+
+In every case it serves only once a peer has confirmed its membership.
+Recovery has three steps:
+
+1. The node probes every other voter of the newest committed membership that any reply names, and of any
+   later uncommitted one. It skips the silent ones if they and it are a quorum of none of these: as a learner, among four or more voters, or
+   during a suspension. A node that has moved skips none. Some reply's log must reach every committed membership that any of them has heard
+   of. A node stores that position on its disk when a peer reports one that its log lacks.
+   The node then claims a new *address epoch* and probes again. A voter stores the epoch before it answers, and from then on drops
+   the member's messages of any other. Its votes and acknowledgements carry the epoch, so a skipped voter stops counting those of the
+   member's earlier process.
+2. It takes the highest term, with its vote in that term spent, and the highest log position as its *floor*.
+3. It copies the log from the primary, or from any peer if there is no primary. It votes and serves once its
+   durable log reaches the floor.
+
+The fault model says which losses this tolerates.
+
+The shard waits in these cases, and the log and `unavailable_reason` in `INFO replication` say which:
+
+- A rebooted node cannot reach a voter that it needs, or that voter cannot overwrite its state files to store the epoch. A full disk prevents that only on a copy-on-write file system.
+- Two voters are damaged.
+- One voter is damaged, and another recovers or is unconfirmed, unless the rest are a majority. All three may be former members.
+- One voter has moved, and another recovers. Their originals may still be a quorum. `rejoin-seed` ends this wait.
+- The shard has fewer than three voters, and the only one that has a log has rebooted. An empty node accepts
+  any identity, so it cannot show that this log's membership is current.
+
+If the missing node or disk cannot return, an operator forces a recovery.
+The newest log among the members that answer within about a second becomes authoritative, and writes that
+only the others held are lost. If those members are no quorum, it needs `--fenced`: the silent ones are removed, and a single
+survivor answers writes with `NOREPLICAS` until a node is added.
+
+Each forced recovery begins a *recovery epoch*. A term is the pair (epoch, election number), with the number
+in its low 20 bits, so every entry, message and shard record names its epoch. A non-member of an earlier
+epoch is discarded: the shard ignores its votes and entries. The new epoch exceeds that of the cluster
+map. A recovery that removes members adds 65,552, because they may have had recoveries that the survivor has not heard of.
+
+A forced recovery commits the whole of that log. The shard then serves nothing until it has committed a slot plan.

@@ -161,3 +161,27 @@ A reviewer (a model) who wrote none of the changes compared them with 26bb964. T
 | The simulator's other checks | They gained gaps in plain messages, early messages and lost claims, and lost the exemptions for slow commands. A close before the end of an upgrade is documented |
 | `handoff.pml` | Retention replaces the approval, and every log must keep the keys until the activation. Forced recovery is new |
 | The other new fault-model entries | No server can detect a flag that overrides the fence, a discarded node, a stopped clock or a resent write. The deletion between an `unfence` and another import's fence is new, and needs both |
+
+## Details as of 0.4.0: models of transactions, recovery and the log
+
+`models/cross_shard.pml` checks cross-shard commit for two participants and two transactions, or one and three,
+with shared locks, a failover, expiry, a handoff, backups and read-only transactions. `models/cross_shard_recovery.pml` recovers the decider or a
+participant to any earlier state, and checks that each broken transaction is listed. Each of 19 seeded bugs has a counterexample.
+Neither models two deciders or lock waits.
+
+`models/handoff.pml` with `-DFORCED_RECOVERY` checks slot plans for two shards and one migration, with two
+recoveries to any earlier state and two interrupted plans. No slot has two owners, and the last copy is lost only with its activation.
+`tests/unit/placement/recovery_model.h` checks which copy the real planner selects, in every short history of three shards with
+uncommitted entries, repeated migrations and recoveries from any earlier disk. Each of seven wrong orderings has a counterexample.
+
+`models/common_log.pml` checks the truncation, export and marker of the common log, for one node with two
+writes and two runs, under any crashes and reboots and one lost or restored directory. Its 1.4 million states have no error, and each of
+eleven seeded bugs has a counterexample. It does not model replaced entries. `tests/unit/wal/common_log_crash_test.cpp` does: four nodes
+write, move between servers and crash at random, with disk errors and power losses.
+
+| Fuzz target | Input | Invariant |
+|---|---|---|
+| `common_log` | A batch with a valid digest | Each node starts, in its own or another server, and has the same entries after an export |
+| `shared_log` | A file of 0.3.0, or records with a valid checksum | Partitions keep their size limit and yield only consecutive entries |
+| `link_request`, `link_reply` | The frames of a proxy link, to a node or to a proxy with waiting requests | Neither crashes, and the node serves other clients |
+| `link_request_chunk`, `link_reply_chunk` | The same inside the chunks of a shared connection | The same |

@@ -52,3 +52,25 @@ that need `DEBUG`, a second server, a running function, lazy freeing or 10,000 l
 
 One run of the survey's `families` group on a loaded machine, as an indication only: `FCALL` with one `INCR` took 4.7 and 4.2 µs of CPU time
 in the survey's two tables, and `EVAL` 4.4 and 4.3 µs. redis-py's cluster client loaded a script on six shards in 8 ms, and a library in 6 ms.
+
+## Details as of 0.4.0: loaded scripts and libraries
+
+**An acknowledged `SCRIPT LOAD`, `SCRIPT FLUSH`, `FUNCTION LOAD`, `DELETE`, `FLUSH` or `RESTORE` holds for the whole cluster**,
+also after restarts and failovers, and on nodes and shards that join later. Send it to one primary or to a proxy. The two
+`SCRIPT` commands also run on a replica. A script that only `EVAL` or `SCRIPT CACHE` has seen stays in that node's cache, which a restart empties.
+
+Every shard keeps this *catalog* in its log. The node that gets a change reads the highest version from all primaries, and then
+stores the change on all of them with the next version. So a change follows all that were acknowledged before it was sent. Concurrent
+ones are ordered by a hash of their content, equally on all shards. A `SCRIPT LOAD` of a new script thus takes two round trips and a commit on every shard: send generated scripts with `EVAL` or `SCRIPT CACHE`. Each primary compares its catalog with
+another's twice per second, unless it is empty. A new shard copies it before it reports a script or function as missing.
+
+| Case | Result |
+|---|---|
+| A shard does not answer | `SCRIPT LOAD` succeeds after 1 s, and that shard answers `NOSCRIPT` until it has caught up. Any other change gets `UNKNOWN` after 3 s, as does a load that no shard confirms. Repeat it, with `REPLACE` |
+| A cluster client sends the change to every primary | Each accepts it once. A repetition on the same node, or through a proxy, gets `already exists` or `Library not found` |
+| Different changes of one library run concurrently | Both can succeed, even without `REPLACE`, and the later one holds. If two such libraries define one function name, the later one hides the whole earlier one, also from `FUNCTION LIST` and backups, until either is deleted or replaced |
+| A replica lags | It catches up before it lists anything, reports it as missing or calls a function without keys. Without a primary, it refuses these for functions. A call with keys after `READONLY` can run the earlier version of a function, as it reads earlier keys |
+| `SCRIPT LOAD` inside `MULTI` | It answers at once, and spreads afterwards. With over 64 such loads in progress on a node, it only fills the cache |
+| A proxy has seen a script that was flushed elsewhere | `EVALSHA` through that proxy sends the source again, as `EVAL` would |
+| A node is in no shard | It refuses functions, and its `SCRIPT` commands affect only its cache |
+| A member runs 0.3.0 | Functions are refused. `SCRIPT LOAD` reaches only one node's cache, and that of the proxy that it passes. A node's `SCRIPT FLUSH` empties only its own |

@@ -69,3 +69,18 @@ operations per server CPU-second: 533 (482-554) at 155ab99e, and 500 (481-540) a
 scripts. The ranges overlap, but the second was lower in all five pairs, by a median of 1.4%. That does
 not repeat in [simultaneous runs](command-timing.md#simultaneous-runs) against a server linked without
 Lua, and no sample of two on-sale profiles lies in scripting code.
+
+## The cost of a script in build 2df0a55
+
+Server CPU time in µs for one script that holds and buys two seats in 14 calls, on one shard with
+two replicas, from 32 connections with 16 requests in flight on each. Cells are the median (range) of
+three alternating runs of `python3 -m benchmarks.measure_scripts --cores 0 1 2`, with build 2df0a55 on an
+idle 32-core virtual machine. Valkey and Redis do not wait for a replica here, and slotkv does.
+
+| System | Primary, with fsync | Shard, with fsync | Primary, without | Shard, without |
+|---|---|---|---|---|
+| slotkv | 13.1 (12.1-18.8) | 20.6 (18.7-28.4) | 13.6 (13.4-16.1) | 19.9 (19.5-22.4) |
+| Valkey 9.1 | 40.7 (35.2-42.7) | 83.0 (77.5-87.8) | 28.4 (26.2-29.1) | 56.9 (51.8-59.9) |
+| Redis 8.8 | 30.6 (26.7-32.2) | 74.7 (58.9-75.8) | 23.3 (21.7-23.8) | 46.1 (43.0-51.6) |
+
+A node creates its interpreter, about 30 KB, at its first script.

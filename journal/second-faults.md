@@ -120,3 +120,22 @@ On a tmpfs that `dd` had filled completely, three nodes served reads and 2,400 d
 ## A silent primary in 200 ms
 
 See [failover-in-200-ms.md](failover-in-200-ms.md).
+
+## Details as of 0.4.0: suspension
+
+Once one of three voters has been silent for 450 ms and the other two serve, the primary commits its *suspension* as a membership
+change. The entry names a *witness*: one process of the cluster, a member or a spare, on a host that the shard's voters do not use.
+The primary prefers a zone that has neither of the other two voters, then the serving replica's zone, and last its own. It asks the next
+zone after 200 ms without an answer.
+
+| State | Every quorum includes | A rebooted node needs an answer from |
+|---|---|---|
+| No suspension | Any two voters | Both other voters |
+| Suspended | Both other voters | Both other voters, or one that then becomes the survivor |
+| The witness has named a *survivor* | The survivor | The survivor |
+| Suspended without a witness | Both other voters | Those two |
+
+A voter asks to be the survivor when the other one is silent or cannot write, and a member probes it or the suspended one answers.
+The witness names the first that asks. It keeps that only in memory, so a later process of it names none. The primary lifts the
+suspension when its voter answers. While both others serve, it also replaces a suspension that has a survivor, or whose witness has
+restarted or missed a second of polls. None of this costs anything per write, and it needs format version 4.

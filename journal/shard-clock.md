@@ -80,3 +80,32 @@ every sample showed a different cause for each. No tolerance was widened.
 | 9202237, on a later build | A spare with frozen clocks joined a shard in which another wall clock was frozen | The simulator exceeded its fault model of one such member | Spares get clock faults only in runs with a single fault |
 | 9403740, on 6cb14ac | Format version 1, one member down, and the other paused with its wall clock 3 s behind | Its reported shard time omits the pause, but served as its count: 400 ms behind | An unsynchronized version 1 member has no count |
 | 9405784, on 6cb14ac | A paused leader's monotonic clock ran 50% fast, and its only witness stalled before it replied | A round trip of 812 ms confirmed a count that was 585 ms ahead | An unconfirmed leader takes a sample of over 50 ms only if a later round trip is slow too |
+
+## Details as of 0.4.0: shard clock
+
+Time needs two witnesses. Each member has a *count*: the last time that a majority confirmed, plus what
+`CLOCK_MONOTONIC_RAW`, which no time daemon slews, has measured since. It reports that count and its wall clock in each
+heartbeat reply. The shard time follows the primary's monotonic clock, under three rules:
+
+1. It stays at the median of the members' wall clocks. With two members, it stays between their wall clocks, and no later
+   than the earlier count.
+2. If only two wall clocks answer and they are over 80 ms apart, the primary waits and says why, unless exactly one is
+   refuted. That one lies before a time already confirmed, or its own node's count agrees with the other clock.
+3. A new primary, or one that sees over 125 ms (1.25 heartbeat intervals, if longer) between two clock
+   readings, runs no request until a later round trip has applied rules 1 and 2. Only another node can tell a
+   pause from a clock step. After 250 ms without a reply, it likewise waits for the next one.
+
+No confirmed time moves a count over 50 ms from its own wall clock, unless that clock is over 200 ms wrong.
+
+A reply bounds a clock only to within its round trip, so delay causes no correction. For rule 3, a round trip of
+over 50 ms counts only if a further one to the same member is slow too. Two replicas move the time beyond both clocks of the primary only
+after alternating replies have shown that they are ahead at the same time.
+
+| Situation | Behaviour |
+|---|---|
+| The time is ahead of the wall clocks | It never goes backward. It stands still for up to 500 ms, or else runs 5% slow |
+| A monotonic clock freezes or steps backward | The process continues on the kernel's tick counter |
+| A monotonic clock is over 2% off for 3 s (longer at round trips above 40 ms), by a majority of wall clocks | The node logs it, and the wall clocks correct its time faster. A primary below 60% of the true rate transfers leadership |
+| A member asks for a pre-vote, or its wall clock gains 250 ms on the primary's count | The primary runs and acknowledges nothing for a round trip. If its clocks have missed a pause, it steps down. With uncommitted writes it starts an election at once, and replaces them if it wins |
+| The primary waits under rule 2 | It tells the replicas, whose time then follows its reports. Their reads of keys with a deadline wait too |
+| A sole voter | It follows its count, and after a gap the earlier of its two clocks. A single learner that disagrees adopts that time |

@@ -81,3 +81,31 @@ Not tried here: fewer logs than loops on one disk, pacing the zeros of new segme
 One hot shard at 500,000 operations/s uses about the same CPU time, 4.0 µs (4.0-4.4) against 4.2 (4.1-4.5). Its median rose from 2.1 to 2.2 ms, and its
 p99 is 5.3 ms (4.9-8.3) against 5.0 (3.7-17.9). We suspect that the replicas now run their reads at the moment of the primary's tick.
 In single runs, closed loops on twelve shards lost 4 to 8% of their rate on two thirds of the cores, and pooled ones on one shard 22%.
+
+## Details as of 0.4.0: the event loop
+
+A lightly loaded node would spend most of its CPU time on wake-ups, peer messages and log syncs. The nodes of a server
+therefore share one event loop, one log, one link to each peer server for each channel, and one connection from each proxy.
+`EventLoop` runs their work in the order in which commits wait for it:
+
+1. **Commit steps.** A replica acknowledges its completed write, and a primary releases the replies that are now confirmed.
+   Neither needs a whole batch.
+2. **Primaries.** Their batches run back to back. One `send` for each peer server and one log write carry all their entries.
+3. **Deferred work.** The batches of replicas and the background jobs run in slices of 50 µs, with a poll after each,
+   while the disk and the peers work.
+
+Under concurrent load the loop reads its clients only at *ticks*, `--batch-interval-us` apart, or twice that with several nodes.
+Ticks fall on multiples of the wall clock, so the entries of all servers arrive at about the same time. The log write waits up to
+half of the interval for the nodes that had entries at the previous tick, which leaves one write for each tick. A wrong wall clock
+costs only that sharing.
+
+`BatchPacer` decides whether the loop ticks. It does not while most requests come from connections that each wait for a reply and
+then send again, and it stops when the delay lowers the request rate. All servers measure the undelayed rate at the same moments,
+on a clock that gossip keeps aligned.
+
+`CommitPacer` serves the clients of a server with one node that wait for their replies. While several connections send and a log write
+serves 10 to 48 requests, a primary starts its next batch a quarter of a log write after the previous one
+has committed. It waits for that commit for at most three log writes, each of at most two batch intervals.
+
+A slow command delays the requests of every node of its server for as long as it runs. It causes no election, because the watchdog
+signals liveness for all of them.

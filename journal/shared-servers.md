@@ -69,3 +69,29 @@ defaults shrink until their sum fits the cgroup. Descriptors need no eviction, s
 
 The agent no longer forks without `exec`. That shared one address layout among 12 or more processes per core
 ([agent-supervisor.md](agent-supervisor.md)). With at most one loop per core the reason is gone, and it was not measured again.
+
+## Details as of 0.4.0: servers
+
+The nodes of a *shared* server have one event loop, one log and one link to each other server, which
+saves CPU time. They also share its failures: a slow command delays all of them, and a crash is one fault in each of their shards.
+A *dedicated* server has one node, and runs as `slotkv-server --config DIR/PORT/slotkv.conf`.
+
+By default there is one server for each six nodes, and at most one for each core. Fewer servers use less CPU time while their
+loops keep up, as they do for about twice as many nodes behind proxies. `--servers N` fixes the number, and with as many
+servers as nodes all are dedicated. A changed `--servers` applies once the agent starts while its nodes are stopped, and with the `--agent-dir` of its last start.
+
+Each server gets consecutive ports. Give `cluster create` and `add-shard` each host's ports in order, so that the
+servers of different hosts hold the same shards, and each gets a third of their primaries.
+
+The agent moves a node to another server, which it starts if necessary, in these cases:
+
+| Case | Move |
+|---|---|
+| A server has two members of one shard, as on a cluster of one host, or after a replacement | One of them goes to the smallest server without that shard. Until then `cluster check` fails, and `cluster create` waits |
+| A node differs from its server in `bind`, `announce-host`, `cluster-secret-file`, a `tls-` setting, `durability`, `batch-interval-us`, `heartbeat-interval-ms` or `busy-timeout-ms` | It gets a dedicated server. A server starts with the values that most of its nodes have |
+| For 2 s, a few slots cause most of a node's load, and 5% of that of its saturated loop, a core is idle, and `--servers` is not set | It gets a new server to itself. The shard's primary lets one member move at a time, and moves itself only after 5 s |
+| A server's loop has been 90% busy (`saturation-percent`) for 5 s, a core is idle, and `--servers` is not set | Its busiest primaries go to a new server, until they make up 40% of its load |
+
+A move is an orderly stop and a start: the node hands over leadership, closes its connections and loads its data again. A voter
+moves only while all members of its shard serve and no other node of the agent is starting or stopping. The
+assignment survives restarts, and nodes do not move back. To start afresh, stop the agent and delete `agent/assignment`.

@@ -76,3 +76,76 @@ An acknowledged write needs two copies, and the lagging replica is the only seco
 - Throttling writes to bound the lag lets one slow replica slow the shard, and cannot help with a paused one.
 - The replica could acknowledge new entries before it has the state below them. Its log would have a gap, which the
   disk format, the election rule and the verified restart protocol all exclude.
+
+## Measurements of releases 0.2.0 and 0.3.0
+
+Six VMs of two cores ran 12 shards at 78,000 operations/s, which is 70% of their closed-loop throughput. Their network
+is a tunnel that uses the same cores, with round trips of 2.4 ms (p99 8.4 ms). Checkout p99 without a fault varied from
+20 to 139 ms, so the ratios are rough. Each value is one run, with the timeouts of 0.2.0.
+
+| Fault of one host | Seconds until it has no primary and no reader | Checkout p99 from 2 s on, relative to before |
+|---|---|---|
+| 100 ms of delay | 1.4, 1.4 | 0.3, 0.7 |
+| 20% packet loss | 1.6, 1.6, 1.4 | 1.5, 0.9, 0.6 |
+| Syncs of 45 ms | 1.1, 1.1, 1.1 | 1.1, 0.6, 1.2 |
+| It runs for 10 ms of each 100 | 1.4, 1.3 | 0.6, 0.5 |
+| Nine busy processes on each core | 1.7, 1.9, 1.6, not within 8 | 0.8, 1.9, 2.1, 2.4 |
+
+The last fault is near the threshold, because the kernel prefers lightly loaded nodes to their competitors.
+
+`python3 -m benchmarks.failover` gives the longest checkout in ms on one idle machine, as the median (range) of six runs:
+
+| Version | `election-timeout-ms` | SIGSTOP of the primary | SIGKILL |
+|---|---|---|---|
+| 0.3.0 | 300 | 334 (319-349) | 11 |
+| 0.2.0 | 180 | 211 (195-220) | 10 |
+
+| Fault of one of the six VMs, with the timeouts of 0.2.0 | Longest checkout, ms |
+|---|---|
+| A host gets SIGSTOP | 273, 246, 286, 246 |
+| Its nodes get SIGKILL | 124, 59, 124, 85, where a second without a fault has about 30 to 80 |
+
+If the primary is killed while a replica lags by 1.1 GB, writes wait for a snapshot. Over loopback, that takes 0.2 s with
+100 MB of data. With 1.1 GB of 1,000-byte values it takes 1.8 s (1.5-2.3 in six runs on a loaded machine, each during a
+checkpoint), and up to 3.5 s under heavy overload. With 8 million 80-byte values (0.8 GB) it takes 1.9 to 3.3 s.
+`python3 -m benchmarks.catch_up` measures this outage.
+
+Three VMs of one core, saturated for 30 minutes by a closed loop with migrations, had no election and no verdict.
+The audit afterwards, which reads only from primaries, moved one whose host had no CPU time left while its replicas
+were idle. With 70 ms of delay and 5% loss on all six VMs, 50 s passed without a verdict or a timeout election.
+
+On one machine, as root, this runs each fault on a new cluster whose hosts are network namespaces:
+
+```sh
+python3 -m benchmarks.slow_hosts local --cores 0 1 2 3 --rate 40000
+```
+
+On separate machines, use the other subcommands, each of which has `--help`:
+
+1. Run `serve` on each host, then `create` and `peak` on a client.
+2. Run `record` on the client at 70% of the peak.
+3. Meanwhile run `inject` on any host but the last, or delay or drop its packets for 8 s, as with `tc netem`.
+4. Give `report` the times of the faults.
+
+## Details as of 0.4.0: detection
+
+A member is `healthy`, `slow` or `down`. While any member of a shard sees a delay that
+reaches the threshold, all exchange reports every 50 ms. A member's delay is the longest of three signals:
+
+| Signal | Measured as | Not counted, since it would follow a primary to any host |
+|---|---|---|
+| Network | The round trip, if all the member's links have been slow in the last 800 ms. Loss shows as stalls, and one of 100 ms counts for 300 ms more | Slow commands at either end, and 1 ms per 32 KiB in flight |
+| Disk | The duration of a log write | 1 ms per 32 KiB written |
+| CPU | The event loop's wait for a core, per 8 ms of work | The work itself |
+
+A sample is bad if the delay reaches the threshold and four times the delay of the other voters and the link
+between them. If those often reach the threshold too, their longest delay of the last 5 to 10 s counts. A member is
+slow once bad samples outweigh good ones by 1 s, or by 450 ms for a primary whose syncs take 100 ms.
+
+So uniform overload, a slow observer, one bad link and a single pause make nobody slow. Neither is a member judged
+while another of three is down or slow. A delay
+that affects only clients is not seen.
+
+If at least two nodes of a host, and at least half, are slow, its other nodes are treated alike.
+
+A member stays slow for the hold-off. Each relapse within ten minutes doubles it, up to 64 times.

@@ -54,3 +54,29 @@ The on-sale took 1.007 times the CPU time of the preceding commit (0.973 to 1.02
 
 Of the tests in `unit/type/stream` and `unit/type/stream-cgroups` of 9.1.5 that run against an external server without `DEBUG` or replication, 132 of 136 pass on a node,
 after removing assertions on the `total_blocking_keys` fields of `INFO`. The other four depend on node boundaries or `stream-node-max-*`. Through a proxy, one more fails on `INFO errorstats`.
+
+## Details as of 0.4.0: streams
+
+A stream is a list of *records* in ascending order (`stream_records.h`), and changes only through list effects. It therefore has the
+undo, incremental copying and compaction of a list. Lookups, counts, trimming and `XGROUP DESTROY` take logarithmic time.
+
+A record starts with its kind, and all but the last kind continue with a key that orders them and a state that changes in place. In a key,
+numbers are varints and IDs are big-endian. A state consists of little-endian 64-bit integers, two for an ID.
+
+| Kind | Record | Key | State |
+|---|---|---|---|
+| 0 | Header | | A lower bound of the last ID, the greatest deleted ID, the count of removed entries, the base time, the next group or consumer number |
+| 1 | Schema | Index, field names | |
+| 2 | Group | Name | Number, last delivered ID, entries read |
+| 3 | Consumer | Group number, name | Number, seen time, active time |
+| 4 | Consumer name | Group number, consumer number, name | |
+| 5 | Pending entry | Group number, ID | Consumer number, delivery time, delivery count |
+| 6 | Ownership | Group number, consumer number, ID | |
+| 8, or 9 + a schema's index | Entry | | |
+
+An entry has its milliseconds less the base time and its sequence number as varints, then for kind 8 its field names with their total size, and
+then its values. Field names are a count, and each name with its size. A value starts with a varint `n`. If `n` is even, `n / 2` bytes follow.
+If it is 1, an 8-byte integer follows. Otherwise the value is the integer with the zigzag code `n / 2 - 1`.
+
+`XADD` logs only the entry, since the last ID and the count of added entries are derived. Field names of up to 4 KiB become a schema when they
+repeat within 16 entries. A stream has at most 64 schemas, and discards them only after it has been empty. Further names are stored in each entry.

@@ -408,7 +408,7 @@ HyperLogLog has 640 to 800 elements.
 ## Pub/sub
 
 `--groups pubsub --million-keys 1`: three runs beside Valkey only, while other jobs overloaded the machine. Valkey sends
-every message to both replicas. [pubsub.md](../docs/guide/pubsub.md#measurements) has latencies.
+every message to both replicas. [pubsub.md](pubsub.md#latency-and-throughput-before-release-040) has latencies.
 
 | Case | Unit | slotkv-replicated | Valkey | Ratio | Rate ratio |
 | --- | --- | --- | --- | --- | --- |

@@ -143,3 +143,76 @@ each writing 600,000 new keys with 64-byte values to a real shard:
 
 The RSS figures above preceded this change. Three runs after it gave the same ones, with highest samples of 73.0
 and 137.4. They hold once a fill has paused: during it, the additional chunk adds up to 4.2 bytes at 500,000 keys.
+
+## Measurements of build 2df0a55
+
+```
+build/release/bin/slotkv-storage-bench --operations 1000000 [--keys 10000000] [--tags 136]
+```
+
+Build 2df0a55 on one virtual core of a 32-core AMD EPYC virtual machine, beside other benchmarks on
+other cores. Batches have 64 operations. Times include hashing, effects, undo
+records and page faults. Each figure is the median of at least three runs, with the worst in
+parentheses. A hold has an 18-byte key, a 24-byte value and a deadline. A cart has a 14-byte key, four
+5-byte fields with 16-byte values, and a deadline.
+
+| Nanoseconds, unless stated | 1M keys, 136 slots | 1M keys, 16,384 slots | 10M keys, 136 slots |
+|---|---|---|---|
+| Resident bytes per hold | 67.1 | 67.3 | 63.8 |
+| Resident bytes per cart | 132.0 | 132.1 | 128.1 |
+| Get, uniform | 107 (108) | 129 (133) | 124 (146) |
+| Get, Zipf | 83 (98) | 110 (125) | 124 (126) |
+| Overwrite, uniform | 209 (213) | 240 (259) | 270 (272) |
+| The same on a replica | 191 (196) | 226 (253) | 251 (266) |
+| Insert | 486 (529) | 427 (488) | 308 (310) |
+| Count keys | 38 (39) | 39 (39) | 34 (36) |
+| Sample a key | 471 (495) | 632 (730) | 542 (634) |
+| Scan 10 keys | 658 (686) | 873 (936) | 746 (758) |
+| Create a cart | 803 (901) | 712 (920) | |
+| Insert one hold and reclaim one | 1,068 (1,072) | 898 (923) | |
+| Reclaim, when all expire at once | 237 (256) | 201 (207) | |
+| Copier a 100-byte key | 72 (78) | 82 (87) | |
+| Stage it | 562 (649) | 248 (498) | |
+
+These operations block the node for a time proportional to their size:
+
+| Operation | Cost |
+|---|---|
+| Committing an import that cannot be prepared | 130 to 250 ms for a million keys on each side |
+| The first `DBSIZE` or `RANDOMKEY` after a mass expiry that has no forecast: after an outage or a clock step, or of keys that an import or migration has only just published | With an earlier build, 12 to 45 ms per million expired keys that background marking has not reached. It had reached 10 million within 0.5 s of a restart's end |
+| `COPY` of a large collection; removing a range of a sorted set | Proportional to the elements |
+| `KEYS`, or `RANDOMKEY MATCH` with few matches, unless the pattern has an index | A scan of the node, 23 to 57 ms per million keys |
+
+## Details as of 0.4.0: layout
+
+| Part | Design | Source |
+|---|---|---|
+| Slot table | One extendible hash table for each non-empty slot. A resize rebuilds one segment of at most 819 keys | `entry_table.h` |
+| Bucket | One cache line: eight hash tags, eight 48-bit addresses and a deadline bound | `table_bucket.h` |
+| Entry | One allocation: a 4-byte header, an optional 6-byte deadline, the key and a small value. Header and deadline take 16 bytes for a large value, a key over 8,191 bytes or a deadline beyond 48 bits | `entry.h` |
+| Allocator | 64 KiB slabs with size classes 4 bytes apart up to 128 bytes. Huge pages after the first 4 MiB, prefaulted 0.5 to 8 MiB ahead | `slab_allocator.h` |
+| Bucket arrays | Freeing one moves the newest of the same size into the gap, so outgrown sizes release their slabs | `dense_block_pool.h` |
+| Blocks over 10 KiB | Whole pages, in up to eight size classes for each doubling | `page_allocator.h` |
+| Slot summary | A 16-ary tree of key counts and deadline bounds, for sampling, scanning and reclaiming | `slot_summary_tree.h` |
+
+| Type | Stored in the entry | Otherwise |
+|---|---|---|
+| String | Up to 8,000 bytes, or 512 after a partial write | A buffer that grows by 25% |
+| Hash, set | Up to 1,024 packed bytes, with names and values up to 255 bytes | A hash table |
+| Sorted set | The same | A hash table and a counted B+ tree |
+| List | The same | An AVL tree of blocks, each with up to 128 items in 2 KiB. Removing a range takes logarithmic time |
+| Stream | The same | The same tree. Its items are records |
+
+A key has at most 65,535 bytes. A string, field name, field value, member or list item has at most
+64 MiB. A large collection keeps its encoding when it shrinks.
+
+A `SCAN` cursor is `fingerprint * 2^46 + slot * 2^32 + position`, which is below 2^53. A key's position
+is the high 32 bits of its hash. The hash seed is derived from the cluster secret and the shard's ID,
+so an iteration can continue on any member of the shard, also after a restart, and returns each key
+that stays live exactly once. `HSCAN`, `SSCAN` and `ZSCAN` work alike. A pattern with a hash tag before
+any wildcard visits only that slot.
+
+A cursor with another seed's fingerprint, as after a migration or an upgrade, starts its slot or
+collection again, so elements may repeat. The fingerprint has 21 bits for a collection, and 15 for
+`SCAN`: start new iterations after changing the cluster secret. `SCAN` stops only at multiples of 2^16, and
+keeps 8 of those bits and 8 of the slot's epoch, which each migration raises, below them.

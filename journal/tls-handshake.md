@@ -38,3 +38,33 @@ offers X25519 first never had the problem.
 for SIGHUP does it instead, and works while the node loads its data too. It builds all three contexts
 before it replaces any, so a certificate without its new key changes nothing. Sessions keep a reference
 to the context that created them.
+
+## Details as of 0.4.0: TLS
+
+A node's certificate must be valid for its `--announce-host`, which both clients and other nodes
+verify. All nodes of a cluster use TLS, or none does. This starts a local cluster with a self-signed
+certificate:
+
+```sh
+openssl req -x509 -newkey ec -pkeyopt ec_paramgen_curve:P-256 -noenc -subj /CN=slotkv \
+    -addext subjectAltName=IP:127.0.0.1 -out node.crt -keyout node.key
+slotkv local start --dir /tmp/slotkv \
+    --tls-cert-file node.crt --tls-key-file node.key --tls-ca-cert-file node.crt
+slotkv cluster status --seed 127.0.0.1:7000 --tls-ca-cert-file node.crt
+valkey-cli -c -p 7000 --tls --cacert node.crt SET greeting hello
+```
+
+`slotkv` and `slotkv-bench` take `--password-file`, `--tls` and the three `--tls-*-file` flags. They
+always verify the authority and the host. `slotkv local start` presents the nodes' own certificate.
+performance.md gives the cost of TLS.
+
+The programs allow TLS 1.3, and TLS 1.2 with ECDHE and an AEAD cipher. A stricter `MinProtocol` or `CipherString` in
+`openssl.cnf` also applies.
+
+A node uses X25519 or P-256 for the key exchange if the other side supports one, and otherwise P-384
+or P-521. A TLS 1.3 client that offers another group first needs one more round trip. This overrides
+the groups in `openssl.cnf`, unless `--tls-system-groups yes` is set.
+
+A client can resume a session on the same node with a ticket, for two hours or until the node restarts
+or reloads. With `--tls-auth-clients yes` there are no tickets, so every connection's certificate is
+verified.

@@ -95,3 +95,34 @@ publishes ten times per second, which takes 0.6% of its time.
 
 Compression was not tried. The benchmark's values are windows of one 9 KB text, so it would gain there and not on real data.
 [common-log.md](common-log.md) shows why bulk data stays in the common log.
+
+## Details as of 0.4.0: pacing
+
+While a primary serves over 1,000 client requests per second, its transfers keep less data in
+flight: by default 128 KiB, instead of 4 MiB for a migration and 8 MiB for imports.
+A migration follows the busier of its two shards, and keeps only 32 KiB in flight while its source
+serves over 200,000 requests per second. A backlog of forwarded writes widens the window to at most 16 MiB.
+Raising `migration-window-size` raises these in proportion.
+performance.md has the rates and stalls.
+`python3 -m benchmarks.measure_transfers` measures the unpaced rates beside the disk's write limit.
+
+If the backlog of forwarded writes has not shrunk for 500 ms, or two freezes have timed out, each write or pipeline for the job's slots waits
+`slot-move-timeout-ms` (100 ms) until the target has caught up, and for 2 s more, which doubles with each relapse. The job fails if that does not
+shrink the backlog by a quarter within `migration-timeout-ms`. A target that has been silent for 2 s throttles nobody, and a blocked command that a write has woken is never throttled.
+
+The nodes of one server share its event loop and log. While a server with several nodes serves over 1,000 requests
+per second, their transfers take turns, and together keep to `host-transfer-rate` (32 MiB/s):
+
+- A turn moves the bytes of 1 ms at that rate (32 KiB), from 16 KiB to `transfer-batch-size`. `IMPORT APPLY` waits for a turn,
+  and a migration's chunk for one on each of its two servers. A migration has about two chunks in flight at most. The steps of a handoff wait for no turn.
+- A byte counts three times on the receiving primary's server, once for each copy, and once on the source's. So a server takes in
+  up to 8 MiB/s of imports or 10.7 MiB/s of migrations. Imports come first, but leave a quarter of the rate to migrations.
+- While the event loop is busy for over 90% of the time, imports get half of their rate, and migrations a quarter.
+- A shorter burst of such load postpones all turns, for at most half of the time.
+- No transfer waits longer than 200 ms for a turn, and 256 KiB of forwarded writes leave at once, even if that exceeds the rate.
+
+Raise the setting on all nodes to finish sooner at a higher latency.
+
+While a working replica of the target is more than 16 MiB behind, a transfer advances by one small
+window every 40 ms or more. That keeps the replica ready to replace the other one. A replica that is
+silent, has a stalled disk or receives a snapshot does not slow a transfer.

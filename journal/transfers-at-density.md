@@ -84,3 +84,31 @@ On the development machine, beside other work. Only the first two rows were alte
 - A change of the shared log's file rewrites all unflushed bytes, which takes 2 ms, 1.5 times per second and host.
 - The rate applies only while the agent ticks. The run at 16.1 ms wrote twice the bytes, so its ticks were probably
   suspended for a time.
+
+## Details as of 0.4.0: migration and import
+
+`--migrate-slots N` takes an equal number of slots from each shard that gets traffic, and moves them
+to the next shard and back until the run ends. `--import-bytes` streams that many value bytes into
+the same slots, paced over 80% of the run. Each job opens on the migration's target before the
+migration starts, and holds at most a quarter of the import budget. Its sources drop their
+connections during 20% of the batches, half of the time without closing them, and 20% of the jobs
+are aborted. Without migration, or with one shard, the import goes to slots that stay in place.
+
+| `--transfer-pattern` | Slots | Jobs | `benchmarks.density` |
+|---|---|---|---|
+| `repeat` | Always the same, so each move carries all keys imported so far | 1 s of data. The next one waits for the migration, so a long run's import falls behind | `--transfers` offers 0.9 to 1.2 MB/s per shard |
+| `sweep` | The shard's next ones after each round trip | 2 to 6 s of data, and more until the slots have moved, paced over 97% of the run | `--transfers customer` imports the customer's 0.46 MB/s per shard, without aborts |
+
+`benchmarks.density` reports the committed import as a multiple of the customer's rate, and the migrated keys. `--import-scale` multiplies
+the imported bytes. A run of over 10 s prints the p99 of each 10 s, and every run its peak memory and the size of its files.
+`--trace` instead reports how often the servers, proxies and generators were saturated or waited for a core, overall and in the slowest 10 ms intervals.
+`--pin` fixes their event loops to cores.
+
+In 12 minutes, holds and orders add to the data. With a tenth of the import and `--checkpoint-log-size 64mb`, a shard of 500,000 keys then takes
+0.8 GB of memory and 1.4 GB of disk. So 60 GB of disk hold 40 shards, and 120 shards need 95 GB of memory and 165 GB of disk:
+
+```sh
+python3 -m benchmarks.density --variant 'long=build/release/bin --checkpoint-log-size 64mb' --systems long-fsync --runs 1 \
+    --duration 720 --shards 40 --transfers customer --import-scale 0.1 --profiles multiplexed --links proxy --generators 3 \
+    --server-cores 0-17 --generator-cores 18-23 --proxy-cores 24-29 --generator-flags=--connections=4
+```

@@ -18,3 +18,15 @@ could also pipeline requests without reading the replies, and the node deliberat
 client whose socket is full, so it could take up the input memory of all clients. Such a connection is
 now closed, and there are a timeout and a count. At the count the newest connection is refused. Closing
 the oldest instead could keep every TLS handshake of a reconnect storm from finishing.
+
+## Details as of 0.4.0: before authentication
+
+| Limit | Beyond it |
+|---|---|
+| Only `AUTH`, `HELLO`, `RESET` and `QUIT` | `NOAUTH` |
+| 10 arguments, 16 KiB each, 32 KiB for a request | A protocol error, and the connection is closed |
+| 10 s for the TLS handshake, and 16,384 handshakes in one process | The connection is closed |
+| `auth-timeout-ms` (10 s), from the end of the handshake | The connection is closed |
+| No more unread replies than the socket holds | The connection is closed |
+| An eighth of `max-input-memory` for all such connections | Those that add to it, with over 1 KiB, are closed |
+| `max-unauthenticated-clients` (4,000) | New connections get an error and are closed |

@@ -91,3 +91,14 @@ empty log entry. A barrier that returns only the time, and sends no entries earl
 Beside two clients that repeated a `ZUNIONSTORE` of 150 ms, checkouts fell behind without bound: 3.0 s after 6 s, against 0.7 s on
 c155f7c. After such a request everyone waits for the shard time to be confirmed. The scheduler took that for idleness and forgave the
 next heavy client, so a multiplexed connection got 400 µs for each 150 ms. Now a debt stands unless its connection runs: 0.8 s.
+
+## Details as of 0.4.0: scheduling
+
+Within a node, `WorkScheduler` divides time in rounds, normally one per batch. Each round gives every connection and
+background job 200 µs, and a batch ends after 1 ms. A request is not interrupted, so a connection can run into
+debt. It is then deferred behind all others, until later rounds have paid the debt or nobody else has work.
+After requests have taken 50 ms, a primary runs no more until a replica has confirmed the shard time, or it steps down.
+Requests for the slot map are deferred together, because thousands of clients send them at once.
+
+While a checkpoint, snapshot, migration or backup is behind, connections that log over 8 MB/s or repeat slow
+writes wait before their next write. Other connections continue.

@@ -1,7 +1,7 @@
 """Times many kinds of requests on one shard of slotkv, Valkey and Redis.
 
 Each run starts a fresh shard on four cores of its own, so a large machine runs several at once.
-docs/reference/benchmark.md has the method.
+journal/survey-results.md has the method.
 """
 
 import argparse
