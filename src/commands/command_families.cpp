@@ -62,6 +62,7 @@ std::vector<CommandSpec> collect_family_commands() {
       {"cluster", get_cluster_maintenance_commands()},
       {"cluster", get_cluster_recovery_commands()},
       {"cluster", get_cluster_scan_commands()},
+      {"cluster", get_cluster_settings_commands()},
       {"cluster", get_slot_stats_commands()},
       {"cluster", get_transaction_report_commands()},
 

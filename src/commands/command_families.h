@@ -67,6 +67,7 @@ std::span<const CommandSpec> get_cluster_legacy_commands();
 std::span<const CommandSpec> get_cluster_maintenance_commands();
 std::span<const CommandSpec> get_cluster_recovery_commands();
 std::span<const CommandSpec> get_cluster_scan_commands();
+std::span<const CommandSpec> get_cluster_settings_commands();
 std::span<const CommandSpec> get_slot_stats_commands();
 std::span<const CommandSpec> get_transaction_report_commands();
 

@@ -18,6 +18,7 @@
 namespace slotkv {
 
 class ClusterMap;
+class ClusterSettings;
 class EventDemand;
 class FeedProducer;
 class Keyspace;
@@ -119,9 +120,10 @@ struct NodeServices {
   SlowLog slow_log;
   std::weak_ptr<BackupCopier> backup;  // Owned by the session that reads it.
   ReplyHistory* replies = nullptr;
-  LoadProfile* load_profile = nullptr;             // Set by the Executor.
-  ProcessControl* process = nullptr;               // Null in a simulation.
-  std::optional<MonotonicTime> restart_mark_time;  // See CLUSTER MARKRESTART.
+  LoadProfile* load_profile = nullptr;                // Set by the Executor.
+  const ClusterSettings* cluster_settings = nullptr;  // Set by the ShardManager.
+  ProcessControl* process = nullptr;                  // Null in a simulation.
+  std::optional<MonotonicTime> restart_mark_time;     // See CLUSTER MARKRESTART.
 };
 
 struct ServerContext {

@@ -112,9 +112,13 @@ struct NodeSettings {
   // While false, the election timeout grows with a heartbeat interval above the default.
   bool has_explicit_election_timeout = false;
   HealthPolicy health;
+  std::string primary_zone;  // Empty without a preference.
   TransferConfig transfer;
   RepairSettings repair;
   std::optional<NodeAddress> rejoin_seed;  // See MemberLocator.
+  // Off, because the node then differs from its cluster. Turn it on to unset a cluster setting that
+  // keeps clients from connecting (journal/cluster-settings.md).
+  bool ignores_cluster_settings = false;
 };
 
 }  // namespace slotkv

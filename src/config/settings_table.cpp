@@ -165,8 +165,6 @@ struct SlotSetCodec {
   }
 };
 
-enum class Mutability : uint8_t { kStartup, kRuntime };
-
 // `get_field` returns a reference into a const or mutable NodeSettings. `update_dependents` runs
 // after each assignment.
 template <typename Codec, typename FieldGetter>
@@ -175,7 +173,7 @@ SettingSpec define_setting(std::string_view name, Mutability mutability, FieldGe
                            void (*update_dependents)(NodeSettings&) = nullptr) {
   return {name,
           description,
-          mutability == Mutability::kRuntime,
+          mutability,
           Codec::kValueName,
           [=](const NodeSettings& settings) { return Codec::format_value(get_field(settings)); },
           [=](NodeSettings& settings, std::string_view text) -> Status {
@@ -229,9 +227,9 @@ std::vector<SettingSpec> build_settings_table() {
           "Address to listen on; beyond loopback it requires a password and a cluster secret"),
       define_setting<HostCodec>("announce-host", kStartup, FIELD(address.host),
           "Address at which clients and other nodes reach this node (default: bind)"),
-      define_setting<LocationCodec>("availability-zone", kRuntime, FIELD(profile.zone),
+      define_setting<LocationCodec>("availability-zone", kNodeRuntime, FIELD(profile.zone),
           "Zone of this node's machine, for placement and for clients (default: none)"),
-      define_setting<LocationCodec>("host-id", kRuntime, FIELD(profile.host_id),
+      define_setting<LocationCodec>("host-id", kNodeRuntime, FIELD(profile.host_id),
           "Name of this node's machine, for placement, drain and restart (default: announce-host)"),
       define_setting<PathCodec>("password-file", kStartup, FIELD(password_file),
           "File with the password of the user 'default', who may run every command"),
@@ -249,6 +247,9 @@ std::vector<SettingSpec> build_settings_table() {
           "Require clients to present a certificate signed by tls-ca-cert-file"),
       define_setting<BooleanCodec>("tls-system-groups", kStartup, FIELD(uses_system_tls_groups),
           "Use the key exchange groups of openssl.cnf instead of preferring X25519 and P-256"),
+      define_setting<BooleanCodec>("ignore-cluster-settings", kStartup,
+          FIELD(ignores_cluster_settings),
+          "Keep this node's flags and file in effect despite `slotkv config set`"),
       define_setting<PathCodec>("pid-file", kStartup, FIELD(pid_file),
           "File that holds the process ID while the server runs"),
       define_setting<PathCodec>("marker-dir", kStartup, FIELD(marker_directory),
@@ -291,7 +292,7 @@ std::vector<SettingSpec> build_settings_table() {
       define_setting<DurationCodec>("migration-freeze-timeout-ms", kRuntime,
           FIELD(transfer.freeze_timeout),
           "A source resumes writes, and tries again later, unless its target prepares in this time"),
-      define_setting<SlotSetCodec>("debug-paused-handoff-slots", kRuntime,
+      define_setting<SlotSetCodec>("debug-paused-handoff-slots", kNodeRuntime,
           FIELD(transfer.paused_handoff_slots),
           "For tests only: a migration with one of these slots stays frozen before its handoff"),
       define_setting<SizeCodec<kKiB, 32 * kMiB>>("migration-window-size", kRuntime,
@@ -379,6 +380,8 @@ std::vector<SettingSpec> build_settings_table() {
           "A host stays slow this long after its recovery; each relapse doubles it"),
       define_setting<BooleanCodec>("balance-primaries", kRuntime, FIELD(health.balances_primaries),
           "Move primaries until all hosts have equally many"),
+      define_setting<LocationCodec>("primary-zone", kClusterOnly, FIELD(primary_zone),
+          "The zone to which balance-primaries moves the primaries (default: none)"),
       define_setting<DurationCodec>("primary-balance-delay-ms", kRuntime,
           FIELD(health.balance_delay),
           "No primary moves for balance this soon after its election or its successor's outage"),
@@ -419,7 +422,7 @@ std::vector<SettingSpec> build_settings_table() {
       define_setting<SizeCodec<kMiB, 1024 * kGiB>>("host-repair-rate", kRuntime,
           FIELD(repair.host_bytes_per_second),
           "Bytes per second for all copies to new members that one host sends or receives"),
-      define_setting<SeedCodec>("rejoin-seed", kRuntime, FIELD(rejoin_seed),
+      define_setting<SeedCodec>("rejoin-seed", kNodeRuntime, FIELD(rejoin_seed),
           "A node at which moved members meet. Asserts that none runs at its former address"),
       define_setting<DurationCodec>("busy-timeout-ms", kStartup, FIELD(busy_timeout),
           "A node that computes this long for one command or transaction counts as silent"),
@@ -459,6 +462,21 @@ const SettingSpec* find_setting(std::string_view name) {
   const auto setting = std::ranges::find_if(
       table, [&](const SettingSpec& spec) { return equals_ignoring_case(spec.name, name); });
   return setting == table.end() ? nullptr : &*setting;
+}
+
+Status check_node_may_assign(const SettingSpec& setting) {
+  if (setting.mutability == Mutability::kClusterOnly) {
+    return make_error("{} must be equal on all nodes; use `slotkv config set`", setting.name);
+  }
+  return {};
+}
+
+void copy_setting(const SettingSpec& setting, const NodeSettings& source, NodeSettings& target) {
+  std::ignore = setting.assign_value(target, setting.format_value(source));
+  if (setting.name == "import-budget") {
+    target.has_explicit_import_budget = source.has_explicit_import_budget;
+    derive_import_budget(target);
+  }
 }
 
 void derive_default_address(NodeSettings& settings) {

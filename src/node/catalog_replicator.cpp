@@ -22,6 +22,8 @@ constexpr Duration kPullInterval = 50ms;
 constexpr size_t kMaxSentBytesPerBatch = 4 * kMiB;
 // Beyond this, a SCRIPT LOAD inside a transaction fills only the cache.
 constexpr size_t kMaxUnawaitedRoundCount = 64;
+// The number of shards, in the order of their IDs, that send the settings to the spares.
+constexpr ptrdiff_t kSettingsSenderCount = 3;
 // Senders repeat what is dropped beyond this.
 constexpr size_t kMaxInboxMessageCount = 1024;
 
@@ -55,9 +57,28 @@ void CatalogReplicator::handle_record_change(std::string_view name) {
                                      ? decode_value<CatalogEntry>(record->second)
                                      : std::nullopt);
     next_repair_time_ = std::min(next_repair_time_, node_.now.monotonic + kAnnouncementInterval);
+    has_setting_change_ |= name.substr(kCatalogRecordPrefix.size()).starts_with(kSettingKeyPrefix);
   } else if (name == kIncompleteCatalogRecordName) {
     next_repair_time_ = node_.now.monotonic;
     has_progress_ = true;
+  }
+}
+
+// The catalog of a node that is not serving may be partial, as while it receives a snapshot. A
+// rollback can remove an entry, and a spare can change its cluster.
+void CatalogReplicator::update_settings() {
+  const ClusterId cluster_id = node_.cluster_map.get_cluster_id();
+  if (std::exchange(settings_cluster_id_, cluster_id) != cluster_id) [[unlikely]] {
+    cluster_settings_.replace_entries(list_setting_entries(catalog_));
+  }
+  if (std::exchange(has_setting_change_, false)) [[unlikely]] {
+    cluster_settings_.merge_entries(list_setting_entries(catalog_));
+    are_settings_replaced_ = false;
+  }
+  if (!are_settings_replaced_ && is_serving_state(node_.serving_state) && is_complete())
+      [[unlikely]] {
+    cluster_settings_.replace_entries(list_setting_entries(catalog_));
+    are_settings_replaced_ = true;
   }
 }
 
@@ -88,7 +109,8 @@ void CatalogReplicator::advance_work(bool is_primary, bool can_propose) {
     inbox_.pop_front();
     std::visit(
         [&]<typename Body>(const Body& body) {
-          if constexpr (!std::is_same_v<Body, CatalogMessage::Confirmation>) {
+          if constexpr (!std::is_same_v<Body, CatalogMessage::Confirmation> &&
+                        !std::is_same_v<Body, CatalogMessage::SettingsUpdate>) {
             handle_body(message.first, body);
           }
         },
@@ -102,6 +124,7 @@ void CatalogReplicator::advance_work(bool is_primary, bool can_propose) {
                                        : now + kAnnouncementInterval;
     if (is_primary && can_propose) {
       repair_catalog();
+      send_settings_to_spares();
     }
   }
   const bool has_work = !rounds_.empty() || !inbox_.empty() || !held_messages_.empty();
@@ -182,8 +205,10 @@ bool CatalogReplicator::send_requests(Round& round, const std::vector<const Shar
 State CatalogReplicator::finish_round(Round& round) {
   std::vector<CatalogEntry>& entries = round.change->entries;
   uint64_t max_sequence = catalog_.find_max_sequence();
-  bool is_stored = std::ranges::all_of(
-      entries, [this](const CatalogEntry& entry) { return catalog_.has_content(entry); });
+  // An unchanged setting needs a new version too, which overrides each node's CONFIG SET.
+  bool is_stored = std::ranges::all_of(entries, [this](const CatalogEntry& entry) {
+    return entry.get_prefix() != kSettingKeyPrefix && catalog_.has_content(entry);
+  });
   for (const auto& [shard_id, call] : round.calls) {
     if (call.confirmation) {
       max_sequence = std::max(max_sequence, call.confirmation->max_sequence);
@@ -336,6 +361,18 @@ void CatalogReplicator::repair_catalog() {
   }
 }
 
+void CatalogReplicator::send_settings_to_spares() {
+  const std::vector<const ShardRecord*> shards = list_shards();
+  const auto own_shard = std::ranges::find(shards, node_.log.get_shard_id(), &ShardRecord::id);
+  const CatalogMessage::SettingsUpdate update{list_setting_entries(catalog_)};
+  if (update.entries.empty() || own_shard - shards.begin() >= kSettingsSenderCount) {
+    return;
+  }
+  for (const auto& [id, spare] : node_.cluster_map.get_spares()) {
+    hold_message(spare.node.address.get_peer_endpoint(), update);
+  }
+}
+
 void CatalogReplicator::send_pull_request(const Endpoint& recipient) {
   CatalogMessage::PullRequest request{node_.log.get_shard_id()};
   for (const auto& [key, item] : catalog_.get_items()) {
@@ -347,6 +384,11 @@ void CatalogReplicator::send_pull_request(const Endpoint& recipient) {
 void CatalogReplicator::receive_body(const Endpoint& sender, CatalogMessage::Body body) {
   if (const auto* confirmation = std::get_if<CatalogMessage::Confirmation>(&body)) {
     record_confirmation(*confirmation);
+  } else if (const auto* update = std::get_if<CatalogMessage::SettingsUpdate>(&body)) {
+    if (!node_.log.get_shard_id()) {
+      update_settings();
+      cluster_settings_.merge_entries(update->entries);
+    }
   } else if (inbox_.size() + held_messages_.size() < kMaxInboxMessageCount) {
     inbox_.emplace_back(sender, std::move(body));
   }

@@ -5,6 +5,7 @@
 #include <set>
 #include <variant>
 
+#include "commands/cluster/cluster_settings.h"
 #include "commands/server_context.h"
 #include "replication/replicated_log.h"
 #include "storage/keyspace.h"
@@ -13,7 +14,8 @@
 
 namespace slotkv {
 
-// GossipMessage::CatalogPayload holds an encoded Body. All but Confirmation go to primaries.
+// GossipMessage::CatalogPayload holds an encoded Body. All but Confirmation and SettingsUpdate go
+// to primaries.
 struct CatalogMessage {
   // Without entries, it only asks for the catalog's position.
   struct StoreRequest {
@@ -42,7 +44,12 @@ struct CatalogMessage {
     std::vector<CatalogEntry> entries;
     bool is_complete = false;  // The sender has no kIncompleteCatalogRecordName.
   };
-  using Body = std::variant<StoreRequest, Confirmation, Announcement, PullRequest, PullReply>;
+  // For a spare, which has no log.
+  struct SettingsUpdate {
+    std::vector<CatalogEntry> entries;
+  };
+  using Body = std::variant<StoreRequest, Confirmation, Announcement, PullRequest, PullReply,
+                            SettingsUpdate>;
 };
 
 // Keeps the ScriptCatalog in the log of every shard. See docs/guide/scripting.md.
@@ -52,11 +59,18 @@ struct CatalogMessage {
 // has missed. A node with an empty, complete catalog sends nothing.
 class CatalogReplicator {
  public:
-  CatalogReplicator(NodeServices& node, Keyspace& keyspace, PeerSender& peers)
-      : node_(node), keyspace_(keyspace), peers_(peers), next_round_id_(node.statistics.run_id) {}
+  CatalogReplicator(NodeServices& node, Keyspace& keyspace, PeerSender& peers,
+                    ClusterSettings& cluster_settings)
+      : node_(node),
+        keyspace_(keyspace),
+        peers_(peers),
+        cluster_settings_(cluster_settings),
+        next_round_id_(node.statistics.run_id) {}
 
   void handle_message(const Endpoint& sender, const GossipMessage::Body& body);
   void handle_record_change(std::string_view name);
+  // Passes the catalog's settings on. Follows the update of the serving state.
+  void update_settings();
   // If `is_primary` and `can_propose`, it may add to the open batch.
   void run_timers(bool is_primary, bool can_propose) {
     next_poll_time_ = MonotonicTime::max();
@@ -109,6 +123,7 @@ class CatalogReplicator {
   void hold_message(const Endpoint& recipient, CatalogMessage::Body body);
   void release_messages(bool is_primary);
   void repair_catalog();
+  void send_settings_to_spares();
   void send_pull_request(const Endpoint& recipient);
 
   void receive_body(const Endpoint& sender, CatalogMessage::Body body);
@@ -121,8 +136,12 @@ class CatalogReplicator {
   NodeServices& node_;
   Keyspace& keyspace_;
   PeerSender& peers_;
+  ClusterSettings& cluster_settings_;
   const ScriptCatalog& catalog_ = node_.scripts.get_catalog();
   bool has_progress_ = false;
+  bool has_setting_change_ = false;
+  bool are_settings_replaced_ = false;  // Since the last change, as opposed to merged.
+  ClusterId settings_cluster_id_;
 
   std::list<Round> rounds_;
   uint64_t next_round_id_;

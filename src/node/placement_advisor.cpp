@@ -44,12 +44,14 @@ void PlacementAdvisor::record_outages(const ShardRecord& shard, MonotonicTime no
 // A primary that should stay plans for the loss of its host, so that the host's primaries spread
 // evenly if they must leave before the map shows the reason.
 void PlacementAdvisor::update_plan(const ShardRecord& shard, MonotonicTime now) {
-  if (now < term_.plan_time || term_.planned_shard_version == cluster_map_.get_shard_version()) {
+  if (now < term_.plan_time || (term_.planned_shard_version == cluster_map_.get_shard_version() &&
+                                term_.planned_zone == primary_zone_)) {
     return;
   }
   term_.plan_time = now + kPlanInterval;
   term_.planned_shard_version = cluster_map_.get_shard_version();
-  const NodeId planned_id = plan_primary_moves(cluster_map_, slow_hosts_)[shard.id];
+  term_.planned_zone = primary_zone_;
+  const NodeId planned_id = plan_primary_moves(cluster_map_, slow_hosts_, primary_zone_)[shard.id];
   if (std::exchange(term_.planned_primary_id, planned_id) != planned_id) {
     term_.plan_change_time = now;
   }
@@ -57,7 +59,7 @@ void PlacementAdvisor::update_plan(const ShardRecord& shard, MonotonicTime now) 
   if (!planned_id) {
     std::set<std::string> excluded_hosts = slow_hosts_;
     excluded_hosts.insert(shard.get_primary().get_host());
-    term_.successor_id = plan_primary_moves(cluster_map_, excluded_hosts)[shard.id];
+    term_.successor_id = plan_primary_moves(cluster_map_, excluded_hosts, primary_zone_)[shard.id];
   }
 }
 

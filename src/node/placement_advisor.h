@@ -12,11 +12,13 @@
 namespace slotkv {
 
 // Tells a shard's primary what only the cluster map shows: which members drain, which are on a slow
-// host, and where the primary should be so that all hosts have equally many.
+// host, and where the primary should be so that the hosts of the primary zone, or else all hosts,
+// have equally many.
 class PlacementAdvisor {
  public:
-  PlacementAdvisor(const HealthPolicy& policy, ReplicatedLog& log, const ClusterMap& cluster_map)
-      : policy_(policy), log_(log), cluster_map_(cluster_map) {}
+  PlacementAdvisor(const HealthPolicy& policy, const std::string& primary_zone, ReplicatedLog& log,
+                   const ClusterMap& cluster_map)
+      : policy_(policy), primary_zone_(primary_zone), log_(log), cluster_map_(cluster_map) {}
 
   bool is_update_due() const {
     return log_.get_running_time() >= update_time_ || log_.get_term() != term_.term;
@@ -35,6 +37,7 @@ class PlacementAdvisor {
     MonotonicTime start_time;
     MonotonicTime plan_time;  // Of the next plan.
     uint64_t planned_shard_version = 0;
+    std::string planned_zone;
     NodeId planned_primary_id;  // Zero if this node should stay.
     MonotonicTime plan_change_time;
     NodeId successor_id;
@@ -50,6 +53,7 @@ class PlacementAdvisor {
   };
 
   const HealthPolicy& policy_;
+  const std::string& primary_zone_;
   ReplicatedLog& log_;
   const ClusterMap& cluster_map_;
   MonotonicTime update_time_ = MonotonicTime::min();

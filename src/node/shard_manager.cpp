@@ -17,7 +17,9 @@ constexpr std::string_view kDeletedDirectoryProblem =
 
 ShardManager::ShardManager(NodeServices& node, Keyspace& keyspace, CommitPipeline& pipeline,
                            PeerSender& peers)
-    : node_(node), keyspace_(keyspace), pipeline_(pipeline), peers_(peers) {}
+    : node_(node), keyspace_(keyspace), pipeline_(pipeline), peers_(peers) {
+  node_.cluster_settings = &cluster_settings_;
+}
 
 void ShardManager::handle_gossip(const Endpoint& sender, const GossipMessage::Body& body) {
   membership_check_.handle_message(sender, body);
@@ -53,6 +55,7 @@ void ShardManager::update_serving_state() {
     }
   }
   update_recovery_state();
+  catalog_.update_settings();
 }
 
 void ShardManager::run_before_requests() {

@@ -94,7 +94,7 @@ class ShardManager final : public ShardControl {
   // Each state machine follows those that it uses.
   MembershipCheck membership_check_{keyspace_, log_, map_, peers_, node_.statistics.run_id};
   HealthMonitor health_{log_, node_.transfers};
-  PlacementAdvisor advisor_{node_.settings.health, log_, map_};
+  PlacementAdvisor advisor_{node_.settings.health, node_.settings.primary_zone, log_, map_};
   TopologyPublisher topology_{advisor_, node_.statistics, node_.settings.profile, keyspace_, log_,
                               map_,     membership_check_};
   ShardRegistrar registrar_{keyspace_, log_, map_, node_.transfers, peers_, pipeline_};
@@ -102,7 +102,8 @@ class ShardManager final : public ShardControl {
   ShardRepairer repairer_{node_.settings.repair, node_.statistics, keyspace_, log_, map_, peers_};
   SuspensionArbiter arbiter_{node_.settings.repair, log_, map_, peers_,
                              IncarnationId{node_.statistics.run_id | 1}};
-  CatalogReplicator catalog_{node_, keyspace_, peers_};
+  ClusterSettings cluster_settings_{node_.settings};
+  CatalogReplicator catalog_{node_, keyspace_, peers_, cluster_settings_};
   MemberLocator locator_{node_.settings, log_, map_, peers_};
   HotSlotSpreader spreader_{node_, peers_};
   MoveArbiter move_arbiter_{node_, peers_};

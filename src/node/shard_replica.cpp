@@ -30,7 +30,7 @@ ShardReplica::ShardReplica(NodeSettings settings, SharedServices& shared, ClockR
 void ShardReplica::set_time(ClockReading now) {
   services_.now = now;
   log_.set_time(now);
-  log_.set_memory_limits(settings_.memory);
+  log_.set_memory_limits(settings_.memory, services_.cluster_settings->has_memory_limit());
   keyspace_.set_max_memory_bytes(settings_.memory.max_memory_bytes);
   clients_.set_time(now.monotonic);
 }

@@ -37,7 +37,8 @@ std::set<std::string> list_slow_hosts(const ClusterMap& map) {
 }
 
 std::map<ShardId, NodeId> plan_primary_moves(const ClusterMap& map,
-                                             const std::set<std::string>& excluded_hosts) {
+                                             const std::set<std::string>& excluded_hosts,
+                                             std::string_view primary_zone) {
   std::unordered_map<std::string_view, size_t> host_indexes;
   const auto get_host_index = [&](const NodeRecord& node) {
     return host_indexes.try_emplace(node.get_host(), host_indexes.size()).first->second;
@@ -46,12 +47,16 @@ std::map<ShardId, NodeId> plan_primary_moves(const ClusterMap& map,
     return node.is_voter && node.is_serving && !node.profile.is_draining &&
            !excluded_hosts.contains(node.get_host());
   };
+  const auto is_preferred = [&](const NodeRecord& node) {
+    return !primary_zone.empty() && node.get_zone() == primary_zone && is_eligible(node);
+  };
   std::vector<PrimaryOptions> shards;
   for (const auto& [id, shard] : map.get_shards()) {
     const bool is_movable = shard.is_primary_movable || !is_eligible(shard.get_primary());
+    const bool has_preferred_node = std::ranges::any_of(shard.nodes, is_preferred);
     shards.push_back({.present_host = get_host_index(shard.get_primary())});
     for (const NodeRecord& node : shard.nodes) {
-      if (is_movable && is_eligible(node)) {
+      if (is_movable && (has_preferred_node ? is_preferred(node) : is_eligible(node))) {
         shards.back().eligible_hosts.push_back(get_host_index(node));
       }
     }
@@ -68,10 +73,6 @@ std::map<ShardId, NodeId> plan_primary_moves(const ClusterMap& map,
     ++index;
   }
   return successor_ids;
-}
-
-bool are_primaries_balanced(const ClusterMap& map) {
-  return plan_primary_moves(map, list_slow_hosts(map)).empty();
 }
 
 }  // namespace slotkv

@@ -13,11 +13,10 @@ namespace slotkv {
 // the fault, although their shards may be too idle to show it.
 std::set<std::string> list_slow_hosts(const ClusterMap& map);
 
-// Returns the successor of each primary that plan_primaries moves.
+// Returns the successor of each primary that plan_primaries moves. A shard with an eligible member
+// in `primary_zone`, which may be empty, uses no other zone.
 std::map<ShardId, NodeId> plan_primary_moves(const ClusterMap& map,
-                                             const std::set<std::string>& excluded_hosts);
-
-// Whether no primary will move for balance.
-bool are_primaries_balanced(const ClusterMap& map);
+                                             const std::set<std::string>& excluded_hosts,
+                                             std::string_view primary_zone);
 
 }  // namespace slotkv

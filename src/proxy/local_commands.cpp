@@ -170,6 +170,17 @@ void execute_cluster_info(ProxyServices& proxy, Arguments /*arguments*/, ReplyWr
                   reaches_all_slots(proxy) ? "ok" : "fail", kSlotCount));
 }
 
+// CLUSTER GETMAP, from which `slotkv` learns the addresses of the nodes.
+void execute_getmap(ProxyServices& proxy, Arguments arguments, ReplyWriter& reply) {
+  if (arguments.size() > 2) {
+    return reply.write_error("ERR a proxy does not accept the argument max-version");
+  }
+  if (!proxy.routes.is_complete()) {
+    return reply.write_error("CLUSTERDOWN no seed has sent the cluster map to this proxy");
+  }
+  reply.write_bulk_string(proxy.routes.encode_map());
+}
+
 // CLUSTER MYID, CLUSTER MYSHARDID
 void execute_myid(ProxyServices& proxy, Arguments /*arguments*/, ReplyWriter& reply) {
   reply.write_bulk_string(format_own_id(proxy));
@@ -191,6 +202,7 @@ bool selects_info_section(Arguments names, std::string_view title) {
 
 LocalHandler find_local_handler(const CommandSpec& command) {
   static const std::map<std::string_view, LocalHandler> handlers = {
+      {"cluster|getmap", execute_getmap},
       {"cluster|info", execute_cluster_info},
       {"cluster|keyslot", execute_keyslot},
       {"cluster|myid", execute_myid},

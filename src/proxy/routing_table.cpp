@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "topology/cluster_map.h"
+
 namespace slotkv {
 namespace {
 
@@ -43,6 +45,24 @@ Status RoutingTable::merge_update(const MapUpdate& update) {
     ++first_unowned_index_;
   }
   return {};
+}
+
+std::string RoutingTable::encode_map() const {
+  MapDelta delta;
+  for (const auto& [id, shard] : shards_by_id_) {
+    if (shard->is_removed) {
+      delta.removed_shard_ids.push_back(id);
+    } else if (shard->record.is_valid()) {
+      delta.shards.push_back(shard->record);
+    }
+  }
+  for (size_t index = 0; index < kSlotCount; ++index) {
+    append_assignment(delta.assignments, make_slot(index), assignments_[index]);
+  }
+  ClusterMap map;
+  map.set_cluster_id(cluster_id_);
+  map.merge_delta(delta);
+  return map.encode_map();
 }
 
 ShardLinks& RoutingTable::get_shard(ShardId id) {

@@ -81,6 +81,8 @@ class RoutingTable {
   std::vector<Slot> select_slot_per_owner(const SlotSet& slots) const;
   SlotSet list_assigned_slots() const;
   std::vector<const NodeRecord*> list_members() const;
+  // The map has no spares.
+  std::string encode_map() const;
   // Includes the removed ones.
   const std::map<ShardId, ShardLinks*>& get_shards() const { return shards_by_id_; }
 

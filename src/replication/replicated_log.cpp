@@ -324,7 +324,8 @@ void ReplicatedLog::set_profile(const NodeProfile& profile) {
   node_->get_resources().profile = profile;
 }
 
-void ReplicatedLog::set_memory_limits(const MemoryLimits& limits) {
+void ReplicatedLog::set_memory_limits(const MemoryLimits& limits, bool are_cluster_wide) {
+  are_memory_limits_cluster_wide_ = are_cluster_wide;
   node_->get_resources().memory_limits = limits;
 }
 
@@ -371,7 +372,9 @@ std::vector<MemberProgress> ReplicatedLog::list_member_progress() const {
 MemoryLimits ReplicatedLog::get_shard_memory_limits() const {
   const RaftLeader* leader = node_->find_leader();
   const MemoryLimits& local_limits = node_->get_resources().memory_limits;
-  return leader != nullptr ? leader->compute_memory_limits(local_limits) : local_limits;
+  return leader != nullptr && !are_memory_limits_cluster_wide_
+             ? leader->compute_memory_limits(local_limits)
+             : local_limits;
 }
 
 LogPosition ReplicatedLog::get_last_position() const { return node_->get_log().get_last(); }

@@ -158,8 +158,9 @@ class ReplicatedLog : public StoredStateLoader {
   // Asks the process at `endpoint` whether it is the member `id`, and where the others are.
   void query_member_at(NodeId id, const Endpoint& endpoint);
   void request_checkpoint();
-  // Sets the limits that this node reports to its primary.
-  void set_memory_limits(const MemoryLimits& limits);
+  // Sets the limits that this node reports to its primary. With `are_cluster_wide`, it ignores the
+  // members' reports: one that catches up reports its startup limits until it has the setting.
+  void set_memory_limits(const MemoryLimits& limits, bool are_cluster_wide = false);
   // Sets whether this node reports that its checkpoint has fallen behind the writes.
   void set_copier_backlogged(bool is_backlogged);
   // Sets whether this node reports that its disk is almost full.
@@ -249,6 +250,7 @@ class ReplicatedLog : public StoredStateLoader {
  private:
   std::unique_ptr<RaftNode> node_;
   bool are_proposals_paused_ = false;
+  bool are_memory_limits_cluster_wide_ = false;
   std::string loaded_spare_state_;
   ShardId loading_shard_id_;  // Zero once the data directory is loaded.
 };

@@ -61,6 +61,9 @@ void define_server_flags(CLI::App& app, ServerArguments& arguments) {
         "--" + name, [&arguments, name](const std::string& text) { arguments.flags[name] = text; },
         std::string(setting.description));
     option->type_name(std::string(setting.value_name));
+    if (!check_node_may_assign(setting)) {
+      option->group("");  // Hides it from --help.
+    }
     // A description that ends in parentheses states its own default, or that there is none.
     if (!setting.description.ends_with(')')) {
       option->default_str(setting.format_value(defaults));

@@ -15,6 +15,7 @@ Status assign_setting(std::string_view name, std::string_view text, NodeSettings
   if (setting == nullptr) {
     return make_error("unknown setting '{}'; see --help", sanitize_text(name));
   }
+  SLOTKV_RETURN_IF_ERROR(check_node_may_assign(*setting));
   if (const Status status = setting->assign_value(settings, text); !status) {
     return make_error("{}: {}", name, status.get_error().message);
   }

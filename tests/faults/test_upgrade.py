@@ -455,6 +455,20 @@ def test_first_import_needs_no_flag_after_a_migration_of_the_previous_release(
     assert result.returncode == 0, result.stderr
 
 
+def test_cluster_settings_are_refused_until_the_upgrade_has_ended(old_cluster):
+    def set_client_limit() -> str:
+        seed = old_cluster.get_seed().address
+        arguments = ("config", "set", "--seed", seed, "maxclients", 700)
+        return run_program("slotkv", *arguments, check=False).stderr
+
+    for shard in old_cluster.shards:
+        assert REFUSAL in set_client_limit()
+        for node in shard.nodes:
+            upgrade_node(shard, node)
+        wait_for_latest_version(shard)
+    assert set_client_limit() == ""
+
+
 def test_functions_are_refused_beside_a_member_of_the_previous_release(old_cluster):
     shard = old_cluster.shards[0]
     upgrade_primary(shard)

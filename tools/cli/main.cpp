@@ -85,6 +85,8 @@ class CommandLine {
     CLI::App& shard = add_command_group(app_, "shard", "Repair a shard that has lost its quorum");
     define_shard_recover(shard);
     define_recreate(shard);
+    define_config_commands(
+        add_command_group(app_, "config", "Show and change the settings of all nodes"));
     define_import();
     define_unfence();
     define_backup();
@@ -144,7 +146,7 @@ class CommandLine {
                                            SLOTKV_RETURN_IF_ERROR(cluster.wait_for_seed(endpoint_));
                                            return operation(cluster);
                                          });
-    add_endpoint_option(command, seed_flag, endpoint_, "Any node of the cluster");
+    add_endpoint_option(command, seed_flag, endpoint_, "Any node or proxy of the cluster");
     return command;
   }
 
@@ -396,6 +398,24 @@ class CommandLine {
     }
   }
 
+  void define_config_commands(CLI::App& parent) {
+    add_seeded_command(parent, "get", "Show the cluster settings, and those that differ", 10s,
+                       [this](auto& cluster) { return run_config_get(cluster, config_arguments_); })
+        .add_option("patterns", config_arguments_, "Show the settings that match these instead")
+        ->type_name("PATTERN");
+    add_seeded_command(parent, "set", "Store settings for all present and future nodes", 30s,
+                       [this](auto& cluster) { return run_config_set(cluster, config_arguments_); })
+        .add_option("settings", config_arguments_, "Pairs such as: maxmemory 8gb")
+        ->type_name("NAME VALUE")
+        ->required();
+    add_seeded_command(
+        parent, "unset", "Return settings to each node's flag, file or default", 30s,
+        [this](auto& cluster) { return run_config_unset(cluster, config_arguments_); })
+        .add_option("names", config_arguments_, "The settings")
+        ->type_name("NAME")
+        ->required();
+  }
+
   void define_failover(CLI::App& parent) {
     CLI::App& command = add_seeded_command(
         parent, "failover", "Transfer a shard's leadership without losing a write", 30s,
@@ -644,6 +664,7 @@ class CommandLine {
   std::optional<int64_t> timeout_seconds_;
   Endpoint endpoint_;
   std::vector<Endpoint> new_endpoints_;
+  std::vector<std::string> config_arguments_;
   std::string selector_;
   std::string directory_;
   LocalStartOptions local_;

@@ -139,6 +139,9 @@ std::vector<std::string> ScriptCatalog::list_obsolete_keys() const {
     if (!has_excess && version >= std::max(script_flush_version, library_flush_version)) {
       break;
     }
+    if (key.starts_with(kSettingKeyPrefix)) {
+      continue;
+    }
     const bool is_script = key.starts_with(kScriptKeyPrefix);
     if (version < (is_script ? script_flush_version : library_flush_version) ||
         (has_excess && is_script && key != kScriptKeyPrefix)) {

@@ -19,8 +19,10 @@ inline constexpr std::string_view kIncompleteCatalogRecordName = "incomplete-cat
 // alone is the key of the last flush, which removes all earlier entries of that kind.
 inline constexpr std::string_view kScriptKeyPrefix = "script/";
 inline constexpr std::string_view kLibraryKeyPrefix = "library/";
+// The key of a cluster setting continues with its name. See commands/cluster/cluster_settings.h.
+inline constexpr std::string_view kSettingKeyPrefix = "setting/";
 
-// For each of the two kinds, in CatalogEntry::get_charged_bytes.
+// For the scripts, and for the libraries, in CatalogEntry::get_charged_bytes.
 inline constexpr size_t kMaxCatalogBytes = 4 * kMiB;
 
 // Orders all changes. `sequence` exceeds that of every change that was acknowledged earlier.
@@ -35,7 +37,7 @@ struct CatalogVersion {
 struct CatalogEntry {
   std::string key;
   CatalogVersion version;
-  std::string source;  // Empty for a flush and for a deleted library.
+  std::string source;  // Empty for a flush, a deleted library and an unset setting.
   std::vector<FunctionSpec> functions;
 
   std::string_view get_prefix() const { return std::string_view(key).substr(0, key.find('/') + 1); }
@@ -43,7 +45,8 @@ struct CatalogEntry {
   bool is_flush() const { return get_name().empty(); }
   size_t get_charged_bytes() const;
   bool is_valid() const {
-    return get_prefix() == kScriptKeyPrefix || get_prefix() == kLibraryKeyPrefix;
+    return get_prefix() == kScriptKeyPrefix || get_prefix() == kLibraryKeyPrefix ||
+           get_prefix() == kSettingKeyPrefix;
   }
 };
 
@@ -56,8 +59,9 @@ struct CatalogChange {
   State state = State::kPending;
 };
 
-// The loaded scripts and function libraries of the cluster: an index of this shard's catalog
-// records. The entry with the higher version wins, so merging is commutative and idempotent.
+// The loaded scripts, function libraries and settings of the cluster: an index of this shard's
+// catalog records. The entry with the higher version wins, so merging is commutative and
+// idempotent.
 class ScriptCatalog {
  public:
   struct Item {

@@ -1,5 +1,7 @@
 #include "commands/scripts/script_support.h"
 
+#include <algorithm>
+
 #include "commands/argument_parsing.h"
 #include "util/features.h"
 
@@ -61,7 +63,10 @@ std::shared_ptr<CatalogChange> await_catalog_change(ScriptContext& context) {
 
 Status check_change_stored(const CatalogChange& change) {
   if (change.state == CatalogChange::State::kUnsupported) {
-    return kScriptCatalogFeature.check_enabled(kFormatVersion3);
+    const bool is_setting =
+        std::ranges::count(change.entries, kSettingKeyPrefix, &CatalogEntry::get_prefix) > 0;
+    return (is_setting ? kClusterSettingsFeature : kScriptCatalogFeature)
+        .check_enabled(kFormatVersion3);
   }
   if (change.state == CatalogChange::State::kUnknown) {
     return Error{"UNKNOWN Not every shard has confirmed the change; it may still take effect"};

@@ -68,8 +68,11 @@ Result<const SettingSpec*> find_mutable_setting(std::string_view name) {
     return make_error("ERR Unknown option or number of arguments for CONFIG SET - '{}'",
                       sanitize_text(name));
   }
-  if (setting == nullptr || !setting->is_mutable) {
+  if (setting == nullptr || setting->mutability == Mutability::kStartup) {
     return make_setting_error(name, "can't set immutable config");
+  }
+  if (const Status status = check_node_may_assign(*setting); !status) {
+    return make_setting_error(name, status.get_error().message);
   }
   return setting;
 }

@@ -124,9 +124,52 @@ Result<std::vector<NodeState>> ClusterClient::wait_for_nodes(std::span<const End
 }
 
 Status ClusterClient::wait_for_seed(const Endpoint& seed) {
+  const Result<std::vector<NodeState>> nodes = wait_for_nodes({&seed, 1});
+  if (nodes) {
+    return wait_for_map(seed);
+  }
+  // A proxy refuses CLUSTER NODESTATE, and has a section of INFO that no node has.
+  if (nodes.get_error().code != ErrorCode::kOther) {
+    return nodes.get_error();
+  }
+  if (const Result<client::Reply> info = connections_.run_command(seed, {"INFO", "proxy"});
+      !info || !client::find_info_field(info->text, "proxy_links")) {
+    return nodes.get_error();
+  }
+  Result<Endpoint> node;
+  SLOTKV_RETURN_IF_ERROR(retry_until_success(timeout_, [&] {
+    node = find_node_behind_proxy(seed);
+    return node ? Status() : node.get_error();
+  }));
+  SLOTKV_RETURN_IF_ERROR(wait_for_nodes({&*node, 1}));
+  return wait_for_map(*node);
+}
+
+// Prefers a serving node. The proxy's map is not merged, because it lacks the spares.
+Result<Endpoint> ClusterClient::find_node_behind_proxy(const Endpoint& proxy) {
+  SLOTKV_ASSIGN_OR_RETURN(const client::Reply reply,
+                          connections_.run_command(proxy, {"CLUSTER", "GETMAP"}));
+  ClusterMap map;
+  SLOTKV_RETURN_IF_ERROR(map.merge_encoded(reply.text));
+  const std::vector<Endpoint> endpoints = list_endpoints(map);
+  const std::vector<Result<NodeState>> states = fetch_node_states(endpoints);
+  Result<Endpoint> node = make_error(
+      "{} is a proxy, and none of its {} nodes answers{}", format_endpoint(proxy), states.size(),
+      states.empty() || states.front() ? "" : ": " + states.front().get_error().message);
+  for (size_t index = 0; index < endpoints.size(); ++index) {
+    if (states[index] && states[index]->cluster_id == map.get_cluster_id()) {
+      node = endpoints[index];
+      if (states[index]->is_serving()) {
+        break;
+      }
+    }
+  }
+  return node;
+}
+
+Status ClusterClient::wait_for_map(const Endpoint& seed) {
   // A member with an emptied disk is unconfigured until its primary has connected again.
   constexpr Duration kMaxRejoinDelay = 2s;
-  SLOTKV_RETURN_IF_ERROR(wait_for_nodes({&seed, 1}));
   const MonotonicTime rejoin_deadline =
       read_monotonic_clock() + std::min(timeout_, kMaxRejoinDelay);
   Status status;

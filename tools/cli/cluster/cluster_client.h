@@ -38,7 +38,8 @@ class ClusterClient {
   // For the nodes that a user names. Waits while one is not listening or is loading its data. Fails
   // if the cluster secrets of the nodes of all calls differ.
   Result<std::vector<NodeState>> wait_for_nodes(std::span<const Endpoint> endpoints);
-  // Also waits while the node recovers its map from its peers, and then fetches that.
+  // Also waits while the node recovers its map from its peers, and then fetches that. For a proxy,
+  // it uses one of the nodes that the proxy knows.
   Status wait_for_seed(const Endpoint& seed);
 
   // Both address the primary that the map names, and fail if that is out of date.
@@ -46,6 +47,8 @@ class ClusterClient {
   Result<NodeState> fetch_primary_state(ShardId shard_id);
 
  private:
+  Result<Endpoint> find_node_behind_proxy(const Endpoint& proxy);
+  Status wait_for_map(const Endpoint& seed);
   Status fetch_current_map(const Endpoint& source);
   Status check_secret(const NodeState& node);
 

@@ -248,6 +248,7 @@ std::vector<std::string> find_warnings(const ClusterSnapshot& snapshot) {
           format_text("the spare {} is down or was emptied", format_address(spare.node.address)));
     }
   }
+  std::ranges::copy(snapshot.setting_warnings, std::back_inserter(warnings));
   return warnings;
 }
 

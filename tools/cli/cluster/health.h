@@ -12,7 +12,8 @@ namespace slotkv::cli {
 struct ClusterSnapshot {
   ClusterMap map;
   std::map<NodeId, Result<NodeState>> states;
-  std::vector<NodeRecord> running_spares;  // Only `status` and `check` fetch them.
+  std::vector<NodeRecord> running_spares;     // Only `status` and `check` fetch them.
+  std::vector<std::string> setting_warnings;  // Only `check` fetches them.
 
   // Null if the node did not answer.
   const NodeState* find_state(NodeId id) const;
@@ -31,7 +32,7 @@ std::vector<NodeRecord> fetch_running_spares(ClusterClient& cluster);
 std::vector<std::string> find_problems(const ClusterSnapshot& snapshot,
                                        const ClusterSnapshot* earlier = nullptr);
 
-// What needs no action yet: missing agents and spares, and unequal memory limits within a shard.
+// What needs no action yet: missing agents and spares, and unequal settings.
 std::vector<std::string> find_warnings(const ClusterSnapshot& snapshot);
 
 // Refreshes the map, and fails with the first problem. These three ignore the problems that nodes

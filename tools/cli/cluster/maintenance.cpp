@@ -4,6 +4,7 @@
 #include <thread>
 
 #include "cli/cluster/health.h"
+#include "cli/cluster/settings_report.h"
 #include "cli/console.h"
 #include "cli/retry.h"
 #include "placement/maintenance_rule.h"
@@ -256,12 +257,14 @@ Status wait_until_balanced(ClusterClient& cluster, std::span<const NodeRecord> n
   return retry_until_success(cluster.get_timeout(), [&]() -> Status {
     SLOTKV_RETURN_IF_ERROR(cluster.refresh_map());
     const ClusterMap& map = cluster.get_map();
-    if (are_primaries_balanced(map)) {
+    const std::map<ShardId, NodeId> moves =
+        plan_primary_moves(map, list_slow_hosts(map), fetch_primary_zone(cluster));
+    if (moves.empty()) {
       print_line("The primaries are even.");
       return {};
     }
     // A primary postpones its move until its jobs have ended, which can take arbitrarily long.
-    for (const auto& [id, successor_id] : plan_primary_moves(map, list_slow_hosts(map))) {
+    for (const auto& [id, successor_id] : moves) {
       if (const Result<NodeState> primary = cluster.fetch_primary_state(id);
           !primary || !primary->has_running_job) {
         return make_error("the primaries are not even yet; see primary-balance-delay-ms");

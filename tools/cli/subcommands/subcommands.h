@@ -125,6 +125,10 @@ Status run_group_add(ClusterClient& cluster, const SlotGroup& group, ShardId pre
 Status run_group_list(ClusterClient& cluster, bool is_json);
 Status run_group_remove(ClusterClient& cluster, const std::string& name);
 
+Status run_config_get(ClusterClient& cluster, const std::vector<std::string>& patterns);
+Status run_config_set(ClusterClient& cluster, const std::vector<std::string>& names_and_values);
+Status run_config_unset(ClusterClient& cluster, const std::vector<std::string>& names);
+
 Status run_import(ClusterClient& cluster, const ImportOptions& options);
 // Lets every node of the source at `url` accept writes again after `import --follow`.
 Status run_unfence(const std::string& url, const client::CredentialOptions& credential_options);
