@@ -9,6 +9,7 @@ namespace {
 CommandPolicy derive_policy(const CommandSpec& command) {
   using enum CommandPolicy;
   const std::map<std::string_view, CommandPolicy> named_policies = {
+      {"awaitkey", kUnsupported},
       {"cluster|countkeysinslot", kForwardToSlot},
       {"cluster|emptyslots", kUnsupported},
       {"cluster|getkeysinslot", kForwardToSlot},

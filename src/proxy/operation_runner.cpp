@@ -7,16 +7,6 @@ constexpr Duration kRepetitionDelay = 2ms;
 // Repetitions that last longer show that the map is outdated.
 constexpr Duration kMaxHandoffDuration = 100ms;
 
-// The client has sent no transaction, so it gets the error of the command itself.
-std::string_view extract_error_message(std::string_view reply) {
-  constexpr std::string_view kSeparator = "): ";
-  reply = reply.substr(1, reply.size() - 3);
-  const size_t offset = reply.find(kSeparator);
-  return reply.starts_with("EXECABORT") && offset != std::string_view::npos
-             ? reply.substr(offset + kSeparator.size())
-             : reply;
-}
-
 }  // namespace
 
 OperationRunner::OperationRunner(const Request& request, const Session& session,
@@ -45,7 +35,7 @@ OperationRunner::Progress OperationRunner::run_round(ReplyWriter& reply) {
     const std::string_view bytes = shard_reply.bytes.get_view();
     may_have_applied_ |= has_started_ && operation_->has_effects() &&
                          (!bytes.starts_with('-') || bytes.starts_with("-UNKNOWN"));
-    error = error.empty() && bytes.starts_with('-') ? extract_error_message(bytes) : error;
+    error = error.empty() && bytes.starts_with('-') ? extract_command_error(bytes) : error;
   }
   if (!error.empty()) {
     return write_error(error, reply);

@@ -8,6 +8,7 @@
 
 #include "commands/command_table.h"
 #include "proxy/cross_shard/cross_shard_request.h"
+#include "proxy/cross_shard_pop.h"
 #include "proxy/routing_table.h"
 #include "proxy/shared_read_circuit.h"
 
@@ -133,6 +134,7 @@ struct PendingRequest {
   std::shared_ptr<WatchState> watch;               // For WATCH, and for the request that ends it.
   ShardReply* capture = nullptr;                   // Receives the reply instead of the client.
   std::unique_ptr<CrossShardRequest> cross_shard;  // Until it is answered.
+  std::unique_ptr<CrossShardPop> cross_shard_pop;  // The request is its last attempt.
   std::string generated_bytes;
   std::vector<std::string> script_digests;
 

@@ -92,6 +92,9 @@ void Proxy::run_iteration() {
   if (has_route_changed) {
     feeds_.handle_route_change();
     tracking_relay_.handle_route_change();
+    for (const CrossShardPop& pop : services_.cross_shard_pops) {
+      pop.get_pipeline().defer_advance();
+    }
   }
   if (has_route_changed || now_ >= maintenance_time_) {
     run_maintenance();

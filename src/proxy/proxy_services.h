@@ -38,7 +38,8 @@ struct ProxyServices {
   bool is_stopping = false;  // No further request starts.
   uint64_t last_circuit_number = 0;
   AutoUnlinkList<ShardCircuit> circuits;
-  AutoUnlinkList<ShardCircuit> blocked_circuits;  // Only a change of the routes concerns these.
+  AutoUnlinkList<ShardCircuit> blocked_circuits;   // Only a change of the routes concerns these.
+  AutoUnlinkList<CrossShardPop> cross_shard_pops;  // Likewise.
   // They have got replies while requests wait, and advance once in this iteration.
   std::vector<ClientId> advancing_client_ids;
   std::set<std::pair<MonotonicTime, ClientId>> blocked_clients;  // By BlockedRequest::deadline.

@@ -195,8 +195,8 @@ void RequestPipeline::output_replies() {
   // A large reply passes through in parts. It can then no longer be retried.
   if (PendingRequest* request = first_request_.get();
       request != nullptr && request->reply.size() >= kSmallBufferBytes &&
-      request->capture == nullptr && !request->cross_shard && !request->discards_reply &&
-      !request->circuit->is_refusing &&
+      request->capture == nullptr && !request->cross_shard && !request->cross_shard_pop &&
+      !request->discards_reply && !request->circuit->is_refusing &&
       (request->has_partial_reply || request->reply.get_view().front() != kNoticeMarker))
       [[unlikely]] {
     connection_.output.append(take_reply(*request).get_view());
@@ -330,6 +330,11 @@ void RequestPipeline::handle_missing_script(PendingRequest& request, std::string
   request.is_refused = true;
 }
 
+void RequestPipeline::record_position(const ShardLinks& shard, ReadPosition position) {
+  ShardState& state = get_state(shard);
+  state.position = std::max(state.position, position);
+}
+
 void RequestPipeline::finish_circuit_input(ShardCircuit& circuit, ReadPosition position) {
   ShardState& state = shards_[circuit.shard.index];
   state.position = std::max(state.position, position);
@@ -436,6 +441,9 @@ void RequestPipeline::abandon_circuit(ShardCircuit& circuit, bool is_clean) {
 void RequestPipeline::finish_request(PendingRequest& request, std::string_view reply) {
   if (request.cross_shard) [[unlikely]] {
     return finish_cross_shard_request(request, reply);
+  }
+  if (request.cross_shard_pop) [[unlikely]] {
+    return finish_cross_shard_pop(request, reply);
   }
   if (request.shard != nullptr && reply.starts_with("-UNKNOWN")) [[unlikely]] {
     shards_[request.shard->index].has_unknown_write = true;

@@ -90,6 +90,9 @@ class RequestPipeline {
   // Destroys `circuit`. If `is_clean`, none of its unanswered requests has run.
   void abandon_circuit(ShardCircuit& circuit, bool is_clean);
 
+  // For a KeyProbe. The client has seen the state of `shard` at `position`.
+  void record_position(const ShardLinks& shard, ReadPosition position);
+
   // For a CrossShardRequest.
   FrameHeader make_frame_header() const;
   bool has_tracking() const { return connection_.session.tracking != nullptr; }
@@ -199,9 +202,17 @@ class RequestPipeline {
   void handle_blocking_notice(PendingRequest& request, std::string_view notice);
   void replace_arguments(PendingRequest& request,
                          std::span<const std::string_view> indexes_and_values);
+  void begin_waiter(MonotonicTime start_time, std::chrono::milliseconds timeout);
   bool is_waiter_misrouted() const;
   void end_waiter();
   void invalidate_untracked_read(const PendingRequest& request);
+
+  // request_pipeline_cross_shard_pop.cpp
+  // Returns whether it has given `request` a CrossShardPop.
+  bool convert_to_cross_shard_pop(PendingRequest& request);
+  void prepare_pop_attempt(PendingRequest& request);
+  bool advance_cross_shard_pop(PendingRequest& request);  // Returns false if the request blocks.
+  void finish_cross_shard_pop(PendingRequest& request, std::string_view reply);
 
   // request_pipeline_order.cpp
   // Returns a later request that has run or is sent where `request` must precede it, or null.

@@ -23,12 +23,7 @@ void RequestPipeline::handle_blocking_notice(PendingRequest& request, std::strin
     return proxy_.clients.wake_connection(connection_);
   }
   const std::vector<std::string_view> fields = split_array_reply(notice);
-  Session& session = connection_.session;
-  if (!session.blocked) {
-    session.blocked = std::make_unique<BlockedRequest>(
-        request.send_time, std::chrono::milliseconds(get_reply_integer(fields.at(0))));
-    proxy_.blocked_clients.emplace(session.blocked->deadline, session.id);
-  }
+  begin_waiter(request.send_time, std::chrono::milliseconds(get_reply_integer(fields.at(0))));
   if (fields.size() > 1) {
     replace_arguments(request, std::span(fields).subspan(1));
   }
@@ -41,6 +36,14 @@ void RequestPipeline::handle_blocking_notice(PendingRequest& request, std::strin
   circuit.unlink();
   proxy_.blocked_circuits.push_back(circuit);
   proxy_.clients.wake_connection(connection_);  // The wait may have ended meanwhile.
+}
+
+void RequestPipeline::begin_waiter(MonotonicTime start_time, std::chrono::milliseconds timeout) {
+  Session& session = connection_.session;
+  if (!session.blocked) {
+    session.blocked = std::make_unique<BlockedRequest>(start_time, timeout);
+    proxy_.blocked_clients.emplace(session.blocked->deadline, session.id);
+  }
 }
 
 void RequestPipeline::replace_arguments(PendingRequest& request,
@@ -92,6 +95,8 @@ void RequestPipeline::advance_waiter() {
     if (request.circuit != nullptr) {
       get_state(request.circuit->shard).get_circuit(request.circuit->is_internal).reset();
     }
+    request.cross_shard.reset();  // Its decision is not in flight, so that aborts it.
+    request.cross_shard_pop.reset();
     ByteBuffer reply;
     session.blocked->write_empty_reply({reply, session.resp_version});
     finish_request(request, reply.get_view());

@@ -47,7 +47,8 @@ bool RequestPipeline::convert_to_cross_shard(PendingRequest& request) {
   }
   const ShardLinks* shard = routes.find_owner(*request.route.slot);
   const auto is_foreign = [&](Slot slot) { return routes.find_owner(slot) != shard; };
-  if ((!has_several_watches && !request.route.has_slot_that(is_foreign)) || request.may_block ||
+  if ((!has_several_watches && !request.route.has_slot_that(is_foreign)) ||
+      (request.may_block && !request.cross_shard_pop) ||
       request.route.has_slot_that([&](Slot slot) { return routes.find_owner(slot) == nullptr; })) {
     return false;
   }
@@ -135,7 +136,7 @@ std::optional<bool> RequestPipeline::dispatch_split_request(PendingRequest& requ
     finish_request(request, "+OK\r\n");
     return true;
   }
-  if (convert_to_cross_shard(request)) {
+  if (convert_to_cross_shard(request) || convert_to_cross_shard_pop(request)) {
     return dispatch_request(request);
   }
   if (request.has_several_watches()) {

@@ -40,6 +40,9 @@ bool RequestPipeline::dispatch_request(PendingRequest& request) {
     register_as_waiting();
     return false;
   }
+  if (request.cross_shard_pop && !request.cross_shard_pop->has_attempt()) [[unlikely]] {
+    return advance_cross_shard_pop(request);
+  }
   if (request.cross_shard) [[unlikely]] {
     request.cross_shard->update_plan();
   }
@@ -124,6 +127,9 @@ bool RequestPipeline::dispatch_to_shard(PendingRequest& request, ShardLinks& sha
     return wait_for_route(request, &shard);
   }
   if (link->get_id() == request.refusing_link_id) [[unlikely]] {
+    if (request.last_error.starts_with("-CROSSSLOT") && convert_to_cross_shard_pop(request)) {
+      return dispatch_request(request);
+    }
     // The map alone does not decide this, because it may show only a part of a group's move.
     // A script's route can also have a slot that an earlier redirect has named arbitrarily.
     const bool is_split_confirmed =
@@ -132,7 +138,7 @@ bool RequestPipeline::dispatch_to_shard(PendingRequest& request, ShardLinks& sha
          (request.redirect_slot && proxy_.routes.find_owner(*request.redirect_slot) != &shard));
     if (is_split_confirmed ||
         ((request.route.has_script || request.may_block || request.route.may_publish) &&
-         request.last_error.starts_with("-CROSSSLOT"))) {
+         !request.cross_shard_pop && request.last_error.starts_with("-CROSSSLOT"))) {
       fail_request(request, encode_error(describe_split_keys(request)));
       return true;
     }
@@ -343,7 +349,8 @@ std::string RequestPipeline::describe_split_keys(const PendingRequest& request) 
       return format_text(
           "CROSSSLOT Keys '{}' and '{}' are on different shards, which {} cannot span. {}",
           sanitize_text(first_key.get_name()), sanitize_text(key.get_name()),
-          request.may_block ? "a blocking command" : "a command of this request", kGroupingAdvice);
+          request.may_block ? "a blocking stream read" : "a command of this request",
+          kGroupingAdvice);
     }
   }
   return format_text(

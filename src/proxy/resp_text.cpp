@@ -58,6 +58,15 @@ std::string encode_error(std::string_view message) {
   return std::string(bytes.get_view());
 }
 
+std::string_view extract_command_error(std::string_view reply) {
+  constexpr std::string_view kSeparator = "): ";
+  reply = reply.substr(1, reply.size() - 3);
+  const size_t offset = reply.find(kSeparator);
+  return reply.starts_with("EXECABORT") && offset != std::string_view::npos
+             ? reply.substr(offset + kSeparator.size())
+             : reply;
+}
+
 std::vector<std::string_view> split_array_reply(std::string_view reply) {
   std::vector<std::string_view> elements;
   const bool is_array = reply.starts_with('*') || reply.starts_with('>');

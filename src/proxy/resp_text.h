@@ -31,6 +31,9 @@ inline std::string encode_command(std::initializer_list<std::string_view> argume
   return encode_command(std::span(arguments));
 }
 std::string encode_error(std::string_view message);
+// Returns the message of the error `reply`. For a transaction that the proxy has generated, that is
+// the message of the failed command.
+std::string_view extract_command_error(std::string_view reply);
 
 // These take one complete reply. For a reply of another type they return nothing or zero.
 std::vector<std::string_view> split_array_reply(std::string_view reply);

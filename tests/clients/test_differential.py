@@ -17,6 +17,7 @@ CONTENTS_CHECK_INTERVAL = 200
 # Data commands that neither Valkey 9.1 nor Redis can check, or that have their own comparison.
 UNCOMPARED_COMMANDS = {
     "ASSERT",
+    "AWAITKEY",
     "CLUSTER EMPTYSLOTS",
     "CLUSTER MYSLOTS",
     "CLUSTERSCAN",

@@ -227,8 +227,9 @@ static_assert(std::ranges::is_sorted(kTemplates, {}, &CommandTemplate::name));
 }  // namespace
 
 bool is_data_command(const CommandSpec& command) {
-  // Only a proxy sends the first, and only an import the second.
-  if (command.name == "cluster|emptyslots" || command.name == "xrestore") {
+  // Only a proxy sends the first two, and only an import the third.
+  if (command.name == "awaitkey" || command.name == "cluster|emptyslots" ||
+      command.name == "xrestore") {
     return false;
   }
   return std::holds_alternative<ReadHandler>(command.handler) ||

@@ -112,7 +112,29 @@ void execute_memory_usage(ReadContext& context, ReplyWriter& reply) {
   entry != nullptr ? reply.write_count(entry->get_memory_bytes()) : reply.write_null();
 }
 
+// AWAITKEY LIST | ZSET key [key ...]
+// Replies with the index of the first existing key. Otherwise it waits like a blocking pop.
+void execute_awaitkey(ReadContext& context, ReplyWriter& reply) {
+  const bool is_list = equals_ignoring_case(context.arguments[1], "list");
+  if (!is_list && !equals_ignoring_case(context.arguments[1], "zset")) {
+    return reply.write_error(kSyntaxError);
+  }
+  for (size_t index = 0; index < context.keys.size(); ++index) {
+    if (context.reader.find_key(context.keys[index]) != nullptr) {
+      return reply.write_count(index);
+    }
+  }
+  context.block_on_keys({.popped_type = is_list ? ValueType::kList : ValueType::kSortedSet});
+  reply.write_null_array();
+}
+
 constexpr auto kCommands = std::to_array<CommandSpec>({
+    {"awaitkey",
+     -3,
+     execute_awaitkey,
+     {.first = 2, .last = -1},
+     {.is_blocking = true},
+     "For slotkv-proxy: waits for one shard's keys of a blocking pop across shards."},
     {"copy", -3, execute_copy, kTwoKeys, kSlowGrowing, "Copies a key with its deadline."},
     {"del", -2, execute_del, kAllKeys, kBounded, "Deletes keys."},
     {"exists", -2, execute_exists, kAllKeys, kFast, "Counts the given keys that exist."},

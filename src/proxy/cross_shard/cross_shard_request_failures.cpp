@@ -207,9 +207,7 @@ void CrossShardRequest::schedule_retry(ShardLinks& shard, std::string_view error
 
 std::string CrossShardRequest::translate_error(size_t part_index, std::string_view error) const {
   if (has_code(error, "ERR unknown command")) {
-    return encode_error(
-        "CROSSSLOT The keys are on different shards, and one of those has a node of 0.3.0; finish "
-        "the upgrade first");
+    return encode_error(kUnfinishedUpgradeError);
   }
   if (!has_code(error, kFailedCommandCode)) {
     return std::string(error);

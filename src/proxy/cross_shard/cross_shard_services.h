@@ -8,6 +8,10 @@
 
 namespace slotkv {
 
+inline constexpr std::string_view kUnfinishedUpgradeError =
+    "CROSSSLOT The keys are on different shards, and one of those has a node of 0.3.0; finish "
+    "the upgrade first";
+
 // What all cross-shard requests of a proxy share.
 struct CrossShardServices {
   CrossShardServices(const RoutingTable& routes, const MonotonicTime& now)

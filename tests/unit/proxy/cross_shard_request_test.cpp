@@ -414,13 +414,14 @@ TEST_F(CrossShardRequestTest, MigrationSeparatesAndJoinsTheKeysOfAPipeline) {
   EXPECT_GT(get_statistics().cross_shard_request_count, 0);
 }
 
-TEST_F(CrossShardRequestTest, BlockingCommandIsRefusedOutsideATransaction) {
+TEST_F(CrossShardRequestTest, BlockingStreamReadIsRefusedButATransactionCanPop) {
   ASSERT_EQ(application.run_command({"RPUSH", foreign_key, "job"}), "1");
-  const Command command = {"BLPOP", key, foreign_key, "0"};
-  EXPECT_THAT(application.run_command(command),
-              testing::AllOf(StartsWith("-CROSSSLOT"), HasSubstr(key), HasSubstr(foreign_key),
-                             HasSubstr("blocking command")));
-  EXPECT_EQ(application.run_transaction({command}), format_text("[[{}, job]]", foreign_key));
+  EXPECT_THAT(
+      application.run_command({"XREAD", "BLOCK", "0", "STREAMS", key, foreign_key, "$", "$"}),
+      testing::AllOf(StartsWith("-CROSSSLOT"), HasSubstr(key), HasSubstr(foreign_key),
+                     HasSubstr("blocking stream read")));
+  EXPECT_EQ(application.run_transaction({{"BLPOP", key, foreign_key, "0"}}),
+            format_text("[[{}, job]]", foreign_key));
 }
 
 TEST_F(CrossShardRequestTest, ClientThatDoesNotReadOccupiesBoundedMemory) {
