@@ -40,7 +40,7 @@ run: build-quick ## Serve a short checked on-sale on a local cluster
 	python3 -m scripts.run_demo $(RUN_FLAGS)
 
 test: build-tests packages-package ## Run the unit, simulation, integration, client and short fault tests
-	scripts/create_environments.sh valkey redis redis6
+	scripts/create_environments.sh valkey redis redis6 applications
 	JOBS=$(JOBS) scripts/build_release.sh
 	scripts/install_promtool.sh
 	scripts/install_node_packages.sh

@@ -1,10 +1,11 @@
 // Runs jobs in BullMQ queues, and prints the results and job counts of each queue as JSON.
-// Usage: node bullmq_application.mjs PORT JOB_COUNT QUEUE_NAME...
+// Usage: node bullmq_application.mjs standalone|cluster PORT JOB_COUNT QUEUE_NAME...
 
 import { Queue, QueueEvents, Worker } from "bullmq";
+import { connectIoredis, exitWithError, printResultAndExit } from "./connections.mjs";
 
-const [port, jobCount, ...queueNames] = process.argv.slice(2);
-const connection = { host: "127.0.0.1", port: Number(port) };
+const [jobCount, ...queueNames] = process.argv.slice(4);
+const connection = connectIoredis({ maxRetriesPerRequest: null });
 
 // The jobs alternate between these options. A job with `attempts` fails at its first attempt.
 const JOB_OPTIONS = [{}, { delay: 50 }, { priority: 2 }, { attempts: 2, backoff: 10 }];
@@ -22,10 +23,7 @@ async function runQueue(name) {
   const workers = [0, 1].map(() => new Worker(name, processJob, { connection, concurrency: 4 }));
   const clients = [queue, events, ...workers];
   for (const client of clients) {
-    client.on("error", (error) => {
-      console.error(error);
-      process.exit(1);
-    });
+    client.on("error", exitWithError);
   }
   await Promise.all(clients.map((client) => client.waitUntilReady()));
 
@@ -42,4 +40,4 @@ async function runQueue(name) {
   return { results, counts };
 }
 
-console.log(JSON.stringify(await Promise.all(queueNames.map(runQueue))));
+printResultAndExit(await Promise.all(queueNames.map(runQueue)));
