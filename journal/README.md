@@ -90,6 +90,7 @@ code of its time, and the [manual](../docs/README.md) describes the present prod
 - [Hot keys, and moving them apart](hot-slots.md)
 - [Stored slot groups](slot-groups.md)
 - [Drain and rolling restart](rolling-restart.md)
+- [Settings as cluster state, and a zone for primaries](cluster-settings.md)
 - [Member replacement](member-replacement.md)
 - [Automatic repair](automatic-repair.md)
 - [Members at new addresses](address-changes.md)
@@ -132,6 +133,7 @@ code of its time, and the [manual](../docs/README.md) describes the present prod
 - [Cross-shard transactions on nodes](cross-shard-participant.md)
 - [Contention between cross-shard requests](cross-shard-contention.md)
 - [Liveness of cross-shard transactions](cross-shard-liveness.md)
+- [Blocking pops across shards](cross-shard-pops.md)
 - [Verifying cross-shard transactions](cross-shard-verification.md)
 
 ## Messages and caching
