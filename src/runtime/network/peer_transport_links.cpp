@@ -14,6 +14,12 @@ constexpr Duration kAliasLifetime = 2s;
 // with each such interval.
 constexpr Duration kDialDoublingInterval = 25ms;
 
+// These channels address members by their announced endpoints, so an alias is an outdated DNS
+// record. An empty node that received their messages would adopt the member's identity.
+bool is_member_channel(PeerChannel channel) {
+  return channel == PeerChannel::kReplication || channel == PeerChannel::kSnapshot;
+}
+
 }  // namespace
 
 void PeerTransport::run_dials() {
@@ -202,7 +208,13 @@ void PeerTransport::attach_alias_routes(PeerLinkEntry& entry) {
   const std::optional<PeerIndex> index =
       entry.is_shared() ? entry.reader->find_node_index(peer) : PeerIndex{0};
   for (PeerRoute* route : find_waiting_routes(entry.remote_address, entry.get_channel())) {
-    if (index && (entry.is_shared() || &route->node == entry.node)) {
+    if (is_member_channel(route->channel)) {
+      warnings_.write_warning(
+          now_, format_text("cannot connect to peer {}: the node at its address announces {}",
+                            format_endpoint(route->endpoint), format_endpoint(peer)));
+      router_.fail_route(*route);
+      route->backoff.set_delay(now_, kAliasLifetime);  // Each dial may replace a link in use.
+    } else if (index && (entry.is_shared() || &route->node == entry.node)) {
       router_.attach_route(*route, entry, *index);
       route->alias_deadline = now_ + kAliasLifetime;
     }

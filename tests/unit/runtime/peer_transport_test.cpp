@@ -91,7 +91,7 @@ TEST_P(PeerTransportTest, DialsANameAgainThatHasLedToAnotherNode) {
   const Endpoint name{"127.1", second.endpoint.port};  // Another spelling of its address.
   TestPeer& third = add_peer();
   for (const size_t count : {1, 2}) {
-    first.port.send_message(name, kChannel, "message");
+    first.port.send_message(name, PeerChannel::kGossip, "message");
     ASSERT_TRUE(run_until([&] { return second.messages.size() == count; }));
     ASSERT_TRUE(deliver_message(first, third, std::to_string(count)));
     EXPECT_EQ(second.transport.count_links(), count);
@@ -101,6 +101,19 @@ TEST_P(PeerTransportTest, DialsANameAgainThatHasLedToAnotherNode) {
   }
   EXPECT_THAT(first.disconnects, IsEmpty());
   EXPECT_THAT(second.disconnects, IsEmpty());
+}
+
+TEST_P(PeerTransportTest, SendsNoMemberMessageToANodeThatAnnouncesAnotherName) {
+  const Endpoint name{"127.1", second.endpoint.port};
+  for (const PeerChannel channel : {PeerChannel::kReplication, PeerChannel::kSnapshot}) {
+    for (int attempt = 0; attempt < 2; ++attempt) {
+      first.port.send_message(name, channel, "misdirected");
+      ASSERT_TRUE(wait_for_disconnect_from(name));
+      now += 3s;
+    }
+  }
+  ASSERT_TRUE(deliver_message(first, second, "direct"));
+  EXPECT_THAT(second.messages, ElementsAre("direct"));
 }
 
 TEST_P(PeerTransportTest, KeepsOrderWhenSocketAcceptsPartOfLargeMessage) {

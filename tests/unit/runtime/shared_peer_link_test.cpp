@@ -226,10 +226,12 @@ TEST_F(SharedPeerLinkTest, OneNodesBacklogDropsNoMessageOfAnother) {
 }
 
 TEST_F(SharedPeerLinkTest, AFragmentedMessageSurvivesTheReplacementOfItsLink) {
-  ASSERT_TRUE(deliver_message(left_a, right_a));
+  constexpr PeerChannel kChannel = PeerChannel::kGossip;  // It permits an alias.
+  left_a.send_to(right_a, "first", kChannel);
+  ASSERT_TRUE(run_until([&] { return !right_a.messages.empty(); }));
   const std::string large_message(48 * kMiB, 'x');
-  left_a.send_to(right_a, large_message);
-  left_b.port.send_message({"127.1", right_b.endpoint.port}, PeerChannel::kReplication, "alias");
+  left_a.send_to(right_a, large_message, kChannel);
+  left_b.port.send_message({"127.1", right_b.endpoint.port}, kChannel, "alias");
   ASSERT_TRUE(run_until([&] { return right_a.messages.size() == 2; }));
   EXPECT_TRUE(right_a.messages.back() == large_message);
   EXPECT_THAT(right_b.messages, ElementsAre("alias"));
