@@ -42,7 +42,7 @@ run: build-quick ## Serve a short checked on-sale on a local cluster
 test: build-tests packages-package ## Run the unit, simulation, integration, client and short fault tests
 	scripts/create_environments.sh valkey redis redis6 applications
 	JOBS=$(JOBS) scripts/build_release.sh
-	scripts/install_promtool.sh
+	scripts/install_prometheus.sh
 	scripts/install_node_packages.sh
 	ctest --test-dir build/release -j $(JOBS) --output-on-failure
 	$(PYTEST)
