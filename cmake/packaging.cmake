@@ -3,11 +3,15 @@
 
 include(GNUInstallDirs)
 install(TARGETS slotkv-server slotkv-agent slotkv-proxy slotkv slotkv-bench COMPONENT programs)
-install(DIRECTORY docs TYPE DOC COMPONENT programs)
-install(FILES CHANGELOG.md TYPE DOC COMPONENT programs)
+# These keep their relative paths, so that the manual's links to them resolve.
+install(DIRECTORY docs examples TYPE DOC COMPONENT programs PATTERN __pycache__ EXCLUDE)
+install(FILES README.md CHANGELOG.md TYPE DOC COMPONENT programs)
+install(DIRECTORY packaging/grafana packaging/kubernetes packaging/prometheus
+        DESTINATION ${CMAKE_INSTALL_DOCDIR}/packaging COMPONENT programs)
+install(FILES packaging/Dockerfile DESTINATION ${CMAKE_INSTALL_DOCDIR}/packaging COMPONENT programs)
 set(config_files packaging/slotkv.conf packaging/agent.env packaging/proxy.env)
 set(unit_files packaging/slotkv-agent.service packaging/slotkv-proxy.service packaging/slotkv@.service)
-install(FILES ${config_files} ${unit_files} packaging/prometheus/alerts.yml examples/users
+install(FILES ${config_files} ${unit_files} packaging/prometheus/alerts.yml
         DESTINATION ${CMAKE_INSTALL_DOCDIR}/examples COMPONENT programs)
 
 install(FILES ${config_files} DESTINATION /etc/slotkv COMPONENT service EXCLUDE_FROM_ALL)

@@ -10,9 +10,9 @@ import pytest
 
 from checker.resp import Client
 from harness import run_program, wait_until
+from harness.packages import DPKG_DEB, unpack_package
 from harness.programs import BUILD_DIRECTORY, REPOSITORY_ROOT, get_program
 
-DPKG_DEB = Path("/usr/bin/dpkg-deb")
 SYSTEMD_ANALYZE = Path("/usr/bin/systemd-analyze")
 UNIT_NAMES = ["slotkv-agent.service", "slotkv@.service"]
 
@@ -44,13 +44,9 @@ def test_installed_programs_serve_an_onsale(tmp_path, reserve_ports, cleanup):
 def test_packaged_unit_command_serves_with_packaged_config(
     tmp_path, reserve_ports, cleanup, unit_name
 ):
-    cpack_config = BUILD_DIRECTORY / "CPackConfig.cmake"
-    run_program(Path("/usr/bin/cpack"), "--config", cpack_config, "-B", tmp_path)
-    [package] = tmp_path.glob("slotkv_*.deb")
+    package, root = unpack_package(tmp_path)
     dependencies = run_program(DPKG_DEB, "--field", package, "Depends").stdout.split(",")
     assert [dependency.split()[0] for dependency in dependencies] == ["adduser", "libc6"]
-    root = tmp_path / "root"
-    run_program(DPKG_DEB, "--extract", package, root)
 
     port, *_ = reserve_ports(3)
     agent_flags = (root / "etc/slotkv/agent.env").read_text().split('"')[1]
