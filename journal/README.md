@@ -94,6 +94,7 @@ code of its time, and the [manual](../docs/README.md) describes the present prod
 - [Member replacement](member-replacement.md)
 - [Automatic repair](automatic-repair.md)
 - [Members at new addresses](address-changes.md)
+- [The layout of the Kubernetes manifests](kubernetes-manifests.md)
 - [Discarded nodes, the marker and the recovery epoch](discarded-nodes.md)
 - [Retained keys and one recovery plan](recovery-plan.md)
 - [One order for the copies of a slot](copy-order.md)
