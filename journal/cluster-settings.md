@@ -42,3 +42,8 @@ Two members with different preferences would pass the leadership back and forth,
 
 In `PrimaryZoneTest`, three shards reach the zone in two elections, and have no further one in 30 to 45 s of a stable preference, outage, drain or
 slow host.
+
+## One run on real processes
+
+On one loaded machine with 72 idle nodes, `config set` of three settings took 0.13 s. All 24 primaries were in the zone 14 s later, 12 on each of its hosts,
+and again after `cluster restart`. Neither 120 shards nor a hot slot together with a primary zone was run.
