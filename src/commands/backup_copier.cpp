@@ -34,6 +34,26 @@ void BackupCopier::advance_copy(Keyspace& keyspace, UnixTime state_time) {
   }
 }
 
+void BackupCopier::advance_continuous_copy(Keyspace& keyspace, UnixTime state_time,
+                                           UnixTime shard_time) {
+  if (copier_ && copier_->has_copied_all_keys() && get_end_offset() != marked_offset_) {
+    append_mark(marked_offset_ == 0 ? shard_time : state_time);
+  }
+  advance_copy(keyspace, shard_time - 1ms);
+  if (copier_) {
+    copier_->get_pacer().disable_throttling();
+  }
+}
+
+void BackupCopier::append_mark(UnixTime time) {
+  std::array<char, sizeof(int64_t)> value{};
+  store_fixed(value.data(), to_unix_ms(time));
+  copier_->append_effect({.kind = EffectKind::kSetRecord,
+                          .name = kBackupMarkName,
+                          .value = {value.data(), value.size()}});
+  marked_offset_ = get_end_offset();
+}
+
 std::optional<BackupChunk> BackupCopier::peek_chunk() const {
   if (!copier_) {
     return std::nullopt;

@@ -18,6 +18,10 @@ struct BackupCut {
   UnixTime snapshot_time;
 };
 
+// A continuous stream has a *mark* after its copy of the keys, and then after each batch that has
+// changed the shard. It sets this control record to the shard time of that state, as i64 Unix ms.
+inline constexpr std::string_view kBackupMarkName = "mark";
+
 // A SlotCopier of the whole state that a client reads, and the pause of writes with which that
 // client cuts the copiers of all shards at one instant. See docs/operating/backup.md.
 //
@@ -39,6 +43,9 @@ class BackupCopier {
 
   // Runs before each batch of a primary. `state_time` is the shard time of the keyspace's state.
   void advance_copy(Keyspace& keyspace, UnixTime state_time);
+  // Replaces advance_copy for a continuous stream, which has marks and delays no writer. Its
+  // snapshot time is the latest at which no further write can run.
+  void advance_continuous_copy(Keyspace& keyspace, UnixTime state_time, UnixTime shard_time);
   // Returns nothing before the first advance_copy.
   std::optional<BackupChunk> peek_chunk() const;
   void consume_chunk(const BackupChunk& chunk, MonotonicTime now);
@@ -61,6 +68,7 @@ class BackupCopier {
 
  private:
   Status check_can_cut() const;
+  void append_mark(UnixTime time);
   uint64_t get_end_offset() const {
     return consumed_bytes_ + buffer_.size() + copier_->get_backlog_bytes();
   }
@@ -72,6 +80,7 @@ class BackupCopier {
   ByteBuffer buffer_;
   uint64_t consumed_bytes_ = 0;
   std::optional<UnixTime> buffer_snapshot_time_;  // See BackupChunk::snapshot_time.
+  uint64_t marked_offset_ = 0;                    // The end of the last mark.
 
   MonotonicTime pause_end_time_ = MonotonicTime::min();
   bool is_pause_pending_ = false;

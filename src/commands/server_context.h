@@ -119,6 +119,7 @@ struct NodeServices {
   std::array<CachedReply, 2> cluster_slots_replies;  // RESP2 and RESP3.
   SlowLog slow_log;
   std::weak_ptr<BackupCopier> backup;  // Owned by the session that reads it.
+  std::vector<std::weak_ptr<BackupCopier>> continuous_backups;  // The same.
   ReplyHistory* replies = nullptr;
   LoadProfile* load_profile = nullptr;                // Set by the Executor.
   const ClusterSettings* cluster_settings = nullptr;  // Set by the ShardManager.

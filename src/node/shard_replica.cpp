@@ -254,6 +254,11 @@ void ShardReplica::advance_backup() {
       backup && log_.get_serving_role() == ServingRole::kPrimary) {
     backup->advance_copy(keyspace_, log_.get_state_time());
   }
+  for (const std::weak_ptr<BackupCopier>& pointer : services_.continuous_backups) {
+    if (const auto backup = pointer.lock(); backup && manager_.is_confirmed_primary()) {
+      backup->advance_continuous_copy(keyspace_, log_.get_state_time(), log_.get_shard_time());
+    }
+  }
   log_.set_proposals_paused(services_.now.monotonic < get_backup_pause_end());
 }
 

@@ -10,6 +10,7 @@ from typing import Any
 import pytest
 
 from checker.resp import Client
+from harness.archives import Follower
 from harness.cluster import Cluster, Shard
 from harness.imports import ImportRun
 from harness.node import Node
@@ -104,6 +105,20 @@ def start_proxy(
         cleanup.callback(proxy.close)
         proxy.start()
         return proxy
+
+    return start
+
+
+@pytest.fixture
+def start_follower(
+    cleanup: ExitStack, tmp_path_factory: pytest.TempPathFactory
+) -> Callable[..., Follower]:
+    """Starts `slotkv backup --follow` for a cluster, with further flags."""
+
+    def start(cluster: Cluster, *flags: object) -> Follower:
+        follower = Follower(cluster, tmp_path_factory.mktemp("follower") / "archive", *flags)
+        cleanup.callback(follower.close)
+        return follower
 
     return start
 

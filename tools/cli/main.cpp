@@ -2,6 +2,7 @@
 
 #include <CLI/CLI.hpp>
 
+#include "cli/backup/restore_time.h"
 #include "cli/cluster/selector.h"
 #include "cli/import/source_url.h"
 #include "cli/subcommands/subcommands.h"
@@ -21,8 +22,8 @@ Value require_valid(const std::string& option_name, Result<Value> result) {
   return *std::move(result);
 }
 
-template <typename Value>
-CLI::Option* add_parsed_option(CLI::App& command, const std::string& name, Value& value,
+template <typename Target, typename Value>
+CLI::Option* add_parsed_option(CLI::App& command, const std::string& name, Target& value,
                                Result<Value> (*parse)(std::string_view), const std::string& help) {
   return command.add_option_function<std::string>(
       name, [=, &value](const std::string& text) { value = require_valid(name, parse(text)); },
@@ -90,6 +91,7 @@ class CommandLine {
     define_import();
     define_unfence();
     define_backup();
+    define_backup_status();
     define_top();
     app_.footer(
         "Example: slotkv local start --dir /tmp/slotkv && slotkv cluster status --seed "
@@ -613,6 +615,14 @@ class CommandLine {
         ->needs(follow);
     command.add_flag("--scan", import_.uses_scan, "Use SCAN and DUMP, which is not a snapshot")
         ->excludes(follow);
+    CLI::Option* until =
+        add_parsed_option(command, "--until", import_.until_time, parse_restore_time,
+                          "Restore a continuous backup or an append-only file as of this time")
+            ->type_name("UNIX_SECONDS");
+    add_parsed_option(command, "--before", import_.event_time, parse_restore_time,
+                      "Restore a continuous backup as of just before this event of `backup-status`")
+        ->type_name("UNIX_SECONDS")
+        ->excludes(until);
     add_source_credential_flags(command);
   }
 
@@ -653,6 +663,29 @@ class CommandLine {
         ->transform(normalize_decimal)
         ->check(CLI::Range(1, 1000))
         ->capture_default_str();
+    CLI::Option* follow =
+        command
+            .add_flag("--follow", backup_.follows_writes,
+                      "Record all writes until stopped, for a restore to any time")
+            ->excludes("--max-pause-ms");
+    command.add_option("--retention", backup_.retention_seconds, "How far back a restore can go")
+        ->transform(normalize_decimal)
+        ->check(CLI::Range(int64_t{1}, 366 * kMaxSeconds).description(""))
+        ->type_name("SECONDS")
+        ->capture_default_str()
+        ->needs(follow);
+  }
+
+  void define_backup_status() {
+    CLI::App& command = add_command(
+        app_, "backup-status", "List the restorable times and the events of a continuous backup");
+    command.add_option("--dir", directory_, "The directory of `backup --follow`")
+        ->type_name("DIRECTORY")
+        ->required();
+    command.add_flag("--verify", verifies_checksums_, "Also verify the checksums of all files");
+    command.add_flag("--json", is_json_, "Print JSON");
+    command.callback(
+        [this] { status_ = run_backup_status(directory_, verifies_checksums_, is_json_); });
   }
 
   CLI::App app_{"Operates slotkv clusters. An interrupted command finishes when it is run again.",
@@ -678,6 +711,7 @@ class CommandLine {
   SlotGroup slot_group_;
   bool is_json_ = false;
   bool is_verbose_ = false;
+  bool verifies_checksums_ = false;
   bool is_fenced_ = false;
   bool clears_lists_ = false;
   bool cancels_removal_ = false;

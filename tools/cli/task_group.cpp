@@ -39,4 +39,19 @@ Status TaskGroup::join_tasks() {
   return status_;
 }
 
+Status TaskGroup::run_indexed_tasks(size_t task_count, size_t thread_count,
+                                    const std::function<Status(size_t)>& task) {
+  std::atomic<size_t> next_index = 0;
+  for (size_t count = 0; count < thread_count; ++count) {
+    start_task([&]() -> Status {
+      for (size_t index = next_index++; index < task_count; index = next_index++) {
+        SLOTKV_RETURN_IF_ERROR(check_cancellation());
+        SLOTKV_RETURN_IF_ERROR(task(index));
+      }
+      return {};
+    });
+  }
+  return join_tasks();
+}
+
 }  // namespace slotkv::cli

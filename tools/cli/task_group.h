@@ -23,6 +23,9 @@ class TaskGroup {
   Status wait_until(const std::function<bool()>& condition) const;
   // Returns the first failure. Must precede the destruction of the group.
   Status join_tasks();
+  // Runs `task` with each index below `task_count` on `thread_count` threads, and joins all tasks.
+  Status run_indexed_tasks(size_t task_count, size_t thread_count,
+                           const std::function<Status(size_t)>& task);
 
  private:
   mutable std::mutex mutex_;

@@ -2,22 +2,56 @@
 #include "commands/command_families.h"
 #include "commands/server_context.h"
 #include "replication/replicated_log.h"
+#include "util/features.h"
 #include "util/reason_codes.h"
 
 namespace slotkv {
 namespace {
 
-// A node has one stream, which bounds its memory. A new backup replaces one that is idle this long.
+// A node has one ordinary stream and a few continuous ones, which bounds their memory. A follower
+// has two while it renews its copy.
+constexpr size_t kMaxContinuousStreamCount = 4;
+// A new stream replaces one that is idle this long.
 constexpr Duration kBackupIdleTimeout = 10s;
 constexpr size_t kMaxBackupChunkBytes = 4 * kMiB;
 constexpr Duration kCutPreparationTimeout = 500ms;
 constexpr int64_t kMaxBackupPauseMs = 1000;
 
-// BACKUP BEGIN [FOLLOW]
+// Returns whether `stream` has ended, or was idle and is cancelled now.
+bool release_idle_stream(const std::weak_ptr<BackupCopier>& stream, MonotonicTime now) {
+  if (const std::shared_ptr<BackupCopier> backup = stream.lock()) {
+    if (now < backup->get_last_read_time() + kBackupIdleTimeout) {
+      return false;
+    }
+    backup->cancel_copy({"it was idle, and another backup has replaced it"});
+  }
+  return true;
+}
+
+// Returns the pointer in `node` that a new stream may take, or null if all are in use.
+std::weak_ptr<BackupCopier>* allocate_stream(NodeServices& node, bool is_continuous) {
+  const auto is_free = [&](const auto& stream) {
+    return release_idle_stream(stream, node.now.monotonic);
+  };
+  if (!is_continuous) {
+    return is_free(node.backup) ? &node.backup : nullptr;
+  }
+  auto& streams = node.continuous_backups;
+  std::erase_if(streams, [](const auto& stream) { return stream.expired(); });
+  if (streams.size() < kMaxContinuousStreamCount) {
+    return &streams.emplace_back();
+  }
+  const auto stream = std::ranges::find_if(streams, is_free);
+  return stream == streams.end() ? nullptr : &*stream;
+}
+
+// BACKUP BEGIN [FOLLOW | CONTINUOUS]
 void execute_backup_begin(ServerContext& context, ReplyWriter& reply) {
   const bool follows_writes = context.arguments.size() > 2;
-  if (follows_writes &&
-      (context.arguments.size() > 3 || !equals_ignoring_case(context.arguments[2], "follow"))) {
+  const bool is_continuous =
+      follows_writes && equals_ignoring_case(context.arguments[2], "continuous");
+  if (context.arguments.size() > 3 ||
+      (follows_writes && !is_continuous && !equals_ignoring_case(context.arguments[2], "follow"))) {
     return reply.write_error("ERR syntax error");
   }
   NodeServices& node = context.node;
@@ -25,12 +59,14 @@ void execute_backup_begin(ServerContext& context, ReplyWriter& reply) {
   if (node.recovery_state == RecoveryState::kAwaitsPlan || !node.in_doubt_slots.is_empty()) {
     return reply.write_error("CLUSTERDOWN The owner of a slot is unknown after a forced recovery");
   }
-  if (const std::shared_ptr<BackupCopier> other_backup = node.backup.lock()) {
-    if (node.now.monotonic < other_backup->get_last_read_time() + kBackupIdleTimeout) {
-      return reply.write_error(make_error(
-          "ERR another connection is reading a backup of this node{}", kBackupBusyReason.suffix));
-    }
-    other_backup->cancel_copy({"it was idle, and another backup has replaced it"});
+  if (const Status status = kContinuousBackupFeature.check_enabled(node.log.get_format_version());
+      is_continuous && !status) {
+    return reply.write_error(status.get_error());
+  }
+  std::weak_ptr<BackupCopier>* stream = allocate_stream(node, is_continuous);
+  if (stream == nullptr) {
+    return reply.write_error(make_error("ERR another connection is reading a backup of this node{}",
+                                        kBackupBusyReason.suffix));
   }
   BackupCopier::Options options{
       .id = (node.statistics.run_id + context.session.id.value) & INT64_MAX,
@@ -40,8 +76,7 @@ void execute_backup_begin(ServerContext& context, ReplyWriter& reply) {
     options.max_chunk_bytes =
         std::min(kMaxBackupChunkBytes, node.settings.clients.max_output_bytes / 4);
   }
-  node.backup = context.session.backup =
-      std::make_shared<BackupCopier>(options, node.now.monotonic);
+  *stream = context.session.backup = std::make_shared<BackupCopier>(options, node.now.monotonic);
   follows_writes ? reply.write_integer(static_cast<int64_t>(options.id)) : reply.write_ok();
 }
 

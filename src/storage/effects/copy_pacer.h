@@ -32,13 +32,15 @@ class CopyPacer {
   void set_min_stall_timeout(Duration timeout) { min_stall_timeout_ = timeout; }
   // Makes is_backlogged true until `end_time`.
   void throttle_writers_until(MonotonicTime end_time) { throttled_until_ = end_time; }
+  // Makes is_backlogged false for ever.
+  void disable_throttling() { may_throttle_ = false; }
 
   uint64_t get_debt_bytes() const { return debt_bytes_; }
   uint64_t get_debt_since_read() const { return debt_bytes_ - debt_bytes_at_read_; }
   bool exceeds_debt_limit() const;
   // Whether the heaviest writers should wait.
   bool is_backlogged() const {
-    return !is_reader_stalled_ && (exceeds_debt_limit() || has_reserved_time_);
+    return may_throttle_ && !is_reader_stalled_ && (exceeds_debt_limit() || has_reserved_time_);
   }
 
  private:
@@ -57,6 +59,7 @@ class CopyPacer {
   Duration stall_timeout_{};
   bool has_unrecorded_read_ = true;
   bool is_reader_stalled_ = false;
+  bool may_throttle_ = true;
 };
 
 }  // namespace slotkv

@@ -39,6 +39,8 @@ class SlotCopier {
   // The receiver of `slots` keeps a value that was renamed out of them under an alias, because it
   // may return. This appends the deletion of those values. Requires is_caught_up.
   void delete_aliases(ByteBuffer& chunk);
+  // Adds an effect that the source has not executed, after all that it has.
+  void append_effect(const Effect& effect) { encode_effect(effect, backlog_); }
 
   // For a copier of `slots`, this becomes false again when a key is renamed into them.
   bool has_copied_all_keys() const {

@@ -64,14 +64,19 @@ Status write_backup_manifest(FileSystem& directory, std::span<const BackupFile> 
   // A group's name need not be UTF-8.
   const std::string text =
       manifest.dump(2, ' ', /*ensure_ascii=*/false, nlohmann::json::error_handler_t::replace);
-  const std::string temporary_name = format_text("{}.tmp", kBackupManifestName);
+  return replace_file_durably(directory, kBackupManifestName, text + '\n');
+}
+
+Status replace_file_durably(FileSystem& directory, const std::string& name,
+                            std::string_view bytes) {
+  const std::string temporary_name = get_temporary_path(name);
   SLOTKV_RETURN_IF_ERROR(directory.remove_file(temporary_name));
   SLOTKV_ASSIGN_OR_RETURN(const auto output,
                           directory.open_file(temporary_name, {.should_create = true}));
-  SLOTKV_RETURN_IF_ERROR(output->write_at(0, text + '\n'));
+  SLOTKV_RETURN_IF_ERROR(output->write_at(0, bytes));
   SLOTKV_RETURN_IF_ERROR(output->sync_data());
-  SLOTKV_RETURN_IF_ERROR(directory.sync_directory());  // The RDB files become durable first.
-  SLOTKV_RETURN_IF_ERROR(directory.rename_file(temporary_name, kBackupManifestName));
+  SLOTKV_RETURN_IF_ERROR(directory.sync_directory());
+  SLOTKV_RETURN_IF_ERROR(directory.rename_file(temporary_name, name));
   return directory.sync_directory();
 }
 

@@ -32,6 +32,9 @@ struct BackupManifest {
   std::vector<SlotGroup> slot_groups;
 };
 
+// Atomic. The names of the other files in `directory` become durable first.
+Status replace_file_durably(FileSystem& directory, const std::string& name, std::string_view bytes);
+
 Status write_backup_manifest(FileSystem& directory, std::span<const BackupFile> files,
                              std::span<const SlotGroup> slot_groups);
 // Fails if a file in `directory` has another size or checksum than the manifest lists.

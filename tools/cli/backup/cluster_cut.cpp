@@ -1,6 +1,5 @@
 #include "cli/backup/cluster_cut.h"
 
-#include "cli/backup/pending_commits.h"
 #include "cli/cluster/node_state.h"
 #include "rdb/rdb_writer.h"
 #include "storage/key_reader.h"
@@ -58,7 +57,8 @@ struct SlotLocation {
   SlotEpoch epoch;  // The highest.
   ShardId owner;
   bool is_activated = false;  // The owner's own log says so.
-  std::map<std::pair<ShardId, SlotEpoch>, StagingId> prepared_copies;
+  // By the target and the epoch of a handoff: a shard that has the handed-off keys, and where.
+  std::map<std::pair<ShardId, SlotEpoch>, std::pair<ShardId, StagingId>> handoff_copies;
 };
 
 void add_slot_locations(ShardId shard_id, const Keyspace& state, const JobTable& jobs,
@@ -76,7 +76,17 @@ void add_slot_locations(ShardId shard_id, const Keyspace& state, const JobTable&
   for (const IncomingMigration& job : jobs.incoming.get_records()) {
     if (job.state == TargetState::kPrepared) {
       for (const Slot slot : job.slots.list_slots()) {
-        locations[slot.value].prepared_copies[{shard_id, job.epoch}] = get_staging_id(job.number);
+        locations[slot.value].handoff_copies.try_emplace({shard_id, job.epoch}, shard_id,
+                                                         get_staging_id(job.number));
+      }
+    }
+  }
+  // Retained keys win: in a cut without a pause, the target's copy may precede its last seal.
+  for (const OutgoingMigration& job : jobs.outgoing.get_records()) {
+    if (job.has_retained_keys) {
+      for (const Slot slot : job.slots.list_slots()) {
+        locations[slot.value].handoff_copies[{job.peer_shard_id, job.epoch}] = {
+            shard_id, get_retained_id(job.number)};
       }
     }
   }
@@ -111,10 +121,10 @@ void merge_catalog_records(const Keyspace& state, ScriptCatalog& catalog) {
 }
 
 // A decider may have handed off its last slot. One that was removed has committed no open prepare.
-Status add_pending_effects(const ControlStates& states, const ClusterMap& map, ClusterCut& cut,
-                           std::set<ShardId>& required_shard_ids) {
+Status add_pending_effects(const ControlStates& states, const std::set<ShardId>& removed_shard_ids,
+                           ClusterCut& cut, std::set<ShardId>& required_shard_ids) {
   for (const ShardId decider_id : list_missing_deciders(states)) {
-    if (!map.is_shard_removed(decider_id)) {
+    if (!removed_shard_ids.contains(decider_id)) {
       required_shard_ids.insert(decider_id);
       return make_error("shard {} has the outcomes of prepared transactions",
                         abbreviate_id(decider_id));
@@ -144,14 +154,11 @@ Result<ClusterCut> take_cluster_cut(ShardCopies& copies, Milliseconds max_pause)
   return cut;
 }
 
-Status assign_cut_slots(const ShardCopies& copies, const ClusterMap& map, ClusterCut& cut,
-                        std::set<ShardId>& required_shard_ids) {
+Status assign_cut_slots(const ControlStates& states, const std::set<ShardId>& removed_shard_ids,
+                        ClusterCut& cut, std::set<ShardId>& required_shard_ids) {
   std::vector<SlotLocation> locations(kSlotCount);
   const auto catalog = std::make_shared<ScriptCatalog>();
-  ControlStates states;
-  for (const auto& [shard_id, copy] : copies) {
-    std::unique_ptr<Keyspace>& state = states[shard_id];
-    SLOTKV_ASSIGN_OR_RETURN(state, copy.build_control_state(cut.at(shard_id).offset));
+  for (const auto& [shard_id, state] : states) {
     JobTable jobs(*state);
     for (const auto& [name, value] : state->get_records()) {
       jobs.reload_record(name);
@@ -161,27 +168,38 @@ Status assign_cut_slots(const ShardCopies& copies, const ClusterMap& map, Cluste
     add_slot_locations(shard_id, *state, jobs, locations);
     cut.at(shard_id).slot_groups = collect_slot_groups(*state, jobs);
   }
-  SLOTKV_RETURN_IF_ERROR(add_pending_effects(states, map, cut, required_shard_ids));
+  SLOTKV_RETURN_IF_ERROR(add_pending_effects(states, removed_shard_ids, cut, required_shard_ids));
   SlotSet missing_slots;
   for (size_t index = 0; index < kSlotCount; ++index) {
     const SlotLocation& location = locations[index];
     const Slot slot = make_slot(index);
-    if (!location.is_activated) {
-      // A source hands a slot off only once its target has prepared an exact copy.
-      const auto prepared_copy = location.prepared_copies.find({location.owner, location.epoch});
-      if (prepared_copy == location.prepared_copies.end()) {
-        missing_slots.insert_slot(slot);
-        required_shard_ids.insert(location.owner);
-        continue;
-      }
-      cut.at(location.owner).staged_slots[slot] = prepared_copy->second;
+    if (location.is_activated) {
+      cut.at(location.owner).slots.insert_slot(slot);
+      continue;
     }
-    cut.at(location.owner).slots.insert_slot(slot);
+    // Only the target's own state shows that it has not activated the slot and changed its keys.
+    const auto copy = location.handoff_copies.find({location.owner, location.epoch});
+    if (copy == location.handoff_copies.end() || !states.contains(location.owner)) {
+      missing_slots.insert_slot(slot);
+      required_shard_ids.insert(location.owner);
+      continue;
+    }
+    const auto& [holder_id, staging_id] = copy->second;
+    cut.at(holder_id).staged_slots[slot] = staging_id;
+    cut.at(holder_id).slots.insert_slot(slot);
   }
   if (!missing_slots.is_empty()) {
     return make_error("no shard has slots {}", sanitize_text(format_slot_set(missing_slots)));
   }
   return {};
+}
+
+std::vector<SlotGroup> list_slot_groups(const ClusterCut& cut) {
+  std::vector<SlotGroup> groups;
+  for (const auto& [shard_id, shard_cut] : cut) {
+    std::ranges::copy(shard_cut.slot_groups, std::back_inserter(groups));
+  }
+  return groups;
 }
 
 Result<BackupFile> write_shard_file(FileSystem& directory, ShardId shard_id, const ShardCut& cut,

@@ -5,9 +5,9 @@
 #include <map>
 
 #include "cli/backup/backup_manifest.h"
+#include "cli/backup/pending_commits.h"
 #include "cli/backup/shard_copy.h"
 #include "commands/scripts/script_catalog.h"
-#include "topology/cluster_map.h"
 
 namespace slotkv::cli {
 
@@ -17,7 +17,7 @@ struct ShardCut {
   uint64_t offset = 0;  // In the shard's stream.
   UnixTime snapshot_time;
   SlotSet slots;  // Those that the backup takes from this shard.
-  // The slots among them that were handed to the shard, and that it has yet to activate.
+  // The slots among them that are between their handoff and their activation.
   std::map<Slot, StagingId> staged_slots;
   std::shared_ptr<const ScriptCatalog> catalog;  // Merged from all shards.
   std::vector<SlotGroup> slot_groups;            // Includes those that the shard is handing off.
@@ -29,11 +29,13 @@ using ClusterCut = std::map<ShardId, ShardCut>;
 // instant. Every copy must have caught up. Leaves the slots of the result empty.
 Result<ClusterCut> take_cluster_cut(ShardCopies& copies, Milliseconds max_pause);
 
-// Gives each slot to its owner at the cut, which every copy must have spooled. Fails if a slot has
-// none among `copies`, or if a prepare's decider is in `map` but not among them, and adds the
-// absent shards to `required_shard_ids`.
-Status assign_cut_slots(const ShardCopies& copies, const ClusterMap& map, ClusterCut& cut,
-                        std::set<ShardId>& required_shard_ids);
+// Gives each slot to its owner at the cut, of which `states` are the control states. Fails if a
+// slot has none among them, or if a prepare's decider is neither among them nor in
+// `removed_shard_ids`, and adds the absent shards to `required_shard_ids`.
+Status assign_cut_slots(const ControlStates& states, const std::set<ShardId>& removed_shard_ids,
+                        ClusterCut& cut, std::set<ShardId>& required_shard_ids);
+
+std::vector<SlotGroup> list_slot_groups(const ClusterCut& cut);
 
 // Writes and syncs the RDB file of one shard.
 Result<BackupFile> write_shard_file(FileSystem& directory, ShardId shard_id, const ShardCut& cut,

@@ -7,7 +7,8 @@
 namespace slotkv::cli {
 namespace {
 
-constexpr size_t kMaxEncodedEffectBytes = 2 * kMaxValueBytes + 2 * kMaxKeyBytes;
+constexpr uint64_t kPartitionBytes = 8 * kMiB;
+constexpr uint64_t kMaxPartitionCount = 4096;
 constexpr size_t kReplayBatchBytes = 64 * kKiB;
 
 // Calls `visitor` with the sequence index and each record whose tag is below `end_tag`, in
@@ -47,32 +48,22 @@ Status merge_sequences(const RecordSpool& spool, const std::set<size_t>& sequenc
 
 }  // namespace
 
-Status EffectSpool::open_file(const std::filesystem::path& directory) {
-  return spool_.open_file(directory, "--dir");
+size_t EffectSpool::compute_partition_count(uint64_t data_bytes) {
+  return std::min(data_bytes / kPartitionBytes + 1, kMaxPartitionCount);
+}
+
+Status EffectSpool::open_file(const std::filesystem::path& directory, std::string_view flag_name) {
+  return spool_.open_file(directory, flag_name);
 }
 
 Status EffectSpool::append_bytes(std::string_view bytes) {
-  incomplete_effect_.append(bytes);
-  Effect effect;
-  for (ByteReader reader(incomplete_effect_.get_view()); decode_effect(reader, effect);) {
-    const size_t byte_count = incomplete_effect_.size() - reader.get_remaining().size();
-    SLOTKV_RETURN_IF_ERROR(
-        append_effect(effect, incomplete_effect_.get_view().substr(0, byte_count)));
-    incomplete_effect_.consume_front(byte_count);
-  }
-  if (incomplete_effect_.size() > kMaxEncodedEffectBytes) {
-    return make_error("the effect at offset {} of the backup stream is malformed", end_offset_);
-  }
-  if (incomplete_effect_.empty() && incomplete_effect_.capacity() > 4 * bytes.size()) {
-    incomplete_effect_ = {};
-  }
-  return {};
+  return splitter_.split_bytes(bytes, std::bind_front(&EffectSpool::append_effect, this));
 }
 
 Status EffectSpool::replace_suffix(uint64_t offset, std::string_view effects) {
   SLOTKV_CHECK(offset <= end_offset_);
   replaced_offsets_ = {offset, end_offset_};
-  incomplete_effect_.clear();
+  splitter_ = {};
   return append_bytes(effects);
 }
 

@@ -4,6 +4,7 @@
 #include <memory>
 #include <set>
 
+#include "cli/backup/effect_splitter.h"
 #include "cli/record_spool.h"
 #include "rdb/rdb_writer.h"
 #include "storage/keyspace.h"
@@ -22,9 +23,14 @@ class EffectSpool {
 
   explicit EffectSpool(size_t partition_count) : spool_(kFirstKeySequence + partition_count) {}
 
-  Status open_file(const std::filesystem::path& directory);
+  static size_t compute_partition_count(uint64_t data_bytes);
+
+  // Errors refer to `directory` by `flag_name`.
+  Status open_file(const std::filesystem::path& directory, std::string_view flag_name = "--dir");
   // `bytes` may end inside an effect.
   Status append_bytes(std::string_view bytes);
+  // `bytes` is the encoding of `effect`.
+  Status append_effect(const Effect& effect, std::string_view bytes);
   // Replaces the effects from `offset` on with the whole `effects`. Call it at most once.
   Status replace_suffix(uint64_t offset, std::string_view effects);
   // The size of the whole effects so far.
@@ -46,7 +52,6 @@ class EffectSpool {
   static constexpr size_t kFirstKeySequence = 2;
 
   size_t select_key_sequence(std::string_view key) const;
-  Status append_effect(const Effect& effect, std::string_view bytes);
   bool has_renamed_key(std::string_view effect_bytes) const;
   // Applies the structural effects, and those of `sequences` that pass `filter`, in stream order.
   Result<std::unique_ptr<Keyspace>> replay_sequences(const std::set<size_t>& sequences,
@@ -57,7 +62,7 @@ class EffectSpool {
   uint64_t end_offset_ = 0;
   std::pair<uint64_t, uint64_t> replaced_offsets_;  // Half-open. Replays skip these effects.
   RdbContents contents_;
-  ByteBuffer incomplete_effect_;
+  EffectSplitter splitter_;
   std::set<std::string, std::less<>> renamed_keys_;
 };
 

@@ -1,18 +1,9 @@
 #include "cli/backup/shard_copy.h"
 
+#include "cli/backup/stream_chunk.h"
 #include "cli/cluster/node_state.h"
 
 namespace slotkv::cli {
-namespace {
-
-constexpr uint64_t kPartitionBytes = 8 * kMiB;
-constexpr uint64_t kMaxPartitionCount = 4096;
-// A stream that has caught up with a chunk below this size is read again after the interval. Each
-// read costs a quorum round, so many shards that were polled faster would delay the cut.
-constexpr size_t kMinUnpacedChunkBytes = 256 * kKiB;
-constexpr Duration kFollowInterval = 100ms;
-
-}  // namespace
 
 ShardCopy::ShardCopy(client::ConnectionOptions options, ShardId shard_id, Endpoint primary,
                      std::filesystem::path spool_directory, Duration reply_timeout)
@@ -53,8 +44,7 @@ Status ShardCopy::copy_stream(const std::stop_token& stop_token) {
   {
     const std::scoped_lock lock(mutex_);
     progress_.expected_bytes = node.memory_bytes;
-    spool_ = std::make_unique<EffectSpool>(
-        std::min(node.memory_bytes / kPartitionBytes + 1, kMaxPartitionCount));
+    spool_ = std::make_unique<EffectSpool>(EffectSpool::compute_partition_count(node.memory_bytes));
     SLOTKV_RETURN_IF_ERROR(record_spool_status(spool_->open_file(spool_directory_)));
   }
 
@@ -64,15 +54,9 @@ Status ShardCopy::copy_stream(const std::stop_token& stop_token) {
                           connection.run_checked_command({"BACKUP", "BEGIN", "FOLLOW"}));
   stream_id_ = std::to_string(id.integer);
   while (!stop_token.stop_requested()) {
-    SLOTKV_ASSIGN_OR_RETURN(const auto chunk, connection.run_checked_command({"BACKUP", "READ"}));
-    if (chunk.elements.size() != 2) {
-      return connection.close_with_error({"the reply to BACKUP READ is malformed"});
-    }
-    const bool is_caught_up = !chunk.elements[1].is_null();
-    SLOTKV_RETURN_IF_ERROR(spool_chunk(chunk.elements[0].text, is_caught_up));
-    if (is_caught_up && chunk.elements[0].text.size() < kMinUnpacedChunkBytes) {
-      std::this_thread::sleep_for(kFollowInterval);
-    }
+    SLOTKV_ASSIGN_OR_RETURN(const StreamChunk chunk, read_stream_chunk(connection));
+    SLOTKV_RETURN_IF_ERROR(spool_chunk(chunk.bytes, chunk.snapshot_time.has_value()));
+    wait_for_next_chunk(chunk);
   }
   return {};
 }

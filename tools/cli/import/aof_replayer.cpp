@@ -1,5 +1,6 @@
-// Three passes. The first collects the keys that commands name. The second loads those keys from
-// the base snapshot and runs the commands on them. The third streams the rest of the snapshot.
+// Three passes, after one that applies --until. The first collects the keys that commands name. The
+// second loads those keys from the base snapshot and runs the commands on them. The third streams
+// the rest of the snapshot.
 
 #include "cli/import/aof_replayer.h"
 
@@ -115,6 +116,52 @@ Status collect_named_keys(ImportContext& context, SourceFile& file, bool is_last
   return is_last_file ? context.report_incomplete(message) : Error{message};
 }
 
+// Ends the log before its first timestamp after `until_time`, as `redis-check-aof
+// --truncate-to-timestamp` does. Returns the files that remain.
+Result<std::span<SourceFile>> truncate_log(ImportContext& context, std::span<SourceFile> files,
+                                           UnixTime until_time) {
+  const int64_t until_seconds = until_time.time_since_epoch() / 1s;
+  const std::string path = files.front().get_path();
+  const std::optional<int64_t> base_seconds =
+      parse_int64(files.front().read_auxiliary_fields()["ctime"]);
+  if (base_seconds > until_seconds) {
+    return make_error("{} was rewritten at {}, and has no state for --until {}", path,
+                      *base_seconds, until_seconds);
+  }
+  bool has_timestamp = false;
+  bool has_untimed_command = false;  // No accepted timestamp precedes or follows it.
+  std::optional<int64_t> rejected_seconds;
+  const auto visit_command = [&](Arguments /*arguments*/) {
+    has_untimed_command = !has_timestamp;
+    return Status{};
+  };
+  const auto accepts_timestamp = [&](int64_t seconds) {
+    if (seconds > until_seconds) {
+      rejected_seconds = seconds;
+      return false;
+    }
+    has_timestamp = true;
+    has_untimed_command = false;
+    return true;
+  };
+  const uint64_t old_read_bytes = context.counters.read_bytes;
+  size_t file_count = 0;
+  for (NullRdbHandler ignored_snapshot; file_count < files.size() && !rejected_seconds;) {
+    SourceFile& file = files[file_count++];
+    const auto result = file.read_log(context, ignored_snapshot, visit_command, accepts_timestamp);
+    SLOTKV_RETURN_IF_ERROR(file.add_path(result ? Status{} : result.get_error()));
+  }
+  context.counters.read_bytes = old_read_bytes;  // count_replayed_bytes omits this pass.
+  if (has_untimed_command && !rejected_seconds) {
+    return make_error("{} has no timestamps, which --until needs: see aof-timestamp-enabled", path);
+  }
+  if (rejected_seconds && !has_timestamp && (has_untimed_command || !base_seconds)) {
+    return make_error("{} has its first timestamp at {}, and no state for --until {}", path,
+                      *rejected_seconds, until_seconds);
+  }
+  return files.first(file_count);
+}
+
 // From kMinClaimCleanupVersion, a server appends only to incremental files. Its base file without a
 // preamble claims each pending entry once, so make_claim_reset has no effect there.
 bool may_claim_deleted_entries(const SourceFile& file) {
@@ -141,6 +188,9 @@ Status replay_file(ImportContext& context, SourceFile& file, const KeyHashSet& n
 
 Result<ReplayOutcome> replay_append_only_file(ImportContext& context, std::span<SourceFile> files,
                                               RdbHandler& handler) {
+  if (context.options.until_time) {
+    SLOTKV_ASSIGN_OR_RETURN(files, truncate_log(context, files, *context.options.until_time));
+  }
   KeyHashSet named_keys;
   for (SourceFile& file : files) {
     if (&file != &files.front() && file.starts_with_snapshot()) {

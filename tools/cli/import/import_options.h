@@ -26,6 +26,8 @@ struct ImportOptions {
   bool allows_incomplete_files = false;
   bool has_stable_slots = false;  // No slot moved while the files of the source were saved.
   bool is_dry_run = false;
+  std::optional<UnixTime> until_time;
+  std::optional<UnixTime> event_time;  // Of the event that a restore precedes.
 
   bool follows_source = false;
   std::string cutover_file;           // If not empty, the cut-over waits until it exists.

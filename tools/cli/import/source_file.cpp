@@ -15,7 +15,8 @@ constexpr size_t kInspectedBytes = 4 * kKiB;
 // Parses the commands and annotations of an append-only file.
 class LogParser {
  public:
-  explicit LogParser(uint64_t offset) : offset_(offset), complete_offset_(offset) {}
+  LogParser(uint64_t offset, const SourceFile::TimestampFilter& accepts_timestamp)
+      : accepts_timestamp_(accepts_timestamp), offset_(offset), complete_offset_(offset) {}
 
   // Consumes the whole records at the front of `input`.
   Status parse_records(ByteBuffer& input, const SourceFile::CommandVisitor& visit_command) {
@@ -35,6 +36,7 @@ class LogParser {
   }
 
   uint64_t get_complete_offset() const { return complete_offset_; }
+  bool has_rejected_timestamp() const { return has_rejected_timestamp_; }
 
  private:
   // Returns the size of the record, or zero if it is incomplete.
@@ -43,7 +45,8 @@ class LogParser {
     if (input.starts_with('#')) {
       const size_t end = input.substr(0, kInspectedBytes).find('\n');
       if (end != std::string_view::npos || input.size() < kInspectedBytes) {
-        return end == std::string_view::npos ? 0 : end + 1;
+        return end == std::string_view::npos ? size_t{0}
+                                             : parse_annotation(input.substr(0, end + 1));
       }
     } else if (input.starts_with('*')) {
       arguments_.clear();
@@ -60,6 +63,22 @@ class LogParser {
     return Error{"the append-only file is corrupt: expected a command or an annotation"};
   }
 
+  // Returns the size of `line`, or zero if it has a rejected timestamp.
+  Result<size_t> parse_annotation(std::string_view line) {
+    constexpr std::string_view kPrefix = "#TS:";
+    if (!accepts_timestamp_ || !line.starts_with(kPrefix)) {
+      return line.size();
+    }
+    const std::optional<int64_t> seconds =
+        parse_int64(line.substr(0, line.find_first_of("\r\n")).substr(kPrefix.size()));
+    if (!seconds) {
+      return make_error("the append-only file is corrupt: '{}' is no timestamp",
+                        sanitize_text(line));
+    }
+    has_rejected_timestamp_ = !accepts_timestamp_(*seconds);
+    return has_rejected_timestamp_ ? 0 : line.size();
+  }
+
   // A source that recovers from a crash inside a transaction can leave its start in the file.
   Status track_transaction(std::string_view command_name) {
     if (!equals_ignoring_case(command_name, "multi")) {
@@ -73,6 +92,8 @@ class LogParser {
     return {};
   }
 
+  const SourceFile::TimestampFilter& accepts_timestamp_;
+  bool has_rejected_timestamp_ = false;
   RequestParser parser_;
   std::vector<std::string_view> arguments_;
   uint64_t offset_;
@@ -171,18 +192,22 @@ Result<bool> SourceFile::read_snapshot(ImportContext& context, RdbHandler& handl
 }
 
 Result<uint64_t> SourceFile::read_log(ImportContext& context, RdbHandler& handler,
-                                      const CommandVisitor& visit_command) {
+                                      const CommandVisitor& visit_command,
+                                      const TimestampFilter& accepts_timestamp) {
   offset_ = 0;
   if (starts_with_snapshot()) {
     SLOTKV_RETURN_IF_ERROR(read_snapshot(context, handler));
   }
-  LogParser parser(offset_);
+  LogParser parser(offset_, accepts_timestamp);
   for (ByteBuffer buffer; offset_ < get_size();) {
     SLOTKV_ASSIGN_OR_RETURN(const std::string_view block, read_block(context, buffer));
     if (block.empty()) {
       return make_error("the file was truncated to {} bytes while it was read", offset_);
     }
     SLOTKV_RETURN_IF_ERROR(parser.parse_records(buffer, visit_command));
+    if (parser.has_rejected_timestamp()) {
+      limit_size(parser.get_complete_offset());
+    }
   }
   return parser.get_complete_offset();
 }

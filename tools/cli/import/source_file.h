@@ -12,6 +12,7 @@ namespace slotkv::cli {
 class SourceFile {
  public:
   using CommandVisitor = std::function<Status(Arguments)>;
+  using TimestampFilter = std::function<bool(int64_t unix_seconds)>;
 
   static Result<SourceFile> open_file(const std::filesystem::path& path);
 
@@ -31,9 +32,11 @@ class SourceFile {
   // Reads the snapshot at the start of the file. Returns whether any bytes follow it.
   Result<bool> read_snapshot(ImportContext& context, RdbHandler& handler);
   // Reads an optional snapshot and the commands after it. Returns the offset after the last whole
-  // command or transaction.
+  // command or transaction. If `accepts_timestamp` returns false for an annotation, the file is
+  // limited to that offset.
   Result<uint64_t> read_log(ImportContext& context, RdbHandler& handler,
-                            const CommandVisitor& visit_command);
+                            const CommandVisitor& visit_command,
+                            const TimestampFilter& accepts_timestamp = {});
   // Later reads end at `size`.
   void limit_size(uint64_t size) { size_ = size; }
 

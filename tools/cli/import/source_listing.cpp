@@ -1,8 +1,10 @@
 #include "cli/import/source_listing.h"
 
-#include "cli/backup/backup_manifest.h"
+#include "cli/backup/archive_restore.h"
+#include "cli/backup/restore_time.h"
 #include "cli/console.h"
 #include "cli/import/aof_manifest.h"
+#include "client/stop_signal.h"
 
 namespace slotkv::cli {
 namespace {
@@ -20,10 +22,30 @@ class SourceLister {
                                  : add_file(path));
     }
     omit_superseded_snapshots();
-    return SourceListing{std::move(sources_), std::move(slot_groups_)};
+    SLOTKV_ASSIGN_OR_RETURN(std::string restore_point, describe_restore_point());
+    return SourceListing{std::move(sources_), std::move(slot_groups_), std::move(restore_point)};
   }
 
  private:
+  Result<std::string> describe_restore_point() const {
+    const std::optional<UnixTime>& time = context_.options.until_time;
+    if (!time) {
+      return std::string();
+    }
+    for (const FileSource& source : sources_) {
+      if (!source.is_append_only) {
+        return make_error(
+            "--until needs a continuous backup or append-only files, and {} is neither",
+            source.path.string());
+      }
+    }
+    if (time->time_since_epoch() % 1s != 0s) {
+      return Error{
+          "--until needs whole seconds for an append-only file, whose timestamps have no fraction"};
+    }
+    return "until " + format_unix_seconds(*time);
+  }
+
   Status add_directory(const Path& directory) {
     if (!std::filesystem::exists(directory / kBackupManifestName, ignored_error_)) {
       SLOTKV_ASSIGN_OR_RETURN(const std::optional<Path> path, find_append_only_file(directory));
@@ -126,9 +148,45 @@ class SourceLister {
   std::error_code ignored_error_;  // Opening a file reports why it is inaccessible.
 };
 
+// The RDB files have no name once they are open.
+Result<SourceListing> open_archive(const ImportOptions& options) {
+  if (options.sources.size() > 1) {
+    return Error{"--from takes a continuous backup only as the single source"};
+  }
+  SLOTKV_ASSIGN_OR_RETURN(const ArchiveIndex index, read_archive_index(options.sources.front()));
+  SLOTKV_ASSIGN_OR_RETURN(const RestorePoint point,
+                          select_restore_point(index, options.until_time, options.event_time));
+  print_line("Restoring the state {}", point.description);
+  std::string directory = Path(options.spool_directory) / "slotkv-restore-XXXXXX";
+  if (::mkdtemp(directory.data()) == nullptr) {
+    return make_system_error("create a directory in --spool-dir " + options.spool_directory);
+  }
+  client::install_stop_signal_handler();
+  const auto open_restored_files = [&]() -> Result<SourceListing> {
+    SLOTKV_ASSIGN_OR_RETURN(BackupManifest manifest,
+                            write_restored_files(options.sources.front(), point, directory));
+    SourceListing listing{{}, std::move(manifest.slot_groups), point.description, true};
+    for (const std::string& name : manifest.file_names) {
+      FileSource& source = listing.sources.emplace_back(FileSource{.path = Path(directory) / name});
+      SLOTKV_ASSIGN_OR_RETURN(source.files.emplace_back(), SourceFile::open_file(source.path));
+    }
+    return listing;
+  };
+  Result<SourceListing> listing = open_restored_files();
+  std::error_code ignored_error;
+  std::filesystem::remove_all(directory, ignored_error);
+  return listing;
+}
+
 }  // namespace
 
 Result<SourceListing> open_file_sources(const ImportContext& context) {
+  if (std::ranges::any_of(context.options.sources, has_archive_index)) {
+    return open_archive(context.options);
+  }
+  if (context.options.event_time) {
+    return Error{"--before needs the directory of a continuous backup"};
+  }
   return SourceLister(context).open_sources();
 }
 

@@ -16,10 +16,13 @@ struct FileSource {
 struct SourceListing {
   std::vector<FileSource> sources;
   std::vector<SlotGroup> slot_groups;  // Of the backups among them.
+  std::string restore_point;           // Names the selected state of a source that has several.
+  bool is_generated = false;           // The files order their keys differently in each run.
 };
 
-// Opens options.sources: RDB files, backup directories, and append-only files. One of several parts
-// is named by its directory, the parent of that, its manifest or any part.
+// Opens options.sources: RDB files, backup directories, one continuous backup, and append-only
+// files. One of several parts is named by its directory, the parent of that, its manifest or any
+// part.
 Result<SourceListing> open_file_sources(const ImportContext& context);
 
 }  // namespace slotkv::cli

@@ -4,7 +4,9 @@
 // A node serves one backup. Of several, the one that has the first shard's stream proceeds, and the
 // others release their streams.
 
+#include "cli/backup/archive_index.h"
 #include "cli/backup/cluster_cut.h"
+#include "cli/backup/cluster_follower.h"
 #include "cli/console.h"
 #include "cli/subcommands/subcommands.h"
 #include "cli/task_group.h"
@@ -34,11 +36,7 @@ class BackupWriter {
   Status write_backup() {
     SLOTKV_ASSIGN_OR_RETURN(const ClusterCut cut, copy_until_cut());
     SLOTKV_ASSIGN_OR_RETURN(const std::vector<BackupFile> files, write_files(cut));
-    std::vector<SlotGroup> groups;
-    for (const auto& [shard_id, shard_cut] : cut) {
-      std::ranges::copy(shard_cut.slot_groups, std::back_inserter(groups));
-    }
-    SLOTKV_RETURN_IF_ERROR(write_backup_manifest(directory_, files, groups));
+    SLOTKV_RETURN_IF_ERROR(write_backup_manifest(directory_, files, list_slot_groups(cut)));
     print_line("The backup is complete, with {} files", files.size());
     return {};
   }
@@ -68,8 +66,7 @@ class BackupWriter {
       } else if (!cut) {
         cut = try_cut();
       } else if (is_spooled(*cut)) {
-        const Status status =
-            assign_cut_slots(copies_, cluster_.get_map(), *cut, required_shard_ids_);
+        const Status status = assign_slots(*cut);
         if (status) {
           return *std::move(cut);
         }
@@ -77,6 +74,15 @@ class BackupWriter {
         cut.reset();
       }
     }
+  }
+
+  Status assign_slots(ClusterCut& cut) {
+    ControlStates states;
+    for (const auto& [shard_id, copy] : copies_) {
+      SLOTKV_ASSIGN_OR_RETURN(states[shard_id], copy.build_control_state(cut.at(shard_id).offset));
+    }
+    return assign_cut_slots(states, cluster_.get_map().get_removed_shard_ids(), cut,
+                            required_shard_ids_);
   }
 
   void extend_deadline() { deadline_ = read_monotonic_clock() + cluster_.get_timeout(); }
@@ -235,22 +241,17 @@ class BackupWriter {
         files.push_back({.shard_id = shard_id});
       }
     }
-    std::atomic<size_t> next_index = 0;
-    for (size_t count = 0; count < options_.parallel_shard_count; ++count) {
-      tasks_.start_task([&]() -> Status {
-        for (size_t index = next_index++; index < files.size(); index = next_index++) {
-          SLOTKV_RETURN_IF_ERROR(tasks_.check_cancellation());
-          BackupFile& file = files[index];
-          SLOTKV_ASSIGN_OR_RETURN(file,
-                                  write_shard_file(directory_, file.shard_id, cut.at(file.shard_id),
-                                                   *copies_.at(file.shard_id).take_spool()));
-          print_line("Wrote {}: {} slots, {} keys, {}", file.name, file.slots.count_slots(),
-                     file.key_count, format_byte_size(file.byte_count));
-        }
-        return {};
-      });
-    }
-    SLOTKV_RETURN_IF_ERROR(tasks_.join_tasks());
+    const auto write_file = [&](size_t index) -> Status {
+      BackupFile& file = files[index];
+      SLOTKV_ASSIGN_OR_RETURN(file,
+                              write_shard_file(directory_, file.shard_id, cut.at(file.shard_id),
+                                               *copies_.at(file.shard_id).take_spool()));
+      print_line("Wrote {}: {} slots, {} keys, {}", file.name, file.slots.count_slots(),
+                 file.key_count, format_byte_size(file.byte_count));
+      return {};
+    };
+    SLOTKV_RETURN_IF_ERROR(
+        tasks_.run_indexed_tasks(files.size(), options_.parallel_shard_count, write_file));
     return files;
   }
 
@@ -279,6 +280,13 @@ Status run_backup(ClusterClient& cluster, const BackupOptions& options) {
   SLOTKV_ASSIGN_OR_RETURN(const auto names, directory->list_names());
   if (std::ranges::count(names, kBackupManifestName) > 0) {
     return make_error("{} already holds a complete backup", options.output_directory);
+  }
+  if (options.follows_writes) {
+    return follow_cluster(cluster, *directory, options);
+  }
+  if (std::ranges::count(names, kArchiveIndexName) > 0) {
+    return make_error("{} holds a continuous backup, which only --follow extends",
+                      options.output_directory);
   }
   return BackupWriter(cluster, *directory, options).write_backup();
 }

@@ -141,12 +141,19 @@ class Importer {
           (source_location_.empty() ? "" : " ") +
           (std::filesystem::absolute(path, ignored) / "").lexically_normal().parent_path().string();
     }
+    if (!listing.restore_point.empty()) {
+      source_location_ += " " + listing.restore_point;
+    }
+    has_generated_files_ = listing.is_generated;
     return select_backup_groups(listing.slot_groups);
   }
 
   Status discover_servers() {
     if (options_.sources.size() > 1) {
       return Error{"--from takes either one URL or any number of files"};
+    }
+    if (options_.until_time || options_.event_time) {
+      return Error{"--until and --before need files, because a server has only its present state"};
     }
     SLOTKV_ASSIGN_OR_RETURN(SourceNode seed, SourceNode::parse_url(options_.sources.front(),
                                                                    options_.source_credentials));
@@ -213,11 +220,18 @@ class Importer {
     return {};
   }
 
+  uint64_t compute_source_digest() {
+    if (has_generated_files_) {
+      return claims_->get_request().description.source_digest;
+    }
+    return readers_.empty() ? compute_content_digest(file_sources_)
+                            : context_.spool.compute_digest();
+  }
+
   // Without --follow, the finished slots have been spooled too, to detect changes of the source.
   Status skip_finished_slots() {
     const RunPlan& plan = claims_->get_plan();
-    const uint64_t digest =
-        readers_.empty() ? compute_content_digest(file_sources_) : context_.spool.compute_digest();
+    const uint64_t digest = compute_source_digest();
     claims_->set_content_digest(digest);
     SlotSet skipped_slots = options_.slots;
     skipped_slots.erase_set(plan.pending_slots);
@@ -452,6 +466,7 @@ class Importer {
 
   std::string source_location_;  // Its address or its paths.
   std::vector<FileSource> file_sources_;
+  bool has_generated_files_ = false;
   size_t file_count_ = 0;
   uint64_t file_bytes_ = 0;
   SourceTopology topology_;

@@ -9,6 +9,7 @@
 #include <string>
 #include <vector>
 
+#include "cli/backup/backup_options.h"
 #include "cli/cluster/cluster_client.h"
 #include "cli/cluster/placement.h"
 #include "cli/cluster/slot_plan.h"
@@ -133,12 +134,7 @@ Status run_import(ClusterClient& cluster, const ImportOptions& options);
 // Lets every node of the source at `url` accept writes again after `import --follow`.
 Status run_unfence(const std::string& url, const client::CredentialOptions& credential_options);
 
-struct BackupOptions {
-  std::string output_directory;
-  size_t parallel_shard_count = 4;
-  int64_t max_pause_ms = 1000;
-};
-
 Status run_backup(ClusterClient& cluster, const BackupOptions& options);
+Status run_backup_status(const std::string& directory, bool verifies_checksums, bool is_json);
 
 }  // namespace slotkv::cli

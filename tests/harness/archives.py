@@ -1,0 +1,72 @@
+"""Runs `slotkv backup --follow`, and reads the status of its directory."""
+
+import json
+import signal
+import subprocess
+import time
+from decimal import Decimal
+from pathlib import Path
+from typing import Any
+
+from harness.cluster import Cluster
+from harness.programs import get_program, run_program
+from harness.waiting import wait_until
+
+# Exceeds the error of a shard clock, so that a write and a restore time have a known order.
+CLOCK_TOLERANCE = Decimal("0.5")
+
+
+def read_wall_time() -> Decimal:
+    return Decimal(time.time_ns() // 1_000_000) / 1000
+
+
+class Follower:
+    """A follower of `cluster` in the background. Times are Unix seconds."""
+
+    def __init__(self, cluster: Cluster, directory: Path, *flags: object) -> None:
+        self.directory = directory
+        self._cluster = cluster
+        self._flags = flags
+        self._output_path = directory.with_suffix(".log")
+        self.start()
+
+    def start(self) -> None:
+        command = [get_program("slotkv"), "backup", "--follow", "--dir", self.directory]
+        command += ["--seed", self._cluster.get_seed().address, *self._flags]
+        with self._output_path.open("ab") as output:
+            self.process = subprocess.Popen(list(map(str, command)), stdout=output, stderr=output)
+
+    def kill(self) -> None:
+        self.process.kill()
+        self.process.wait()
+
+    def terminate(self) -> None:
+        self.process.send_signal(signal.SIGTERM)
+        assert self.process.wait() == 0, self.read_output()
+
+    def close(self) -> None:
+        self.kill()
+        print(self.read_output())
+
+    def read_output(self) -> str:
+        return self._output_path.read_text()
+
+    def run_status(self, *flags: object) -> subprocess.CompletedProcess[str]:
+        return run_program("slotkv", "backup-status", "--dir", self.directory, *flags, check=False)
+
+    def get_status(self) -> dict[str, Any]:
+        return dict(json.loads(self.run_status("--json").stdout or '{"ranges": []}'))
+
+    def list_ranges(self) -> list[tuple[Decimal, Decimal]]:
+        ranges = self.get_status()["ranges"]
+        return [(Decimal(times["start"]), Decimal(times["end"])) for times in ranges]
+
+    def wait_until_current(self) -> Decimal:
+        """Returns a restorable time after all earlier writes."""
+
+        def find_range_after(min_time: Decimal) -> Decimal | None:
+            assert self.process.poll() is None, self.read_output()
+            return next((end for _, end in self.list_ranges()[-1:] if end >= min_time), None)
+
+        min_time = read_wall_time() + CLOCK_TOLERANCE
+        return wait_until(lambda: find_range_after(min_time), "the backup is current")

@@ -1,0 +1,241 @@
+"""`slotkv backup --follow` records all writes, and `slotkv import` restores any recorded time."""
+
+import json
+import signal
+from collections.abc import Callable
+from decimal import Decimal
+from pathlib import Path
+
+import pytest
+
+from harness import make_key, make_strings, run_program, wait_until, write_strings
+from harness.archives import CLOCK_TOLERANCE, Follower, read_wall_time
+from harness.cluster import Cluster, Shard
+from harness.datasets import (
+    Contents,
+    assert_equal_contents,
+    make_encoding_commands,
+    read_cluster_contents,
+)
+from harness.imports import run_failing_import, run_import
+from harness.keys import execute_in_batches
+from harness.operations import get_node_state, run_operation
+from harness.transfers import migrate_slots
+
+StartCluster = Callable[..., Cluster]
+StartFollower = Callable[..., Follower]
+
+
+def flush_cluster(cluster: Cluster) -> None:
+    for shard in cluster.shards:
+        shard.wait_for_primary().execute("FLUSHALL")
+
+
+def restore_contents(target: Cluster, follower: Follower, *flags: object) -> Contents:
+    flush_cluster(target)
+    run_import(target, follower.directory, *flags)
+    return read_cluster_contents(target)
+
+
+def restore_values(target: Cluster, follower: Follower, *flags: object) -> dict[str, object]:
+    return {key: value for key, (_, value, _) in restore_contents(target, follower, *flags).items()}
+
+
+def record_restore_time(follower: Follower) -> Decimal:
+    """Returns a restorable time after all earlier writes and before all later ones."""
+    restore_time = follower.wait_until_current()
+    wait_until(lambda: read_wall_time() > restore_time + CLOCK_TOLERANCE, "the time has passed")
+    return restore_time
+
+
+def test_restore_gives_the_state_at_a_time_in_another_shard_count(
+    start_cluster: StartCluster, start_follower: StartFollower, tmp_path: Path
+) -> None:
+    cluster, target = start_cluster(1), start_cluster(2)
+    primary = cluster.shards[0].wait_for_primary()
+    primary.execute("SET", "seat:1", "free")
+    follower = start_follower(cluster)
+    follower.wait_until_current()
+    with primary.connect() as client:
+        execute_in_batches(client, make_encoding_commands())
+    primary.execute("SET", "seat:2", "held", "EX", 3600)
+    earlier_contents = read_cluster_contents(cluster)
+    earlier_time = record_restore_time(follower)
+    primary.execute("RENAME", "seat:1", "{seat:1}sold")
+    assert not get_node_state(primary)["has_running_job"]
+    run_program("slotkv", "backup", "--seed", primary.address, "--dir", tmp_path / "ordinary")
+    follower.wait_until_current()
+    follower.terminate()
+
+    [(start, _)] = follower.list_ranges()
+    assert restore_values(target, follower, "--until", start) == {"seat:1": "free"}
+    earlier_flags = ["--until", earlier_time]
+    assert_equal_contents(restore_contents(target, follower, *earlier_flags), earlier_contents)
+    selected_values = restore_values(target, follower, *earlier_flags, "--match", "seat:*")
+    assert selected_values == {"seat:1": "free", "seat:2": "held"}
+    assert_equal_contents(restore_contents(target, follower), read_cluster_contents(cluster))
+
+
+def test_restore_ends_just_before_a_listed_event(
+    start_cluster: StartCluster, start_follower: StartFollower, tmp_path: Path
+) -> None:
+    cluster = start_cluster(2)
+    follower = start_follower(cluster)
+    follower.wait_until_current()
+    keys = [make_key(0), make_key(16000)]
+    for key in keys:
+        cluster.execute("SET", key, "imported")
+    run_program("slotkv", "backup", "--seed", cluster.get_seed().address, "--dir", tmp_path / "old")
+    for key, shard in zip(keys, cluster.shards, strict=True):
+        with shard.wait_for_primary().connect() as client:
+            client.execute("SET", key, "sold")
+    run_import(cluster, tmp_path / "old", "--replace")
+    follower.wait_until_current()
+    with cluster.shards[0].wait_for_primary().connect() as client:
+        client.execute("SET", keys[0], "last")
+        client.execute("FLUSHALL")
+        client.execute("SET", keys[0], "later")
+    follower.wait_until_current()
+    follower.terminate()
+
+    import_event, flush_event = follower.get_status()["events"]
+    assert (import_event["kind"], import_event["shard_count"]) == ("import", 2)
+    assert flush_event["time"] + " (" in follower.run_status().stdout.split("FLUSHALL")[0]
+    values = restore_values(cluster, follower, "--before", import_event["time"])
+    assert values == dict.fromkeys(keys, "sold")
+    values = restore_values(cluster, follower, "--before", flush_event["time"])
+    assert values == {keys[0]: "last", keys[1]: "imported"}
+    assert "lists no event" in run_failing_import(cluster, follower.directory, "--before", 1)
+
+
+def test_gaps_and_damaged_files_are_named(
+    start_cluster: StartCluster, start_follower: StartFollower
+) -> None:
+    cluster = start_cluster(1)
+    cluster.execute("SET", "seat", "sold")
+    follower = start_follower(cluster)
+    follower.wait_until_current()
+    follower.kill()
+    [path] = follower.directory.glob("stream-*")
+    follower.start()
+    follower.wait_until_current()
+    follower.terminate()
+    (start, gap_start), (_, end) = follower.list_ranges()
+    flush_cluster(cluster)
+
+    def get_restore_error(restore_time: object) -> str:
+        return run_failing_import(cluster, follower.directory, "--until", restore_time)
+
+    assert "gap from" in follower.read_output()
+    assert "gap from" in follower.run_status().stdout
+    assert "in the gap from" in get_restore_error(gap_start + Decimal("0.001"))
+    assert "the oldest restorable time" in get_restore_error(start - 1)
+    assert "the newest restorable time" in get_restore_error(end + 1)
+    original_bytes = path.read_bytes()
+    for damage_file, message in [
+        (lambda: path.write_bytes(original_bytes.replace(b"sold", b"free")), "is corrupt"),
+        (lambda: path.write_bytes(original_bytes[:100]), "is truncated"),
+        (path.unlink, "No such file"),
+    ]:
+        damage_file()
+        status = follower.run_status("--verify")
+        assert status.returncode == 1
+        for error in (status.stderr, get_restore_error(start)):
+            assert path.name in error
+            assert message in error
+    assert read_cluster_contents(cluster) == {}
+    assert restore_values(cluster, follower) == {"seat": "sold"}
+    index_path = follower.directory / "archive-index"
+    index_path.write_bytes(index_path.read_bytes()[:-1])
+    assert "archive-index is corrupt" in get_restore_error(end)
+
+
+def test_retention_deletes_old_files_without_a_gap(
+    start_cluster: StartCluster, start_follower: StartFollower
+) -> None:
+    cluster = start_cluster(1)
+    cluster.execute("SET", "seat", "sold")
+    follower = start_follower(cluster, "--retention", 2)
+    wait_until(follower.list_ranges, "the first copy is whole")
+    first_paths = list(follower.directory.glob("stream-*"))
+
+    wait_until(lambda: not any(map(Path.exists, first_paths)), "the first files are deleted")
+    follower.terminate()
+
+    [(start, end)] = follower.list_ranges()
+    assert end - start >= 2
+    assert restore_values(cluster, follower, "--until", start) == {"seat": "sold"}
+
+
+def test_stalled_follower_loses_its_stream_and_copies_again(
+    start_cluster: StartCluster, start_follower: StartFollower
+) -> None:
+    cluster = start_cluster(1, {"repl-backlog-size": "4mb"})
+    primary = cluster.shards[0].wait_for_primary()
+    primary.execute("SET", "seat", "free")
+    follower = start_follower(cluster)
+    earlier_time = record_restore_time(follower)
+
+    follower.process.send_signal(signal.SIGSTOP)
+    with primary.connect() as client:
+        for key, value in make_strings(200, [0], value_size=100_000).items():
+            write_strings(client, {key: value})
+    wait_until(lambda: "was read too slowly" in primary.read_log(), "the node frees the stream")
+    follower.process.send_signal(signal.SIGCONT)
+    follower.wait_until_current()
+    follower.terminate()
+
+    expected_contents = read_cluster_contents(cluster)
+    assert_equal_contents(restore_contents(cluster, follower), expected_contents)
+    assert restore_values(cluster, follower, "--until", earlier_time) == {"seat": "free"}
+
+
+def test_follower_follows_added_and_removed_shards(
+    start_cluster: StartCluster, start_follower: StartFollower
+) -> None:
+    cluster, target = start_cluster(1), start_cluster(1)
+    [old_shard], new_shard = cluster.shards, Shard(cluster.start_spare_nodes(3))
+    moved_key, other_key = make_key(0), make_key(16000)
+    cluster.execute("SET", other_key, "sold")
+    follower = start_follower(cluster)
+    follower.wait_until_current()
+
+    run_operation(cluster, "add-shard", *(node.address for node in new_shard.nodes))
+    migrate_slots(old_shard, new_shard, range(100))
+    cluster.execute("SET", moved_key, "added")
+    earlier_time = record_restore_time(follower)
+    run_operation(cluster, "remove-shard", old_shard.nodes[0].address)
+    new_shard.wait_for_primary().execute("SET", moved_key, "removed")
+    follower.wait_until_current()
+
+    values = restore_values(target, follower, "--until", earlier_time)
+    assert values == {moved_key: "added", other_key: "sold"}
+    assert restore_values(target, follower) == {moved_key: "removed", other_key: "sold"}
+
+
+def test_directory_belongs_to_one_follower_and_one_cluster(
+    start_cluster: StartCluster, start_follower: StartFollower
+) -> None:
+    cluster, other_cluster = start_cluster(1), start_cluster(1)
+    follower = start_follower(cluster)
+    follower.wait_until_current()
+
+    def get_backup_error(source: Cluster, *flags: object) -> str:
+        arguments = ["--seed", source.get_seed().address, "--dir", follower.directory, *flags]
+        result = run_program("slotkv", "backup", *arguments, check=False)
+        assert result.returncode == 1
+        return result.stderr
+
+    assert "is locked" in get_backup_error(cluster, "--follow")
+    follower.terminate()
+    assert "not of cluster" in get_backup_error(other_cluster, "--follow")
+    assert "holds a continuous backup" in get_backup_error(cluster)
+    assert json.loads(follower.run_status("--json", "--verify").stdout)["errors"] == []
+
+
+@pytest.mark.parametrize("text", ["now", "-1", "1.2345", "1e9", "1800000000000"])
+def test_malformed_restore_time_is_refused(text: str) -> None:
+    arguments = ["--to", "127.0.0.1:1", "--from", "backup", f"--until={text}"]
+    result = run_program("slotkv", "import", *arguments, check=False)
+    assert result.returncode != 0
+    assert "--until" in result.stderr

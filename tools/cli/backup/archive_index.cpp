@@ -1,0 +1,149 @@
+#include "cli/backup/archive_index.h"
+
+#include <fmt/ranges.h>
+
+#include <boost/icl/interval_set.hpp>
+#include <fstream>
+#include <set>
+#include <sstream>
+
+#include "cli/backup/backup_manifest.h"
+#include "cli/backup/restore_time.h"
+#include "cli/cluster/node_state.h"
+#include "util/crc32c.h"
+#include "util/file_descriptor.h"
+#include "util/serialization.h"
+
+namespace slotkv::cli {
+namespace {
+
+// The index is this, the u32 checksum of the rest, and an encoded ArchiveIndex.
+constexpr std::string_view kArchiveIndexMagic = "SLOTKVA1";
+constexpr std::string_view kStreamFilePrefix = "stream-";
+// One FLUSHALL reaches all shards within this time.
+constexpr Milliseconds kMaxFlushSpread = 1s;
+
+using TimeSet = boost::icl::interval_set<int64_t>;  // Of Unix milliseconds.
+
+TimeSet::interval_type make_interval(TimeRange range) {
+  return TimeSet::interval_type::closed(to_unix_ms(range.start), to_unix_ms(range.end));
+}
+
+// The times at which each shard is required and has no stream.
+std::map<ShardId, TimeSet> find_missing_times(const ArchiveIndex& index) {
+  std::map<ShardId, TimeSet> missing_times;
+  for (const ArchivedShard& shard : index.shards) {
+    missing_times[shard.id] += make_interval(shard.required_times);
+  }
+  for (const ArchivedStream& stream : index.streams) {
+    missing_times[stream.shard_id] -= make_interval(stream.times);
+  }
+  return missing_times;
+}
+
+}  // namespace
+
+std::string ArchivedStream::get_file_name() const {
+  return format_text("{}{:016x}-{:016x}", kStreamFilePrefix, shard_id.value, id);
+}
+
+std::string ClusterEvent::describe_kind() const {
+  return kind == ArchiveEventKind::kFlush ? "FLUSHALL"
+                                          : format_text("import '{}'", sanitize_text(name));
+}
+
+bool has_archive_index(const std::filesystem::path& directory) {
+  std::error_code ignored_error;
+  return std::filesystem::exists(directory / kArchiveIndexName, ignored_error);
+}
+
+bool is_stream_file_name(std::string_view name) {
+  return name.starts_with(kStreamFilePrefix) &&
+         name.size() == ArchivedStream{}.get_file_name().size();
+}
+
+Result<ArchiveIndex> read_archive_index(const std::filesystem::path& directory) {
+  const std::string path = directory / kArchiveIndexName;
+  std::ifstream file(path, std::ios::binary);
+  if (!file) {
+    return make_system_error(
+        format_text("{} is not a continuous backup: open {}", directory.string(), path));
+  }
+  const std::string bytes = (std::ostringstream() << file.rdbuf()).str();
+  constexpr size_t kHeaderBytes = kArchiveIndexMagic.size() + sizeof(uint32_t);
+  if (bytes.size() >= kHeaderBytes && bytes.starts_with(kArchiveIndexMagic)) {
+    const std::string_view body = std::string_view(bytes).substr(kHeaderBytes);
+    if (load_fixed<uint32_t>(&bytes[kArchiveIndexMagic.size()]) == compute_crc32c(body)) {
+      if (std::optional<ArchiveIndex> index = decode_value<ArchiveIndex>(body)) {
+        return *std::move(index);
+      }
+    }
+  }
+  return make_error("{} is corrupt, or from a later release", path);
+}
+
+Status write_archive_index(FileSystem& directory, const ArchiveIndex& index) {
+  const std::string body = encode_value(index);
+  ByteBuffer bytes;
+  bytes.append(kArchiveIndexMagic);
+  append_fixed(bytes, compute_crc32c(body));
+  bytes.append(body);
+  return replace_file_durably(directory, kArchiveIndexName, bytes.get_view());
+}
+
+std::vector<TimeRange> list_restorable_ranges(const ArchiveIndex& index) {
+  TimeSet times;
+  for (const ArchivedStream& stream : index.streams) {
+    times += make_interval(stream.times);
+  }
+  for (const auto& [shard_id, missing_times] : find_missing_times(index)) {
+    times -= missing_times;
+  }
+  std::vector<TimeRange> ranges;
+  for (const auto& interval : times) {
+    ranges.push_back(
+        {make_unix_time(boost::icl::first(interval)), make_unix_time(boost::icl::last(interval))});
+  }
+  return ranges;
+}
+
+std::string describe_gap(const ArchiveIndex& index, TimeRange gap) {
+  std::vector<std::string> names;
+  for (const auto& [shard_id, missing_times] : find_missing_times(index)) {
+    if (boost::icl::intersects(missing_times, make_interval(gap))) {
+      names.push_back(abbreviate_id(shard_id));
+    }
+  }
+  return format_text("gap from {} to {}, without shards {}", describe_restore_time(gap.start),
+                     describe_restore_time(gap.end), fmt::join(names, ", "));
+}
+
+std::vector<ClusterEvent> list_cluster_events(const ArchiveIndex& index) {
+  // Two streams of a shard can have the same event.
+  std::set<std::tuple<UnixTime, ShardId, ArchiveEventKind, std::string_view>> shard_events;
+  for (const ArchivedStream& stream : index.streams) {
+    for (const StreamEvent& event : stream.events) {
+      shard_events.emplace(event.time, stream.shard_id, event.kind, event.name);
+    }
+  }
+  std::vector<ClusterEvent> events;
+  std::map<std::pair<ArchiveEventKind, std::string_view>, std::vector<size_t>> indexes_by_name;
+  for (const auto& [time, shard_id, kind, name] : shard_events) {
+    std::vector<size_t>& indexes = indexes_by_name[{kind, name}];
+    if (kind == ArchiveEventKind::kFlush) {
+      std::erase_if(indexes,
+                    [&](size_t other) { return time - events[other].time > kMaxFlushSpread; });
+    }
+    auto position = std::ranges::find_if(indexes, [&](size_t other) {
+      return kind == ArchiveEventKind::kImport || !events[other].shard_times.contains(shard_id);
+    });
+    if (position == indexes.end()) {
+      position = indexes.insert(position, events.size());
+      events.push_back({kind, std::string(name), time});
+    }
+    events[*position].shard_times.try_emplace(shard_id, time);
+  }
+  return events;
+}
+
+}  // namespace slotkv::cli

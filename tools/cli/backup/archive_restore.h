@@ -1,0 +1,32 @@
+#pragma once
+
+// Rebuilds one state of a continuous backup, as the RDB files of an ordinary one.
+
+#include "cli/backup/archive_index.h"
+#include "cli/backup/backup_manifest.h"
+
+namespace slotkv::cli {
+
+struct RestorePoint {
+  struct Source {
+    ArchivedStream stream;
+    uint64_t max_mark_count = UINT64_MAX;
+  };
+
+  UnixTime time;  // No later write is restored.
+  std::string description;
+  std::map<ShardId, Source> sources;
+};
+
+// Selects the state at `until_time`, that before the event at `event_time`, or the newest one.
+// Fails if it is not restorable.
+Result<RestorePoint> select_restore_point(const ArchiveIndex& index,
+                                          std::optional<UnixTime> until_time,
+                                          std::optional<UnixTime> event_time);
+
+// `output_directory` also holds temporary files.
+Result<BackupManifest> write_restored_files(const std::filesystem::path& archive_directory,
+                                            const RestorePoint& point,
+                                            const std::string& output_directory);
+
+}  // namespace slotkv::cli

@@ -1,0 +1,178 @@
+#include "cli/backup/causal_cut.h"
+
+#include "cli/cluster/node_state.h"
+#include "storage/transaction_table.h"
+#include "transfer/job_table.h"
+#include "util/serialization.h"
+
+namespace slotkv::cli {
+namespace {
+
+// Each find_blocker returns the shard that has yet to reach what its argument depends on, or zero.
+// A dependency stays satisfied as the shards advance, so the order of the steps does not matter.
+class CausalReplay {
+ public:
+  CausalReplay(std::map<ShardId, ShardTimeline>& timelines, ControlStates& states)
+      : timelines_(timelines), states_(states) {
+    for (const auto& [shard_id, state] : states_) {
+      jobs_.try_emplace(shard_id, *state);
+      reload_jobs(shard_id);
+    }
+  }
+
+  Status advance_shards() {
+    for (bool has_advanced = true; std::exchange(has_advanced, false);) {
+      for (auto& [shard_id, timeline] : timelines_) {
+        for (auto& batches = timeline.batches;
+             !batches.empty() && list_blockers(shard_id, batches.front().control_effects).empty();
+             batches.pop_front()) {
+          SLOTKV_RETURN_IF_ERROR(
+              states_.at(shard_id)->apply_effects(batches.front().control_effects));
+          reload_jobs(shard_id);
+          timeline.offset = batches.front().end_offset;
+          has_advanced = true;
+        }
+      }
+    }
+    return {};
+  }
+
+  // No step has checked the effects that made the initial states.
+  Status check_final_states() const {
+    for (const auto& [shard_id, state] : states_) {
+      ByteBuffer effects;
+      state->get_transactions().encode_state(effects);
+      std::set<ShardId> blocker_ids = list_blockers(shard_id, effects.get_view());
+      add_slot_blockers(*state, blocker_ids);
+      for (const ShardId blocker_id : blocker_ids) {
+        if (!timelines_.at(blocker_id).has_recovered) {
+          return make_error(
+              "shard {} depends on writes that shard {} has only at a later time, so their clocks "
+              "differ. Choose a later time",
+              abbreviate_id(shard_id), abbreviate_id(blocker_id));
+        }
+      }
+    }
+    return {};
+  }
+
+ private:
+  void reload_jobs(ShardId shard_id) {
+    for (const std::string& name : states_.at(shard_id)->take_changed_records()) {
+      jobs_.at(shard_id).reload_record(name);
+    }
+  }
+
+  // A shard must not own a slot that `state` has at a later epoch, or be about to activate it.
+  void add_slot_blockers(const Keyspace& state, std::set<ShardId>& blocker_ids) const {
+    for (const auto& [other_id, other] : states_) {
+      for (size_t index = 0; index < kSlotCount; ++index) {
+        const Slot slot = make_slot(index);
+        if (state.get_slot_state(slot) == SlotState::kAbsent) {
+          continue;
+        }
+        const SlotStatus& status = other->get_slot_status(slot);
+        if (!status.owner || status.epoch >= state.get_slot_status(slot).epoch) {
+          continue;
+        }
+        if (status.state != SlotState::kAbsent) {
+          blocker_ids.insert(other_id);
+        } else if (const ShardId blocker_id = find_epoch_blocker(status.owner, slot, status.epoch);
+                   blocker_id && !timelines_.at(other_id).has_recovered) {
+          blocker_ids.insert(blocker_id);
+        }
+      }
+    }
+  }
+
+  std::set<ShardId> list_blockers(ShardId shard_id, std::string_view effects) const {
+    std::set<ShardId> blocker_ids;
+    visit_effects(effects, [&](const Effect& effect) {
+      if (const ShardId blocker_id = find_blocker(shard_id, effect)) {
+        blocker_ids.insert(blocker_id);
+      }
+    });
+    return blocker_ids;
+  }
+
+  ShardId find_blocker(ShardId shard_id, const Effect& effect) const {
+    const JobTable& jobs = jobs_.at(shard_id);
+    if (effect.kind == EffectKind::kChangeTransactions) {
+      const auto change = decode_value<TransactionChange>(effect.value);
+      return change ? std::visit([&](const auto& record) { return find_blocker(shard_id, record); },
+                                 change->record)
+                    : ShardId{};
+    }
+    if (effect.kind == EffectKind::kSetSlotStatus) {  // An activation follows its handoff.
+      const IncomingMigration* job = jobs.incoming.find_record([&](const IncomingMigration& other) {
+        return other.epoch == effect.status.epoch && other.slots.contains(effect.slot);
+      });
+      return job == nullptr ? ShardId{}
+                            : find_epoch_blocker(job->peer_shard_id, effect.slot, job->epoch);
+    }
+    if (effect.kind == EffectKind::kSetRecord && effect.name.starts_with(kEndedMigrationPrefix)) {
+      // The deletion of the retained keys follows the activation.
+      const auto ended_job = decode_value<EndedMigration>(effect.value);
+      const OutgoingMigration* job = ended_job ? jobs.outgoing.find_by_id(ended_job->id) : nullptr;
+      if (job != nullptr && job->has_retained_keys) {
+        return find_epoch_blocker(job->peer_shard_id, job->slots.ranges.front().first, job->epoch);
+      }
+    }
+    return {};
+  }
+
+  ShardId find_epoch_blocker(ShardId peer_id, Slot slot, SlotEpoch epoch) const {
+    const auto peer = states_.find(peer_id);
+    return peer != states_.end() && peer->second->get_slot_status(slot).epoch < epoch ? peer_id
+                                                                                      : ShardId{};
+  }
+
+  template <typename Predicate>
+  ShardId find_table_blocker(ShardId peer_id, const Predicate& is_satisfied) const {
+    const auto peer = states_.find(peer_id);
+    return peer == states_.end() || is_satisfied(peer->second->get_transactions()) ? ShardId{}
+                                                                                   : peer_id;
+  }
+
+  // A commit follows its prepare.
+  ShardId find_blocker(ShardId decider_id, const OutboxAppend& append) const {
+    return find_table_blocker(append.participant_id, [&](const TransactionTable& participant) {
+      return !append.outcome.is_commit || participant.find_prepare(append.outcome.id) != nullptr ||
+             participant.get_peer(decider_id).applied_sequence >= append.outcome.sequence;
+    });
+  }
+
+  // The application of an outcome follows its decision. The start of an epoch is no outcome.
+  ShardId find_blocker(ShardId participant_id, const InboxAdvance& advance) const {
+    return find_table_blocker(advance.decider_id, [&](const TransactionTable& decider) {
+      return decider.get_peer(participant_id).get_last_sequence() >= advance.sequence ||
+             advance.sequence ==
+                 get_epoch_start({advance.sequence.value >> ReadPosition::kIndexBits});
+    });
+  }
+
+  // The deletion of an outcome follows its application.
+  ShardId find_blocker(ShardId decider_id, const OutboxTrim& trim) const {
+    return find_table_blocker(trim.participant_id, [&](const TransactionTable& participant) {
+      return participant.get_peer(decider_id).applied_sequence >= trim.sequence;
+    });
+  }
+
+  static ShardId find_blocker(ShardId /*shard_id*/, const PrepareRecord& /*record*/) { return {}; }
+  // The InboxAdvance of the same batch has its dependency.
+  static ShardId find_blocker(ShardId /*shard_id*/, PrepareRemoval /*removal*/) { return {}; }
+
+  std::map<ShardId, ShardTimeline>& timelines_;
+  ControlStates& states_;
+  std::map<ShardId, JobTable> jobs_;
+};
+
+}  // namespace
+
+Status advance_to_causal_cut(std::map<ShardId, ShardTimeline>& timelines, ControlStates& states) {
+  CausalReplay replay(timelines, states);
+  SLOTKV_RETURN_IF_ERROR(replay.advance_shards());
+  return replay.check_final_states();
+}
+
+}  // namespace slotkv::cli

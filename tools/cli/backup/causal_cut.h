@@ -1,0 +1,30 @@
+#pragma once
+
+// Selects a prefix of each shard's stream, so that no prefix depends on an effect outside the
+// others. The dependencies between shards are those of cross-shard transactions and of handoffs.
+
+#include <deque>
+
+#include "cli/backup/pending_commits.h"
+
+namespace slotkv::cli {
+
+// The effects between two marks.
+struct StreamBatch {
+  std::string control_effects;
+  uint64_t end_offset = 0;
+  UnixTime time;
+};
+
+struct ShardTimeline {
+  bool has_recovered = false;       // A forced recovery may have lost what other shards depend on.
+  uint64_t offset = 0;              // The end of the prefix.
+  std::deque<StreamBatch> batches;  // Those that may follow it.
+};
+
+// `states` are the control states at the offsets of `timelines`. Advances both as far as the
+// dependencies allow, and removes the batches that they pass. Fails if the initial states have a
+// dependency that no batch satisfies. A dependency on an absent shard counts as satisfied.
+Status advance_to_causal_cut(std::map<ShardId, ShardTimeline>& timelines, ControlStates& states);
+
+}  // namespace slotkv::cli

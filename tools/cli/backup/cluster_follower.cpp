@@ -1,0 +1,333 @@
+// Each shard has one stream. A second one replaces it when its writes have outgrown its copy, or
+// when the map names another primary. The earlier file stays until the retention has passed.
+
+#include "cli/backup/cluster_follower.h"
+
+#include <list>
+
+#include "cli/backup/archive_index.h"
+#include "cli/backup/restore_time.h"
+#include "cli/backup/stream_recorder.h"
+#include "cli/console.h"
+#include "client/stop_signal.h"
+#include "runtime/socket/tcp_socket.h"
+#include "util/retry_backoff.h"
+
+namespace slotkv::cli {
+namespace {
+
+constexpr Duration kIndexInterval = 200ms;
+constexpr Duration kMapInterval = 100ms;
+constexpr Duration kStreamReplyTimeout = 10s;
+constexpr Duration kStopTimeout = 2s;
+// These bound the writes that a restore replays, and the share of the copies in the archive.
+constexpr uint64_t kMaxStreamBytesPerCopyByte = 5;
+constexpr uint64_t kMinRenewedStreamBytes = 256 * kMiB;
+// If a shard was removed after its stream had failed, other shards may have writes that depend on
+// unrecorded ones until this long after the follower has learned of that.
+constexpr Milliseconds kUndrainedRemovalMargin = 1s;
+
+// Fetches the map on a thread, so that a silent node does not delay the index.
+class MapPoller {
+ public:
+  explicit MapPoller(ClusterClient& cluster)
+      : map_(std::make_shared<ClusterMap>(cluster.get_map())),
+        thread_([this, &cluster](const std::stop_token& stop_token) {
+          for (; !stop_token.stop_requested(); std::this_thread::sleep_for(kMapInterval)) {
+            std::ignore = cluster.refresh_map();  // The streams report an unreachable cluster.
+            if (cluster.get_map().get_version() != get_map()->get_version()) {
+              const std::scoped_lock lock(mutex_);
+              map_ = std::make_shared<ClusterMap>(cluster.get_map());
+            }
+          }
+        }) {}
+
+  std::shared_ptr<const ClusterMap> get_map() const {
+    const std::scoped_lock lock(mutex_);
+    return map_;
+  }
+
+ private:
+  mutable std::mutex mutex_;
+  std::shared_ptr<const ClusterMap> map_;
+  std::jthread thread_;
+};
+
+class ClusterFollower {
+ public:
+  ClusterFollower(FileSystem& directory, const BackupOptions& options,
+                  client::ConnectionOptions connection_options, ArchiveIndex index)
+      : directory_(directory),
+        options_(options),
+        connection_options_(std::move(connection_options)),
+        index_(std::move(index)),
+        ranges_(list_restorable_ranges(index_)) {}
+
+  Status follow_shards(const MapPoller& poller) {
+    // A shard without slots may still have outcomes, unless it is added later.
+    for (const auto& [shard_id, record] : poller.get_map()->get_shards()) {
+      require_shard(shard_id);
+    }
+    for (; !client::has_received_stop_signal(); std::this_thread::sleep_for(kIndexInterval)) {
+      const std::shared_ptr<const ClusterMap> map = poller.get_map();
+      SLOTKV_RETURN_IF_ERROR(update_archive(*map));
+      start_streams(*map);
+    }
+    for (auto& [shard_id, shard] : shards_) {
+      std::ranges::for_each(shard.recorders, &StreamRecorder::request_stop);
+    }
+    // Includes the writes that were acknowledged before the signal, unless a primary is silent.
+    const MonotonicTime deadline = read_monotonic_clock() + kStopTimeout;
+    while (count_recorders() > 0 && read_monotonic_clock() < deadline) {
+      std::this_thread::sleep_for(kIndexInterval);
+      SLOTKV_RETURN_IF_ERROR(update_archive(*poller.get_map()));
+    }
+    print_line("Stopped. {}", ranges_.empty() ? "No time is restorable yet"
+                                              : "The newest restorable time is " +
+                                                    describe_restore_time(ranges_.back().end));
+    return {};
+  }
+
+ private:
+  struct FollowedShard {
+    std::list<StreamRecorder> recorders;   // Oldest first.
+    bool is_copying = false;               // The last of them has not copied all keys yet.
+    bool needs_renewal = false;            // Of the last of them.
+    std::optional<UnixTime> drained_time;  // The latest time with Progress::is_drained.
+    RetryBackoff backoff{100ms, 1s};
+    std::string last_error;
+  };
+
+  size_t count_recorders() const {
+    size_t count = 0;
+    for (const auto& [shard_id, shard] : shards_) {
+      count += shard.recorders.size();
+    }
+    return count;
+  }
+
+  // Must precede the computation of ranges from the progress that has named the shard.
+  void require_shard(ShardId shard_id) {
+    if (std::ranges::find(index_.shards, shard_id, &ArchivedShard::id) == index_.shards.end()) {
+      const UnixTime start_time = ranges_.empty() ? UnixTime{} : ranges_.back().end + 1ms;
+      index_.shards.push_back({shard_id, {start_time, kOpenEndTime}});
+    }
+  }
+
+  Status update_archive(const ClusterMap& map) {
+    std::vector<std::string> obsolete_names;
+    for (auto& [shard_id, shard] : shards_) {
+      SLOTKV_RETURN_IF_ERROR(poll_recorders(shard, obsolete_names));
+    }
+    for (const OwnedRange& range : map.list_owned_ranges()) {
+      require_shard(range.owner);
+    }
+    release_removed_shards(map);
+    const std::vector<TimeRange> old_ranges =
+        std::exchange(ranges_, list_restorable_ranges(index_));
+    drop_expired_streams(obsolete_names);
+    SLOTKV_RETURN_IF_ERROR(write_archive_index(directory_, index_));
+    for (const std::string& name : obsolete_names) {
+      SLOTKV_RETURN_IF_ERROR(directory_.remove_file(name));
+    }
+    report_new_range(old_ranges);
+    return {};
+  }
+
+  Status poll_recorders(FollowedShard& shard, std::vector<std::string>& obsolete_names) {
+    for (auto recorder = shard.recorders.begin(); recorder != shard.recorders.end();) {
+      const bool has_ended = recorder->has_ended();
+      const StreamRecorder::Progress progress = recorder->get_progress();
+      if (progress.has_file_error) {
+        return progress.status;
+      }
+      const bool is_last = &*recorder == &shard.recorders.back();
+      const bool is_restorable = progress.stream.is_restorable();
+      if (is_restorable) {
+        store_progress(shard, progress);
+        std::for_each(shard.recorders.begin(), recorder, [&](StreamRecorder& earlier) {
+          if (earlier.get_progress().stream.times.end >= progress.stream.times.start) {
+            earlier.request_stop();
+          }
+        });
+      }
+      if (is_last) {
+        shard.is_copying = progress.copy_bytes == 0 && !has_ended;
+        shard.needs_renewal = has_ended || (is_restorable && is_due_for_renewal(progress));
+      }
+      if (is_last && !progress.status) {
+        record_failure(shard, progress);
+      } else if (is_last && is_restorable && !shard.needs_renewal) {
+        shard.backoff.clear_failures();
+        shard.last_error.clear();
+      }
+      if (has_ended && !is_restorable) {
+        obsolete_names.push_back(progress.stream.get_file_name());
+      }
+      recorder = has_ended ? shard.recorders.erase(recorder) : std::next(recorder);
+    }
+    return {};
+  }
+
+  void store_progress(FollowedShard& shard, const StreamRecorder::Progress& progress) {
+    const auto streams = index_.streams | std::views::reverse;
+    if (const auto stream = std::ranges::find(streams, progress.stream.id, &ArchivedStream::id);
+        stream != streams.end()) {
+      *stream = progress.stream;
+    } else {
+      index_.streams.push_back(progress.stream);
+    }
+    if (progress.is_drained) {
+      shard.drained_time = std::max(shard.drained_time, std::optional(progress.stream.times.end));
+    }
+    for (const ShardId owner_id : progress.slot_owner_ids) {
+      require_shard(owner_id);
+    }
+  }
+
+  bool is_due_for_renewal(const StreamRecorder::Progress& progress) const {
+    const ArchivedStream& stream = progress.stream;
+    return stream.times.end - stream.times.start > options_.retention_seconds * 1000ms / 2 ||
+           stream.file_bytes >
+               std::max(kMaxStreamBytesPerCopyByte * progress.copy_bytes, kMinRenewedStreamBytes);
+  }
+
+  static void record_failure(FollowedShard& shard, const StreamRecorder::Progress& progress) {
+    shard.backoff.record_failure(read_monotonic_clock());
+    const std::string& message = progress.status.get_error().message;
+    if (std::exchange(shard.last_error, message) != message) {
+      print_warning("the stream of shard {} has failed: {}",
+                    abbreviate_id(progress.stream.shard_id), message);
+    }
+  }
+
+  // Returns the latest time in the streams of `shard_id`, or of all shards.
+  UnixTime find_last_time(std::optional<ShardId> shard_id) const {
+    UnixTime time;
+    for (const ArchivedStream& stream : index_.streams) {
+      if (shard_id.value_or(stream.shard_id) == stream.shard_id) {
+        time = std::max(time, stream.times.end);
+      }
+    }
+    return time;
+  }
+
+  void release_removed_shards(const ClusterMap& map) {
+    for (auto& [shard_id, required_times] : index_.shards) {
+      if (required_times.end != kOpenEndTime || !map.is_shard_removed(shard_id)) {
+        continue;
+      }
+      if (FollowedShard& shard = shards_[shard_id]; !shard.recorders.empty()) {
+        std::ranges::for_each(shard.recorders, &StreamRecorder::request_stop);
+      } else if (shard.drained_time == find_last_time(shard_id)) {
+        required_times.end = *shard.drained_time;
+      } else {
+        required_times.end = find_last_time(std::nullopt) + kUndrainedRemovalMargin;
+      }
+    }
+  }
+
+  // The retention counts from the newest restorable time, so an outage deletes nothing.
+  void drop_expired_streams(std::vector<std::string>& obsolete_names) {
+    if (ranges_.empty()) {
+      return;
+    }
+    const UnixTime oldest_time =
+        ranges_.back().end - options_.retention_seconds * 1s - kShardClockMargin;
+    std::erase_if(index_.streams, [&](const ArchivedStream& stream) {
+      const bool is_expired = stream.times.end < oldest_time && !is_recording(stream);
+      if (is_expired) {
+        obsolete_names.push_back(stream.get_file_name());
+      }
+      return is_expired;
+    });
+  }
+
+  bool is_recording(const ArchivedStream& stream) {
+    return std::ranges::any_of(shards_[stream.shard_id].recorders, [&](const auto& recorder) {
+      return recorder.get_progress().stream.id == stream.id;
+    });
+  }
+
+  void report_new_range(const std::vector<TimeRange>& old_ranges) const {
+    if (ranges_.empty() || (!old_ranges.empty() && ranges_.back().start <= old_ranges.back().end)) {
+      return;
+    }
+    if (!old_ranges.empty()) {
+      print_warning(
+          "{}", describe_gap(index_, {old_ranges.back().end + 1ms, ranges_.back().start - 1ms}));
+    }
+    print_line("Restorable from {}", describe_restore_time(ranges_.back().start));
+  }
+
+  // A shard without a stream precedes the renewals, because it causes a gap.
+  void start_streams(const ClusterMap& map) {
+    size_t copy_count =
+        std::ranges::count_if(shards_, [](const auto& shard) { return shard.second.is_copying; });
+    for (const bool is_renewal : {false, true}) {
+      for (const auto& [shard_id, record] : map.get_shards()) {
+        FollowedShard& shard = shards_[shard_id];
+        const Endpoint primary = record.get_primary().address.get_client_endpoint();
+        const bool has_stream =
+            !shard.recorders.empty() && shard.recorders.back().get_primary() == primary;
+        const bool is_due = is_renewal ? has_stream && shard.needs_renewal : !has_stream;
+        if (is_due && copy_count < options_.parallel_shard_count &&
+            read_monotonic_clock() >= shard.backoff.get_retry_time()) {
+          shard.recorders.emplace_back(directory_, connection_options_, shard_id, primary);
+          shard.is_copying = true;
+          shard.needs_renewal = false;
+          ++copy_count;
+        }
+      }
+    }
+  }
+
+  static constexpr UnixTime kOpenEndTime = make_unix_time(int64_t{1} << 47);
+
+  FileSystem& directory_;
+  const BackupOptions& options_;
+  const client::ConnectionOptions connection_options_;
+  ArchiveIndex index_;
+  std::vector<TimeRange> ranges_;
+  std::map<ShardId, FollowedShard> shards_;
+};
+
+// Also deletes the files of the copies that an earlier run has not finished.
+Result<ArchiveIndex> open_archive_index(FileSystem& directory, const std::string& path,
+                                        ClusterId cluster_id) {
+  SLOTKV_ASSIGN_OR_RETURN(std::vector<std::string> names, directory.list_names());
+  std::erase_if(names, std::not_fn(is_stream_file_name));
+  if (names.empty() && !has_archive_index(path)) {
+    return ArchiveIndex{cluster_id};
+  }
+  SLOTKV_ASSIGN_OR_RETURN(ArchiveIndex index, read_archive_index(path));
+  if (index.cluster_id != cluster_id) {
+    return make_error("{} holds the continuous backup of cluster {}, not of cluster {}", path,
+                      format_identifier(index.cluster_id), format_identifier(cluster_id));
+  }
+  std::set<std::string> unlisted_names(names.begin(), names.end());
+  for (const ArchivedStream& stream : index.streams) {
+    unlisted_names.erase(stream.get_file_name());
+  }
+  for (const std::string& name : unlisted_names) {
+    SLOTKV_RETURN_IF_ERROR(directory.remove_file(name));
+  }
+  return index;
+}
+
+}  // namespace
+
+Status follow_cluster(ClusterClient& cluster, FileSystem& directory, const BackupOptions& options) {
+  SLOTKV_RETURN_IF_ERROR(check_feature_enabled(cluster, kContinuousBackupFeature));
+  SLOTKV_ASSIGN_OR_RETURN(
+      ArchiveIndex index,
+      open_archive_index(directory, options.output_directory, cluster.get_map().get_cluster_id()));
+  raise_descriptor_limit();
+  client::install_stop_signal_handler();
+  client::ConnectionOptions connection_options = cluster.get_connections().get_options();
+  connection_options.reply_timeout = kStreamReplyTimeout;
+  ClusterFollower follower(directory, options, std::move(connection_options), std::move(index));
+  return follower.follow_shards(MapPoller(cluster));
+}
+
+}  // namespace slotkv::cli

@@ -1,0 +1,24 @@
+#pragma once
+
+// The client's side of BACKUP READ.
+
+#include "client/connection.h"
+#include "storage/effects/effect.h"
+
+namespace slotkv::cli {
+
+struct StreamChunk {
+  std::string bytes;
+  std::optional<UnixTime> snapshot_time;  // See BackupChunk.
+};
+
+Result<StreamChunk> read_stream_chunk(client::Connection& connection);
+// Sleeps if `chunk` shows that the stream has little to read.
+void wait_for_next_chunk(const StreamChunk& chunk);
+
+// Returns the time of `effect` if it is a mark of a continuous stream.
+std::optional<UnixTime> decode_mark(const Effect& effect);
+// Whether `effect` changes what EffectSpool::build_control_state returns.
+bool is_control_effect(const Effect& effect);
+
+}  // namespace slotkv::cli
