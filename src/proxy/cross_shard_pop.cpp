@@ -9,6 +9,9 @@ namespace {
 using State = KeyProbe::State;
 
 constexpr Duration kProbeRetryDelay = 2ms;
+// A pop with a shorter timeout competes for reserved elements, since it could end before an unused
+// reservation does.
+constexpr Duration kMinYieldingTimeout = 1s;
 
 bool is_null_reply(std::string_view reply) {
   return reply.starts_with('_') || reply.starts_with("*-") || reply.starts_with("$-");
@@ -96,7 +99,10 @@ void CrossShardPop::update_probe(KeyGroup& group) {
       !shard.primary->serves_shard(shard.id)) {
     return;
   }
-  std::vector<std::string_view> request{"AWAITKEY", command_.group == "list" ? "LIST" : "ZSET"};
+  const bool honors_reservations =
+      !group.reserving_probe && (get_timeout() == 0s || get_timeout() >= kMinYieldingTimeout);
+  std::vector<std::string_view> request{"AWAITKEY", command_.group == "list" ? "LIST" : "ZSET",
+                                        honors_reservations ? "UNRESERVED" : "ALL"};
   for (const size_t index : group.key_indexes) {
     request.push_back(get_key(index));
   }

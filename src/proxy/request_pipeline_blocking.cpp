@@ -76,7 +76,7 @@ void RequestPipeline::check_waiter_route() {
 void RequestPipeline::handle_hangup() {
   if (has_blocking_request() && first_request_->state == State::kSent) {
     first_request_->circuit->send_hangup();
-  } else if (connection_.session.blocked) {
+  } else if (connection_.session.blocked && doubt_count_ == 0) {
     connection_.session.is_closing = true;
   }
 }
@@ -84,7 +84,7 @@ void RequestPipeline::handle_hangup() {
 void RequestPipeline::advance_waiter() {
   Session& session = connection_.session;
   PendingRequest& request = *first_request_;
-  if (request.state == State::kSent || session.is_closing) {
+  if (request.state == State::kSent || request.state == State::kInDoubt || session.is_closing) {
     return;
   }
   if (connection_.has_hung_up || proxy_.is_stopping) {

@@ -292,8 +292,8 @@ void RequestPipeline::send_request(PendingRequest& request, ShardCircuit& circui
   if (request.route.may_write) {
     record_write(request.route, state);
     // The effects of the others need not be in the entry that has their reply.
-    const bool has_logged_reply =
-        !request.route.changes_catalog && request.capture == nullptr && !request.may_block;
+    const bool has_logged_reply = !request.route.changes_catalog && request.capture == nullptr &&
+                                  (!request.may_block || request.cross_shard_pop);
     request.ticket = has_logged_reply ? circuit.make_write_ticket() : WriteTicket{};
   }
   if (request.route.is_keyless_message()) [[unlikely]] {

@@ -3,6 +3,7 @@
 #include "commands/data/family_support.h"
 #include "commands/data/key_changes.h"
 #include "commands/data/type_names.h"
+#include "storage/collections/large_collection.h"
 
 namespace slotkv {
 namespace {
@@ -112,27 +113,41 @@ void execute_memory_usage(ReadContext& context, ReplyWriter& reply) {
   entry != nullptr ? reply.write_count(entry->get_memory_bytes()) : reply.write_null();
 }
 
-// AWAITKEY LIST | ZSET key [key ...]
+// Returns whether waiters that were notified have reserved all elements of `entry`.
+bool is_fully_reserved(const Keyspace& keyspace, const SlotKey& key, const Entry& entry) {
+  const KeyWaitQueues::Queue* queue = keyspace.get_wait_queues().find_queue(key);
+  return queue != nullptr && queue->reserved_count >= count_collection_elements(entry);
+}
+
+// AWAITKEY LIST | ZSET ALL | UNRESERVED key [key ...]
 // Replies with the index of the first existing key. Otherwise it waits like a blocking pop.
 void execute_awaitkey(ReadContext& context, ReplyWriter& reply) {
-  const bool is_list = equals_ignoring_case(context.arguments[1], "list");
-  if (!is_list && !equals_ignoring_case(context.arguments[1], "zset")) {
+  const auto has_keyword = [&context](size_t index, std::string_view keyword) {
+    return equals_ignoring_case(context.arguments[index], keyword);
+  };
+  const bool skips_reserved_keys = has_keyword(2, "unreserved");
+  if (!(has_keyword(1, "list") || has_keyword(1, "zset")) ||
+      !(skips_reserved_keys || has_keyword(2, "all"))) {
     return reply.write_error(kSyntaxError);
   }
+  const ValueType type = has_keyword(1, "list") ? ValueType::kList : ValueType::kSortedSet;
   for (size_t index = 0; index < context.keys.size(); ++index) {
-    if (context.reader.find_key(context.keys[index]) != nullptr) {
+    const SlotKey& key = context.keys[index];
+    const Entry* entry = context.reader.find_key(key);
+    if (entry != nullptr && !(skips_reserved_keys && entry->get_type() == type &&
+                              is_fully_reserved(context.reader.get_keyspace(), key, *entry))) {
       return reply.write_count(index);
     }
   }
-  context.block_on_keys({.popped_type = is_list ? ValueType::kList : ValueType::kSortedSet});
+  context.block_on_keys({.popped_type = type});
   reply.write_null_array();
 }
 
 constexpr auto kCommands = std::to_array<CommandSpec>({
     {"awaitkey",
-     -3,
+     -4,
      execute_awaitkey,
-     {.first = 2, .last = -1},
+     {.first = 3, .last = -1},
      {.is_blocking = true},
      "For slotkv-proxy: waits for one shard's keys of a blocking pop across shards."},
     {"copy", -3, execute_copy, kTwoKeys, kSlowGrowing, "Copies a key with its deadline."},

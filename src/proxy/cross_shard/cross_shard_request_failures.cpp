@@ -128,6 +128,10 @@ void CrossShardRequest::handle_failed_command(size_t part_index) {
   const size_t command_index =
       plan_.find_command_index(part_index, parse_failed_command(reply).first);
   command_error_ = translate_error(part_index, reply);
+  // A CrossShardPop continues in the same way after any failed assertion.
+  if (request_.cross_shard_pop && plan_.get_command(command_index).name == "assert") {
+    return fail_request(command_error_);
+  }
   // The pieces of another split command have equal errors.
   if ((!is_transaction_ && !plan_.get_command(command_index).keys.follows_streams_option) ||
       (watches_.empty() && plan_.has_all_commands_through(part_index, command_index) &&

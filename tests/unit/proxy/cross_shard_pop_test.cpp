@@ -33,6 +33,8 @@ class CrossShardPopTest : public ProxyTest {
   static std::string format_pop(std::string_view list, std::string_view job = "a") {
     return format_text("[{}, {}]", list, job);
   }
+
+  ProxyMachine stalled_proxy{cluster};
 };
 
 TEST_F(CrossShardPopTest, PopsInTheOrderOfTheKeysWithoutCopyingThem) {
@@ -84,7 +86,7 @@ TEST_F(CrossShardPopTest, ErrorsAreThoseOfOneServer) {
   EXPECT_THAT(application.run_command(make_pop()), StartsWith("-WRONGTYPE"));
   push_job(key);
   EXPECT_EQ(application.run_command(make_pop()), format_pop(key));
-  EXPECT_THAT(client.run_command({"AWAITKEY", "SET", key}), StartsWith("-ERR syntax"));
+  EXPECT_THAT(client.run_command({"AWAITKEY", "SET", "ALL", key}), StartsWith("-ERR syntax"));
 }
 
 TEST_F(CrossShardPopTest, PushToAnEarlierKeyWinsAlthoughItsNoticeIsLate) {
@@ -113,6 +115,23 @@ TEST_F(CrossShardPopTest, EachJobWakesOnlyTheOldestWaiter) {
     EXPECT_EQ(waiter.receive_text(), format_pop(foreign_key));
   }
   EXPECT_EQ(count_calls(foreign_primary, "awaitkey"), probe_count + waiters.size());
+}
+
+TEST_F(CrossShardPopTest, NewWaiterYieldsAReservedJobUntilTheReservationEnds) {
+  BlockingClient producer = cluster.connect_to(foreign_primary);
+  world.run_for(100ms);
+  BlockingClient stalled_waiter = stalled_proxy.connect();
+  start_waiting(stalled_waiter);
+  stalled_proxy.set_link_reading(foreign_primary, false);
+  ASSERT_EQ(producer.run_command({"RPUSH", foreign_key, "a"}), "1");
+  EXPECT_EQ(application.run_command(make_pop("0.001")), format_pop(foreign_key));
+  ASSERT_EQ(producer.run_command({"RPUSH", foreign_key, "b"}), "1");
+
+  start_waiting(application, "1");
+
+  EXPECT_EQ(application.receive_text(), format_pop(foreign_key, "b"));
+  stalled_waiter.get_socket().close_socket();
+  world.run_for(20ms);
 }
 
 TEST_F(CrossShardPopTest, LaterRequestsAndTheWatchOutlastThePop) {
@@ -167,6 +186,25 @@ TEST_F(CrossShardPopTest, WaiterKeepsItsDeadlineOverAMigrationAndAFailover) {
 
   EXPECT_EQ(application.receive_text(), "nil");
   EXPECT_NEAR((world.get_elapsed() - start_time) / 1ms, 4000, 10);
+}
+
+TEST_F(CrossShardPopTest, CommittedPopOutlastsItsPrimaryAndItsTimeout) {
+  application.send_command({"BLPOP", foreign_key, key, "1"});
+  world.run_for(950ms);
+  client.send_command({"RPUSH", key, "a"});
+  ASSERT_TRUE(world.run_until([&] { return count_calls(primary, "blpop") > 0; }, 20ms, 1us));
+  proxy.set_link_reading(primary, false);
+  world.run_for(20ms);
+  ASSERT_FALSE(application.has_reply());
+  network.cut_link(replica, other_replica);  // It delays the election beyond the timeout.
+  primary.kill_process();
+  proxy.reset_link(primary);
+  world.run_for(100ms);
+  network.restore_link(replica, other_replica);
+
+  EXPECT_EQ(application.receive_text(), format_pop(key));
+  EXPECT_EQ(get_statistics().recovered_reply_count, 1);
+  EXPECT_EQ(application.run_command({"LLEN", key}), "0");
 }
 
 // The delays cover each step from the ready notice to the commit.
