@@ -80,6 +80,7 @@ void execute_info(ProxyServices& proxy, Arguments arguments, ReplyWriter& reply)
   info.begin_section("Memory");
   info.add_field("used_memory", proxy.process.read_heap_bytes());
   info.add_field("used_memory_rss", usage.resident_bytes);
+  info.add_field("maxmemory_policy", "noeviction");
   info.add_field("mem_clients_normal", proxy.clients.get_totals().buffer_bytes);
   info.begin_section("Persistence");
   info.add_field("loading", 0);

@@ -42,3 +42,18 @@ def test_exporter_scrapes_a_primary_and_a_replica(shard, reserve_ports, cleanup)
     assert primary_metrics["redis_connected_slaves"] == "2"
     assert primary_metrics['redis_commands_total{cmd="set"}'] == "1"
     assert [value for name, value in replica_metrics.items() if "master_link_up" in name] == ["1"]
+    assert float(primary_metrics["redis_total_reads_processed"]) > 0
+    for quantile in ("50", "99", "99.9"):
+        name = f'redis_latency_percentiles_usec{{cmd="set",quantile="{quantile}"}}'
+        duration_us = float(primary_metrics['redis_latency_percentiles_usec_sum{cmd="set"}'])
+        assert duration_us <= float(primary_metrics[name]) <= max(1, 2 * duration_us)
+
+
+def test_info_counts_functions_and_libraries(shard):
+    primary = shard.wait_for_primary()
+    registrations = [f"redis.register_function('{name}', function() end)" for name in ("a", "b")]
+    primary.execute("FUNCTION", "LOAD", "\n".join(["#!lua name=shop", *registrations]))
+
+    info = primary.get_info("memory")
+
+    assert (info["number_of_libraries"], info["number_of_functions"]) == (1, 2)

@@ -100,6 +100,13 @@ void add_memory_section(const NodeServices& node, InfoText& info) {
   info.add_number("used_memory_scripts", script_cache.get_memory_bytes());
   info.add_number("used_memory_functions", node.scripts.get_catalog().get_memory_bytes());
   info.add_number("number_of_cached_scripts", script_cache.count_scripts());
+  const std::vector libraries = node.scripts.get_catalog().list_libraries();
+  size_t function_count = 0;
+  for (const ScriptCatalog::Item* library : libraries) {
+    function_count += library->entry.functions.size();
+  }
+  info.add_number("number_of_functions", function_count);
+  info.add_number("number_of_libraries", libraries.size());
   info.add_size("maxmemory", node.settings.memory.max_memory_bytes);
   info.add_text("maxmemory_policy", "noeviction");
   info.add_number("maxmemory_dataset", node.settings.memory.get_serving_bytes());
@@ -138,6 +145,7 @@ void add_stats_section(const NodeServices& node, InfoText& info) {
                   statistics.compute_calls_per_second(node.now.monotonic));
   info.add_number("total_net_input_bytes", statistics.input_bytes);
   info.add_number("total_net_output_bytes", statistics.output_bytes);
+  info.add_number("total_reads_processed", statistics.input_count);
   info.add_number("rejected_connections", statistics.rejected_connection_count);
   info.add_number("expired_keys", statistics.expired_key_count);
   info.add_number("expired_fields", statistics.expired_field_count);
@@ -250,6 +258,30 @@ void add_commandstats_section(const NodeServices& node, InfoText& info) {
   }
 }
 
+// Returns the upper bound of the bucket that has the percentile, or the last bound.
+Duration find_percentile_bound(const DurationHistogram& histogram, double percent) {
+  const double rank = static_cast<double>(histogram.count_events()) * percent / 100;
+  size_t index = 0;
+  while (index + 1 < DurationHistogram::kBoundCount &&
+         static_cast<double>(histogram.count_through_bound(index)) < rank) {
+    ++index;
+  }
+  return DurationHistogram::get_bound(index);
+}
+
+void add_latencystats_section(const NodeServices& node, InfoText& info) {
+  for (size_t index = 0; index < node.statistics.commands.size(); ++index) {
+    const DurationHistogram& durations = node.statistics.commands[index].durations;
+    if (durations.count_events() > 0) {
+      info.add_text(
+          format_text("latency_percentiles_usec_{}", get_command_table()[index].name),
+          format_text("p50={},p99={},p99.9={}", find_percentile_bound(durations, 50) / 1us,
+                      find_percentile_bound(durations, 99) / 1us,
+                      find_percentile_bound(durations, 99.9) / 1us));
+    }
+  }
+}
+
 void add_errorstats_section(const NodeServices& node, InfoText& info) {
   for (const auto& [code, count] : node.statistics.errors.get_counts()) {
     if (count > 0) {
@@ -323,6 +355,7 @@ constexpr auto kSections = std::to_array<InfoSection>({
     {"CPU", add_cpu_section},
     {"Commandstats", add_commandstats_section, /*is_default=*/false},
     {"Errorstats", add_errorstats_section},
+    {"Latencystats", add_latencystats_section, /*is_default=*/false},
     {"Import", add_import_section},
     {"Cluster", add_cluster_section},
     {"Keyspace", add_keyspace_section},
