@@ -51,6 +51,7 @@ GROUPS = {
     "bitmaps": bitmap_cases.survey_bitmaps,
     "hyperloglogs": bitmap_cases.survey_hyperloglogs,
     "field-ttls": field_ttl_cases.survey_field_ttls,
+    "large-streams": stream_cases.survey_large_streams,
     "streams": stream_cases.survey_streams,
     "pubsub": pubsub_cases.survey_pubsub,
     "blocking": blocking_cases.survey_blocking,

@@ -73,15 +73,19 @@ def measure_stall(shard: Shard, command: str) -> Sample:
     return Sample(f"Longest stall of {command}", "ms", 1000 * longest_seconds)
 
 
-def survey_streams(shard: Shard) -> Iterator[Sample]:
+def survey_large_streams(shard: Shard) -> Iterator[Sample]:
     for case, command, count in (
         ("Entry of an order", f"XADD large * {ORDER_FIELDS}", LARGE_ENTRY_COUNT),
         ("Entry of one digit", "XADD digits * n 7", 1_000_000),
-        ("New stream", f"XADD small:{RANDOM} * {ORDER_FIELDS}", SMALL_STREAM_COUNT),
     ):
         yield from measure_fill(shard, case, command, count)
     for command in ("BGSAVE", f"XTRIM large MAXLEN {LARGE_ENTRY_COUNT // 2}", "UNLINK large"):
         yield measure_stall(shard, command)
+
+
+def survey_streams(shard: Shard) -> Iterator[Sample]:
+    creation = f"XADD small:{RANDOM} * {ORDER_FIELDS}"
+    yield from measure_fill(shard, "New stream", creation, SMALL_STREAM_COUNT)
     port = shard.find_primary()
     count_flags = f"-r {CONSUMED_COUNT} -n {CONSUMED_COUNT}"
     shard.run_generator(

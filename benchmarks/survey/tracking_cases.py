@@ -22,9 +22,13 @@ def connect_reader(address: str, *options: str) -> Client:
     return reader
 
 
-def measure_invalidation_latency(address: str, label: str, *options: str) -> Iterator[Sample]:
+def measure_invalidation_latency(
+    address: str, label: str, *options: str, replica_address: str | None = None
+) -> Iterator[Sample]:
     delays = []
-    with Client(address) as writer, connect_reader(address, *options) as reader:
+    with Client(address) as writer, connect_reader(replica_address or address, *options) as reader:
+        if replica_address:
+            reader.execute("READONLY")
         for index in range(WRITE_COUNT):
             reader.execute("GET", "map")
             writer.execute("SET", "map", index)
@@ -67,4 +71,9 @@ def measure_cases(shard: Shard, port: int, label: str) -> Iterator[Sample]:
 
 
 def survey_tracking(shard: Shard) -> Iterator[Sample]:
-    return measure_direct_and_proxied(shard, measure_cases)
+    yield from measure_direct_and_proxied(shard, measure_cases)
+    yield from measure_invalidation_latency(
+        f"{HOST}:{shard.find_primary()}",
+        "Replica",
+        replica_address=f"{HOST}:{shard.find_replica()}",
+    )
