@@ -34,10 +34,12 @@ EventLoop::EventLoop(LoopHost& host, const NodeSettings& settings)
 
 HostedNode& EventLoop::add_node(Node& node) {
   node.set_transfer_scheduler(transfer_scheduler_);
+  node.join_gossip_group(gossip_group_);
   return *nodes_.emplace_back(std::make_unique<HostedNode>(node, host_));
 }
 
-void EventLoop::remove_node(const HostedNode& node) {
+void EventLoop::remove_node(HostedNode& node) {
+  node.modify_node().join_gossip_group(std::make_shared<GossipGroup>());
   std::erase(deferred_nodes_, &node);
   std::erase_if(nodes_, [&](const auto& other) { return other.get() == &node; });
 }
@@ -98,6 +100,11 @@ void EventLoop::run_iteration(bool has_polled_clients) {
   start_log_write_unless_gathering();
   if (deferred_nodes_.empty() || now - client_flush_time_ >= kMaxClientFlushInterval) {
     flush_client_output();
+  }
+  if (gossip_group_->take_shared_change()) {
+    for (const auto& node : nodes_) {
+      node->schedule_batch();
+    }
   }
   commit_pacer_.record_progress(
       nodes_.size() == 1 ? find_commit_progress(nodes_.front()->get_services()) : std::nullopt,

@@ -11,6 +11,7 @@
 #include "node/hosted_node.h"
 #include "node/loop_load_meter.h"
 #include "node/tick_grid.h"
+#include "topology/gossip_group.h"
 #include "transfer/transfer_scheduler.h"
 #include "util/warning_throttle.h"
 
@@ -37,7 +38,7 @@ class EventLoop {
 
   // Call both between iterations. `node` must be loaded, and outlive its membership.
   HostedNode& add_node(Node& node);
-  void remove_node(const HostedNode& node);
+  void remove_node(HostedNode& node);
 
   // `host_wakeup` is the host's own next timer.
   PollPlan plan_poll(MonotonicTime host_wakeup = MonotonicTime::max());
@@ -67,6 +68,7 @@ class EventLoop {
   std::vector<HostedNode*> replying_nodes_;
   std::deque<HostedNode*> deferred_nodes_;
   TransferScheduler transfer_scheduler_;
+  std::shared_ptr<GossipGroup> gossip_group_ = std::make_shared<GossipGroup>();
   TickGrid ticks_;
   bool is_between_ticks_ = false;  // As of the last plan.
   bool is_write_deferred_ = false;

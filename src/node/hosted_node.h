@@ -47,6 +47,8 @@ class HostedNode final : public PeerReceiver, public ClientReceiver {
   // When it may last have added entries: at a primary's batch, or at a message to a replica.
   MonotonicTime get_append_time() const { return is_primary_ ? batch_time_ : message_time_; }
 
+  // The node runs by the next tick.
+  void schedule_batch() { begin_input(); }
   void set_loop_delays(const LoopDelays& delays) { node_.set_loop_delays(delays); }
   // See Node. Returns whether send_replies must follow.
   bool run_commit_step();

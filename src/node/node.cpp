@@ -35,6 +35,10 @@ void Node::set_transfer_scheduler(TransferScheduler& scheduler) {
   shared_->transfer_scheduler = &scheduler;
 }
 
+void Node::join_gossip_group(std::shared_ptr<GossipGroup> group) {
+  shared_->gossip.join_group(std::move(group));
+}
+
 void Node::handle_peer_message(const Endpoint& sender, PeerChannel channel,
                                std::string_view message) {
   if (channel != PeerChannel::kGossip) {

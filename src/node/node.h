@@ -10,6 +10,7 @@
 
 namespace slotkv {
 
+class GossipGroup;
 class TransferScheduler;
 struct LoopDelays;
 struct NodeServices;
@@ -38,6 +39,8 @@ class Node {
   void set_loop_delays(const LoopDelays& delays);
   // `scheduler` must exist whenever the node runs.
   void set_transfer_scheduler(TransferScheduler& scheduler);
+  // All members of `group` must run, and leave it, on one thread.
+  void join_gossip_group(std::shared_ptr<GossipGroup> group);
 
   // Takes the events of the connections to the client port.
   ClientReceiver& get_client_receiver();

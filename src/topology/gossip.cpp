@@ -137,7 +137,7 @@ void Gossip::flush_output(NodeId local_node_id, MonotonicTime now) {
     push_count_ = digest_count_ = random_();
     next_digest_time_ = now + Duration(1 + random_.draw_below(kGossipDigestInterval.count()));
   }
-  if (has_unsent_changes() && now >= next_push_time_) {
+  if (now >= get_next_push_time()) {
     push_changes(now);
     next_push_time_ = now + kGossipPushInterval;
   }
@@ -153,7 +153,21 @@ MonotonicTime Gossip::get_next_wakeup() const {
   if (!map_.get_cluster_id()) {
     return MonotonicTime::max();
   }
-  return has_unsent_changes() ? std::min(next_push_time_, next_digest_time_) : next_digest_time_;
+  return std::min(get_next_push_time(), next_digest_time_);
+}
+
+MonotonicTime Gossip::get_next_push_time() const {
+  if (map_.has_changes()) {
+    return next_push_time_;
+  }
+  return stale_neighbor_count_ > 0 ? std::max(next_push_time_, turn_time_.value_or(next_push_time_))
+                                   : MonotonicTime::max();
+}
+
+void Gossip::join_group(std::shared_ptr<GossipGroup> group) {
+  group_->remove_member(*this);
+  group_ = std::move(group);
+  group_->add_member(*this);
 }
 
 void Gossip::update_neighbors(NodeId local_node_id) {
@@ -169,23 +183,54 @@ void Gossip::update_neighbors(NodeId local_node_id) {
   }
 }
 
-void Gossip::push_changes(MonotonicTime now) {
-  if (map_.has_changes()) {
-    stale_neighbor_count_ = neighbors_.size();
+MapDelta Gossip::collect_changes() {
+  if (!map_.has_changes()) {
+    return {};
   }
+  stale_neighbor_count_ = neighbors_.size();
   MapDelta changes = map_.take_changes();
   for (Neighbor& neighbor : neighbors_) {
     std::ranges::copy(changes.assignments, std::back_inserter(neighbor.unsent_assignments));
   }
-  const MonotonicTime refill_time =
-      std::max(burst_refill_time_, now) + kGossipPushInterval *
-                                              static_cast<int64_t>(stale_neighbor_count_) /
-                                              kGossipMessagesPerInterval;
-  burst_refill_time_ = std::min(refill_time, now + kGossipBurstPeriod);
-  const bool reaches_all = burst_refill_time_ == refill_time || !changes.shards.empty() ||
-                           !changes.removed_shard_ids.empty();
-  const size_t max_count = reaches_all ? neighbors_.size() : kGossipMessagesPerInterval;
-  push_to_neighbors(std::min(stale_neighbor_count_, max_count), std::move(changes));
+  return changes;
+}
+
+void Gossip::share_assignments(const std::vector<AssignedRange>& assignments) {
+  for (Gossip* member : group_->get_members()) {
+    if (member == this || !member->has_started_ ||
+        member->map_.get_cluster_id() != map_.get_cluster_id()) {
+      continue;
+    }
+    const bool has_own_changes = member->map_.has_changes();
+    for (const auto& [slots, assignment] : assignments) {
+      member->map_.merge_assignment(slots, assignment);
+    }
+    if (!has_own_changes && member->map_.has_changes()) {
+      member->collect_changes();  // The member would otherwise share them again.
+      group_->record_shared_change();
+    }
+  }
+}
+
+void Gossip::push_changes(MonotonicTime now) {
+  MapDelta changes = collect_changes();
+  if (!changes.assignments.empty()) {
+    share_assignments(changes.assignments);
+  }
+  size_t neighbor_count = stale_neighbor_count_;
+  if (!group_->try_spend_burst(neighbor_count, now) && changes.shards.empty() &&
+      changes.removed_shard_ids.empty()) {
+    if (!turn_time_) {
+      turn_time_ = group_->reserve_turn(now);
+    }
+    // Only assignments are kept for a later push.
+    if (now < *turn_time_ && changes.spares.empty() && changes.removed_spare_ids.empty()) {
+      return;
+    }
+    neighbor_count = std::min<size_t>(neighbor_count, kGossipMessagesPerInterval);
+  }
+  turn_time_.reset();
+  push_to_neighbors(neighbor_count, std::move(changes));
 }
 
 void Gossip::push_to_neighbors(size_t neighbor_count, MapDelta changes) {

@@ -1,10 +1,13 @@
 #pragma once
 
+#include <memory>
+#include <optional>
 #include <string_view>
 #include <vector>
 
 #include "topology/cluster_map.h"
 #include "topology/gossip_clock.h"
+#include "topology/gossip_group.h"
 #include "topology/gossip_messages.h"
 #include "util/clock.h"
 #include "util/peer_sender.h"
@@ -12,12 +15,6 @@
 
 namespace slotkv {
 
-// The minimum time between two pushes of one node. A change after a quiet period is pushed at once.
-inline constexpr Duration kGossipPushInterval = 20ms;
-// A node pushes slot assignments in this many messages per kGossipPushInterval on average, and can
-// save up the messages of kGossipBurstPeriod.
-inline constexpr int kGossipMessagesPerInterval = 2;
-inline constexpr Duration kGossipBurstPeriod = 1s;
 // A node sends one digest per interval, to each of its neighbors in turn.
 inline constexpr Duration kGossipDigestInterval = 500ms;
 
@@ -35,7 +32,15 @@ inline constexpr Duration kGossipDigestInterval = 500ms;
 class Gossip {
  public:
   Gossip(ClusterMap& map, PeerSender& peers, uint64_t random_seed)
-      : map_(map), peers_(peers), random_(random_seed) {}
+      : map_(map), peers_(peers), random_(random_seed) {
+    group_->add_member(*this);
+  }
+  Gossip(const Gossip&) = delete;
+  Gossip& operator=(const Gossip&) = delete;
+  ~Gossip() { group_->remove_member(*this); }
+
+  // Leaves the present group, which at first has no other member.
+  void join_group(std::shared_ptr<GossipGroup> group);
 
   // Takes a message of PeerChannel::kGossip, and may send a reply. Drops a malformed or foreign
   // one, and every message while the map has no cluster ID.
@@ -51,11 +56,14 @@ class Gossip {
  private:
   struct Neighbor {
     Endpoint endpoint;
-    std::vector<AssignedRange> unsent_assignments;  // Of at most one interval for each neighbor.
+    std::vector<AssignedRange> unsent_assignments;  // Of at most one turn for each neighbor.
   };
 
   void update_neighbors(NodeId local_node_id);
-  bool has_unsent_changes() const { return map_.has_changes() || stale_neighbor_count_ > 0; }
+  MonotonicTime get_next_push_time() const;
+  // Takes the changes of the map, and adds their assignments to the unsent ones.
+  MapDelta collect_changes();
+  void share_assignments(const std::vector<AssignedRange>& assignments);
   void push_changes(MonotonicTime now);
   // Sends the next neighbors their unsent assignments and the shard records of `changes`.
   void push_to_neighbors(size_t neighbor_count, MapDelta changes);
@@ -65,6 +73,7 @@ class Gossip {
   PeerSender& peers_;
   Random random_;
   GossipClock clock_;
+  std::shared_ptr<GossipGroup> group_ = std::make_shared<GossipGroup>();
 
   std::vector<Neighbor> neighbors_;
   // The inputs from which neighbors_ was computed.
@@ -76,7 +85,7 @@ class Gossip {
   // Pushes visit the neighbors in turn. The next stale_neighbor_count_ have unsent changes.
   uint64_t push_count_ = 0;
   size_t stale_neighbor_count_ = 0;
-  MonotonicTime burst_refill_time_;  // From then on, a whole burst is available.
+  std::optional<MonotonicTime> turn_time_;  // Reserved in group_.
   MonotonicTime next_push_time_;
   MonotonicTime next_digest_time_;
 };

@@ -43,6 +43,16 @@ void GossipNetwork::publish_handoff(size_t node_index, Slot slot) {
   publish_delta(node_index, {.assignments = {{{slot, slot}, assignment}}});
 }
 
+void GossipNetwork::group_nodes(size_t node_count, size_t group_size) {
+  std::shared_ptr<GossipGroup> group;
+  for (size_t index = 0; index < node_count; ++index) {
+    if (index % group_size == 0) {
+      group = std::make_shared<GossipGroup>();
+    }
+    nodes_[index].gossip.join_group(group);
+  }
+}
+
 void GossipNetwork::run_for(Duration duration) {
   for (const MonotonicTime end = now_ + duration; now_ < end;) {
     run_step();

@@ -35,6 +35,8 @@ class GossipNetwork {
   void publish_promotion(size_t node_index);
   void publish_handoff(size_t node_index, Slot slot);
 
+  // Puts each `group_size` consecutive nodes of the first `node_count` into one GossipGroup.
+  void group_nodes(size_t node_count, size_t group_size);
   void stop_node(size_t node_index) { nodes_[node_index].is_running = false; }
   void set_partition(size_t node_index, int partition) { nodes_[node_index].partition = partition; }
   void advance_clock(size_t node_index, Duration step) { nodes_[node_index].clock_offset += step; }

@@ -113,6 +113,32 @@ TEST_P(GossipSimulationTest, MessageRateDuringContinuousHandoffsIsIndependentOfT
   expect_convergence_within(250ms);
 }
 
+TEST_P(GossipSimulationTest, NodesOfOneServerShareTheMessageRateDuringContinuousHandoffs) {
+  const size_t group_size = std::min<size_t>(20, node_count);
+  network.group_nodes(node_count, group_size);
+  run_continuous_handoffs(1s);
+  network.take_traffic();
+  run_continuous_handoffs(1s);
+  const uint64_t push_count = 1s / kGossipPushInterval * kGossipMessagesPerInterval *
+                              kMaxGossipRateFactor * (node_count / group_size);
+  const uint64_t other_message_count = 5 * (1s / kGossipDigestInterval) * node_count;
+  EXPECT_LE(network.take_traffic().message_count, push_count + other_message_count);
+  expect_convergence_within(250ms);
+}
+
+TEST_P(GossipSimulationTest, ContinuousHandoffsReachSingleNodesAmongLargeServers) {
+  network.group_nodes(node_count - 6, /*group_size=*/20);
+  run_continuous_handoffs(2s);
+  expect_convergence_within(250ms);
+}
+
+TEST_P(GossipSimulationTest, SpreadsFailoverBetweenLargeServersDuringContinuousHandoffs) {
+  network.group_nodes(node_count, /*group_size=*/20);
+  run_continuous_handoffs(2s);
+  network.publish_promotion(1);
+  expect_convergence_within(100ms);
+}
+
 TEST_P(GossipSimulationTest, SpreadsFailoversOfOneThirdOfThePrimaries) {
   for (size_t index = 0; index < node_count; index += 9) {
     network.stop_node(index);
@@ -221,6 +247,33 @@ TEST(GossipTest, AfterABurstPushesHandoffsToTwoNeighborsButFailoversToAll) {
 
 std::string encode_removal(ClusterId cluster_id) {
   return encode_value(GossipMessage{cluster_id, MapDelta{.removed_shard_ids = {ShardId{5}}}});
+}
+
+TEST(GossipTest, SharesAssignmentsOnlyWithMembersOfTheSameCluster) {
+  const ClusterMap source = GossipNetwork(/*shard_count=*/2, /*random_seed=*/1).get_expected_map();
+  std::array<ClusterMap, 4> maps{source, source, source, ClusterMap()};
+  maps[3].set_cluster_id(ClusterId{source.get_cluster_id().value + 1});
+  CountingSender sender;
+  const auto group = std::make_shared<GossipGroup>();
+  std::deque<Gossip> members;
+  for (ClusterMap& map : maps) {
+    members.emplace_back(map, sender, /*random_seed=*/1).join_group(group);
+    members.back().flush_output(NodeId{members.size()}, MonotonicTime{});
+  }
+  members[2].join_group(std::make_shared<GossipGroup>());
+
+  const SlotAssignment assignment{SlotEpoch{9}, source.get_shards().begin()->first};
+  maps[0].merge_assignment({Slot{5}, Slot{5}}, assignment);
+  members[0].flush_output(NodeId{1}, MonotonicTime{1s});
+  EXPECT_TRUE(group->take_shared_change());
+  EXPECT_EQ(maps[1].get_assignment(Slot{5}), assignment);
+  EXPECT_NE(maps[2].get_assignment(Slot{5}), assignment);
+  EXPECT_NE(maps[3].get_assignment(Slot{5}), assignment);
+
+  const int push_count = sender.push_count;
+  members[1].flush_output(NodeId{2}, MonotonicTime{1s});
+  EXPECT_EQ(sender.push_count, 2 * push_count);
+  EXPECT_FALSE(group->take_shared_change());
 }
 
 TEST(GossipTest, DropsForeignAndMalformedMessages) {
