@@ -19,6 +19,10 @@ constexpr int kMaxBackoffExponent = 3;
 // the previous period's, or if it is one of those in which pacing is always tried.
 constexpr int kStableSuccessCount = 3;
 constexpr double kMinSteadyShare = 0.75;
+// A fall to this share also discards the successes. The end of a burst causes a smaller one.
+constexpr double kMinStableShare = 0.5;
+// With this many requests in each interval, only a stall leaves a probe with few batches.
+constexpr uint64_t kMinBusyRequestCount = 8;
 
 }  // namespace
 
@@ -53,12 +57,14 @@ void BatchPacer::begin_period(int64_t period_index) {
     failure_count_ = 0;
   }
   if (follows_pause || is_in_lockstep_ || phase_ == Phase::kSuspended ||
-      static_cast<double>(request_count) < kMinSteadyShare * previous_count) {
+      (phase_ == Phase::kVerifying && has_shortfall()) ||
+      static_cast<double>(request_count) < kMinStableShare * previous_count) {
     success_count_ = 0;
   } else if (phase_ == Phase::kVerifying) {
     success_count_ = std::min(success_count_ + 1, kStableSuccessCount);
   }
-  if (success_count_ == kStableSuccessCount && period_index % (1 << kMaxBackoffExponent) != 0) {
+  if (success_count_ == kStableSuccessCount && period_index % (1 << kMaxBackoffExponent) != 0 &&
+      static_cast<double>(request_count) >= kMinSteadyShare * previous_count) {
     phase_ = Phase::kPacing;
     return;
   }
@@ -72,27 +78,36 @@ void BatchPacer::finish_probe() {
   const bool can_merge_batches = probe_batch_count_ * interval_ > kProbeDuration;
   const bool is_rate_steady = probe_request_count_ <= 4 * previous_probe_request_count_;
   const bool is_attempt_due = period_index_ % (1 << std::max(failure_count_ - 1, 0)) == 0;
-  phase_ =
-      has_concurrency && can_merge_batches && is_rate_steady && is_attempt_due && !is_in_lockstep_
-          ? Phase::kVerifying
-          : Phase::kSuspended;
+  const bool is_busy =
+      previous_period_request_count_ * interval_ >= kMinBusyRequestCount * kPeriod;
+  if (has_concurrency && can_merge_batches && is_rate_steady && is_attempt_due &&
+      !is_in_lockstep_) {
+    phase_ = Phase::kVerifying;
+  } else {
+    phase_ = success_count_ == kStableSuccessCount && is_busy ? Phase::kPacing : Phase::kSuspended;
+  }
   missing_request_count_ = 0;
 }
 
+// The lower of two probes is not misled by a burst.
+double BatchPacer::count_expected_requests(Duration duration) const {
+  const uint64_t probe_count = std::min(probe_request_count_, previous_probe_request_count_);
+  return kMinRateShare * static_cast<double>(probe_count) * duration / kProbeDuration;
+}
+
+bool BatchPacer::has_shortfall() const {
+  return missing_request_count_ > kMaxMissingRequests + count_expected_requests(kMaxMissingTime);
+}
+
 void BatchPacer::check_request_rate(Duration elapsed, uint64_t request_count) {
-  // The lower of two probes is not misled by a burst.
-  const auto probe_count =
-      static_cast<double>(std::min(probe_request_count_, previous_probe_request_count_));
-  const auto count_expected_requests = [probe_count](Duration duration) {
-    return kMinRateShare * probe_count * duration / kProbeDuration;
-  };
   missing_request_count_ += count_expected_requests(elapsed) - static_cast<double>(request_count);
   missing_request_count_ = std::max(missing_request_count_, 0.0);
-  if (missing_request_count_ > kMaxMissingRequests + count_expected_requests(kMaxMissingTime)) {
-    // One shortfall after many matches is more likely a stall, so the next probe decides.
-    const bool was_stable = std::exchange(success_count_, 0) == kStableSuccessCount;
-    phase_ = was_stable ? Phase::kPacing : Phase::kSuspended;
-    failure_count_ = was_stable ? 0 : std::min(failure_count_, kMaxBackoffExponent) + 1;
+  // After many matches, a shortfall is more likely a stall of the clients, whose backlog follows.
+  // It then counts only if it remains at the end of the period.
+  if (success_count_ < kStableSuccessCount && has_shortfall()) {
+    success_count_ = 0;
+    phase_ = Phase::kSuspended;
+    failure_count_ = std::min(failure_count_, kMaxBackoffExponent) + 1;
   }
 }
 

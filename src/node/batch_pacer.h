@@ -41,6 +41,8 @@ class BatchPacer {
 
   void begin_period(int64_t period_index);
   void finish_probe();
+  double count_expected_requests(Duration duration) const;
+  bool has_shortfall() const;
   void check_request_rate(Duration elapsed, uint64_t request_count);
 
   Duration interval_{};

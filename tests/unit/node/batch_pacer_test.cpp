@@ -48,6 +48,20 @@ class BatchPacerTest : public testing::Test {
     });
   }
 
+  // 100 requests arrive in each millisecond, and 150 in a tenth of each second. For `stall_duration`
+  // of each `stall_period` they are held back. Returns the share of the time without delays.
+  double run_open_loop_with_stalls(Duration stall_duration, Duration stall_period) {
+    uint64_t backlog_count = 0;
+    Duration unpaced_duration{};
+    run_load([&](Duration elapsed) {
+      const Duration time = now_.time_since_epoch();
+      unpaced_duration += elapsed == kRoundTrip ? elapsed : Duration{};
+      backlog_count += elapsed * (time % 1s < 100ms ? 150 : 100) / 1ms;
+      return time % stall_period < stall_duration ? 0 : std::exchange(backlog_count, 0) ;
+    });
+    return 1.0 * unpaced_duration / kRunDuration;
+  }
+
   void set_interval(Duration interval) { interval_ = interval; }
   void set_request_bytes(uint64_t request_bytes) { request_bytes_ = request_bytes; }
   void set_lockstep_percent(uint64_t percent) { lockstep_percent_ = percent; }
@@ -75,6 +89,20 @@ TEST_F(BatchPacerTest, FollowsChangesBetweenOpenAndClosedLoops) {
   EXPECT_LT(run_open_loop(), 12'000);  // 9,900 paced batches, and 800 in the probes.
   EXPECT_GT(run_closed_loop(8), kUnpacedBatchCount * 98 / 100);
   EXPECT_LT(run_open_loop(), 24'000);
+}
+
+TEST_F(BatchPacerTest, KeepsPacingAnOpenLoopThroughBurstsAndStalls) {
+  set_request_bytes(10);
+  run_open_loop();
+  for (const Duration stall_period : {23ms, 37ms, 101ms}) {
+    EXPECT_LT(run_open_loop_with_stalls(8ms, stall_period), 0.05) << stall_period / 1ms;
+  }
+}
+
+TEST_F(BatchPacerTest, StopsPacingAClosedLoopAtTheRateOfTheEarlierOpenLoop) {
+  run_open_loop();
+  EXPECT_GT(run_closed_loop(100), kUnpacedBatchCount * 85 / 100);
+  EXPECT_GT(run_closed_loop(100), kUnpacedBatchCount * 98 / 100);
 }
 
 TEST_F(BatchPacerTest, NeverDelaysAMajorityOfRequestsInLockstep) {
