@@ -58,6 +58,9 @@ PollPlan EventLoop::plan_poll(MonotonicTime host_wakeup) {
   if (is_write_deferred_) {
     wakeup = std::min(wakeup, ticks_.get_gather_deadline(now));
   }
+  if (is_client_flush_due_) {
+    wakeup = std::min(wakeup, tick_time);
+  }
   const MonotonicTime deadline =
       deferred_nodes_.empty() ? std::max(std::min(wakeup, host_wakeup), now) : now;
   if (const Duration delay = monitor_.get_overdue_time(now); delay >= max_delay_) [[unlikely]] {
@@ -85,7 +88,7 @@ void EventLoop::run_iteration(bool has_polled_clients) {
   is_between_ticks_ &= !has_polled_clients;
   if (has_polled_clients) {
     record_batch();
-    unrecorded_batch_time_ = now;
+    unrecorded_batch_time_ = client_poll_time_ = now;
     ticks_.record_tick(now, host_.read_tick_clock(), compute_tick_interval());
   }
 
@@ -98,9 +101,9 @@ void EventLoop::run_iteration(bool has_polled_clients) {
   run_deferred_work(now);
   host_.flush_peer_messages();
   start_log_write_unless_gathering();
-  if (deferred_nodes_.empty() || now - client_flush_time_ >= kMaxClientFlushInterval) {
-    flush_client_output();
-  }
+  is_client_flush_due_ |=
+      deferred_nodes_.empty() || now - client_flush_time_ >= kMaxClientFlushInterval;
+  flush_client_output_if_due();
   if (gossip_group_->take_shared_change()) {
     for (const auto& node : nodes_) {
       node->schedule_batch();
@@ -132,8 +135,9 @@ void EventLoop::release_commits() {
   start_log_write_unless_gathering();
   if (!replying_nodes_.empty()) {
     send_replies();
-    flush_client_output();
+    is_client_flush_due_ = true;
   }
+  flush_client_output_if_due();
 }
 
 void EventLoop::run_primaries(MonotonicTime now) {
@@ -178,8 +182,30 @@ void EventLoop::send_replies() {
   replying_nodes_.clear();
 }
 
-void EventLoop::flush_client_output() {
-  client_flush_time_ = host_.read_clocks().monotonic;
+// A batch of an earlier tick that is still uncommitted shows that commits are slow.
+bool EventLoop::is_commit_expected(MonotonicTime now) const {
+  if (!is_ticking() || now >= ticks_.get_next_time()) {
+    return false;
+  }
+  MonotonicTime held_time = MonotonicTime::max();
+  for (const auto& node : nodes_) {
+    held_time = std::min(held_time, node->get_oldest_held_time());
+  }
+  return held_time >= client_poll_time_ && held_time != MonotonicTime::max();
+}
+
+// All replies of a tick share one send to each proxy, and one wake-up there. See
+// journal/sends-per-tick.md.
+void EventLoop::flush_client_output_if_due() {
+  if (!is_client_flush_due_) {
+    return;
+  }
+  const MonotonicTime now = host_.read_clocks().monotonic;
+  if (is_commit_expected(now)) {
+    return;
+  }
+  is_client_flush_due_ = false;
+  client_flush_time_ = now;
   host_.flush_client_output(
       {pacer_.should_delay() ? ticks_.get_interval() : Duration{}, ticks_.get_next_time()});
 }

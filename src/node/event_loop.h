@@ -59,7 +59,9 @@ class EventLoop {
   void record_batch();
 
   void send_replies();
-  void flush_client_output();
+  // Whether the primaries' batches of this tick should commit before the next one.
+  bool is_commit_expected(MonotonicTime now) const;
+  void flush_client_output_if_due();
   void start_log_write_unless_gathering();
 
   LoopHost& host_;
@@ -80,7 +82,9 @@ class EventLoop {
   BatchSummary paced_totals_;  // The nodes' counters at the last batch that the pacers have seen.
   std::optional<MonotonicTime> unrecorded_batch_time_;
   bool has_batch_had_input_ = false;
+  MonotonicTime client_poll_time_;
   MonotonicTime client_flush_time_;
+  bool is_client_flush_due_ = false;
   WarningThrottle warnings_;
 };
 

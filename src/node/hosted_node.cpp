@@ -107,6 +107,7 @@ bool HostedNode::run_commit_step() {
   const LogScope scope(port_);
   const CommitStepResult result = node_.run_commit_step();
   has_urgent_input_ |= result == CommitStepResult::kNeedsBatch;
+  oldest_held_time_ = node_.get_oldest_held_time();
   return result == CommitStepResult::kReleasedReplies;
 }
 
@@ -119,6 +120,7 @@ void HostedNode::run_batch(Duration timeout_extension) {
   batch_time_ = services_.now.monotonic;
   wakeup_time_ = MonotonicTime::max();  // Until the background jobs have run.
   node_.run_batch();
+  oldest_held_time_ = node_.get_oldest_held_time();
   is_primary_ = services_.serving_state == ServingState::kPrimary;
 }
 

@@ -46,6 +46,8 @@ class HostedNode final : public PeerReceiver, public ClientReceiver {
   bool is_primary() const { return is_primary_; }
   // When it may last have added entries: at a primary's batch, or at a message to a replica.
   MonotonicTime get_append_time() const { return is_primary_ ? batch_time_ : message_time_; }
+  // See Node.
+  MonotonicTime get_oldest_held_time() const { return oldest_held_time_; }
 
   // The node runs by the next tick.
   void schedule_batch() { begin_input(); }
@@ -71,6 +73,7 @@ class HostedNode final : public PeerReceiver, public ClientReceiver {
   MonotonicTime wakeup_time_;
   MonotonicTime batch_time_;
   MonotonicTime message_time_;
+  MonotonicTime oldest_held_time_ = MonotonicTime::max();
   bool is_primary_ = false;
   // These three are about the time since the last batch.
   bool has_input_ = true;

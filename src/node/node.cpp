@@ -80,6 +80,8 @@ MonotonicTime Node::get_next_wakeup() const {
   return std::min(replica_->get_next_wakeup(), shared_->gossip.get_next_wakeup());
 }
 
+MonotonicTime Node::get_oldest_held_time() const { return replica_->get_oldest_held_time(); }
+
 Duration Node::get_gossip_time(MonotonicTime now) const {
   return shared_->gossip.get_clock().get_time(now);
 }

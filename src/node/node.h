@@ -68,6 +68,9 @@ class Node {
   // The latest time for the next iteration if no input arrives.
   MonotonicTime get_next_wakeup() const;
 
+  // The time of the oldest batch that awaits its commit, or the maximum.
+  MonotonicTime get_oldest_held_time() const;
+
   Duration get_gossip_time(MonotonicTime now) const;
 
   // Adopts the users and the cluster secret of `settings`, and closes the connections of the users

@@ -54,6 +54,7 @@ class ShardReplica final : public ClientReceiver, private NodeControl {
   void send_replies();
   void run_background_jobs() { background_jobs_.run_jobs(can_propose()); }
   MonotonicTime get_next_wakeup() const;
+  MonotonicTime get_oldest_held_time() const { return pipeline_.get_oldest_held_time(); }
 
  private:
   std::vector<ClientSummary> list_clients() const override { return clients_.list_clients(); }
