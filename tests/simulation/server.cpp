@@ -122,6 +122,7 @@ MonotonicTime Server::add_work_time(Duration duration, bool delays_loop) {
 }
 
 size_t Server::send_to_client(ClientId id, std::string_view bytes) {
+  ++client_send_count_;
   const size_t accepted_bytes = process_->connections.at(id).socket->accept_from_server(bytes);
   world_.add_to_trace(bytes.substr(0, accepted_bytes));
   return accepted_bytes;

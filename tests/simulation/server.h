@@ -39,6 +39,7 @@ class Server final : public ClientIo, LoopHost, DiskExecutor {
   }
   size_t count_machines() const { return is_running() ? process_->machines.size() : 0; }
   ServerCoverage& get_coverage() { return coverage_; }
+  uint64_t count_client_sends() const { return client_send_count_; }
   // See LogOptions. It applies to the next process.
   void set_max_log_percent(uint64_t percent) { max_log_percent_ = percent; }
 
@@ -133,6 +134,7 @@ class Server final : public ClientIo, LoopHost, DiskExecutor {
   std::string name_;
   MemoryFileSystem& log_directory_;
   ServerCoverage coverage_;
+  uint64_t client_send_count_ = 0;
   uint64_t max_log_percent_ = LogOptions().max_log_percent;
 
   Duration resume_time_{};
