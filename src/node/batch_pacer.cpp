@@ -78,8 +78,7 @@ void BatchPacer::finish_probe() {
   const bool can_merge_batches = probe_batch_count_ * interval_ > kProbeDuration;
   const bool is_rate_steady = probe_request_count_ <= 4 * previous_probe_request_count_;
   const bool is_attempt_due = period_index_ % (1 << std::max(failure_count_ - 1, 0)) == 0;
-  const bool is_busy =
-      previous_period_request_count_ * interval_ >= kMinBusyRequestCount * kPeriod;
+  const bool is_busy = previous_period_request_count_ * interval_ >= kMinBusyRequestCount * kPeriod;
   if (has_concurrency && can_merge_batches && is_rate_steady && is_attempt_due &&
       !is_in_lockstep_) {
     phase_ = Phase::kVerifying;

@@ -48,8 +48,9 @@ class BatchPacerTest : public testing::Test {
     });
   }
 
-  // 100 requests arrive in each millisecond, and 150 in a tenth of each second. For `stall_duration`
-  // of each `stall_period` they are held back. Returns the share of the time without delays.
+  // 100 requests arrive in each millisecond, and 150 in a tenth of each second. For
+  // `stall_duration` of each `stall_period` they are held back. Returns the share of the time
+  // without delays.
   double run_open_loop_with_stalls(Duration stall_duration, Duration stall_period) {
     uint64_t backlog_count = 0;
     Duration unpaced_duration{};
@@ -57,7 +58,7 @@ class BatchPacerTest : public testing::Test {
       const Duration time = now_.time_since_epoch();
       unpaced_duration += elapsed == kRoundTrip ? elapsed : Duration{};
       backlog_count += elapsed * (time % 1s < 100ms ? 150 : 100) / 1ms;
-      return time % stall_period < stall_duration ? 0 : std::exchange(backlog_count, 0) ;
+      return time % stall_period < stall_duration ? 0 : std::exchange(backlog_count, 0);
     });
     return 1.0 * unpaced_duration / kRunDuration;
   }
