@@ -69,3 +69,10 @@ histories of about 37,000 requests, or in eleven short ones after them. From 20 
 cross-shard requests took over 1 s, so a commit that late does occur.
 
 Not run: 12 minutes with the 40 GB import, a destroyed machine, packet loss, slow zones and disks, Valkey, the opening minute, and the second question.
+
+## Questions for the next clusters
+
+- **Scale-out.** Does a machine serve as much through proxies among 120 as among 30, and how do creation, map convergence and recovery
+  grow? One machine cannot say, because all its processes share the cores. The same 120 small machines run as four clusters and as one.
+- **The whole on-sale.** Do 12 minutes with the 40 GB import hold, what do Valkey and 0.3.0 cost on the same machines, and does the history stay
+  correct with a destroyed machine, packet loss and slow disks? About 65 GB of data in three copies, with disks of three times that, need 30 servers.

@@ -7,6 +7,7 @@ from benchmarks import multi_host
 from benchmarks.clusters import SLOTKV_PROGRAM_DIRECTORY, run_script
 from benchmarks.multi_host.layout import Layout
 from benchmarks.multi_host.measurement import measure_onsale, set_clock
+from benchmarks.multi_host.recovery import measure_recovery
 from benchmarks.multi_host.servers import (
     START_FUNCTIONS,
     create_cluster,
@@ -71,6 +72,7 @@ def parse_options() -> argparse.Namespace:
         ("create", create_cluster, add_start_options),
         ("start", start_nodes, add_start_options),
         ("measure", measure_onsale, add_measure_options),
+        ("recovery", measure_recovery, add_start_options),
         ("destroy", destroy_nodes, None),
         ("round-trip", measure_round_trips, None),
         ("idle-cost", measure_idle_cost, None),

@@ -130,9 +130,7 @@ def list_server_process_ids(layout: Layout) -> list[int]:
     return process_ids
 
 
-def destroy_nodes(layout: Layout, _: argparse.Namespace) -> None:
-    """Kill this server's nodes and agent, and delete their data and logs."""
-
+def kill_nodes(layout: Layout) -> None:
     def kill_processes() -> bool:
         process_ids = list_server_process_ids(layout)
         for process_id in process_ids:
@@ -140,6 +138,11 @@ def destroy_nodes(layout: Layout, _: argparse.Namespace) -> None:
                 os.kill(process_id, signal.SIGKILL)
         return not process_ids
 
+    wait_until(kill_processes, "the nodes have exited")
+
+
+def destroy_nodes(layout: Layout, _: argparse.Namespace) -> None:
+    """Kill this server's nodes and agent, and delete their data and logs."""
     if get_node_root(layout).exists():
-        wait_until(kill_processes, "the nodes have exited")
+        kill_nodes(layout)
         shutil.rmtree(get_node_root(layout))

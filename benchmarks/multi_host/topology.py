@@ -68,10 +68,12 @@ def measure_handoffs(layout: Layout, _options: argparse.Namespace) -> None:
             (slot, clients[f"{owner[0]}:{owner[1]}"])
             for slot, _, owner, *_ in all_clients[0].execute("CLUSTER", "SLOTS")
         )
-        milliseconds = []
+        milliseconds, poll_milliseconds = [], []
         for slot, owner in owners[: CHANGE_COUNT // 2]:
             make_key(slot)  # Fills the table of hash tags outside the measurement.
             for source, target in ((owner, first_primary), (first_primary, owner)):
                 migrate_slots(source, target, range(slot, slot + 1))
                 milliseconds.append(measure_convergence(all_clients, slot, source.address))
+                poll_milliseconds.append(measure_convergence(all_clients, slot, source.address))
     print_summary("MIGRATESLOTS until all nodes redirect correctly (ms)", milliseconds)
+    print_summary("One poll of all nodes (ms)", poll_milliseconds)

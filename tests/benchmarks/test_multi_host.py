@@ -72,3 +72,13 @@ def test_measures_valkey(run_on_all_hosts):
     directory = find_optional_program("valkey", "valkey-server").parent
     run_on_all_hosts("create", "--program=valkey-server", f"--programs={directory}")
     check_summary(run_on_all_hosts(*MEASURE, *GENERATOR_FLAGS, "--peer=valkey"))
+
+
+def test_measures_recovery(run_on_all_hosts, tmp_path):
+    def read_agent_process_ids():
+        return {path.read_text() for path in tmp_path.rglob("agent.pid")}
+
+    run_on_all_hosts("create", f"--programs={PROGRAM_DIRECTORY}")
+    old_process_ids = read_agent_process_ids()
+    assert run_on_all_hosts("recovery", f"--programs={PROGRAM_DIRECTORY}").startswith(b"Healthy")
+    assert len(read_agent_process_ids() - old_process_ids) == 1
