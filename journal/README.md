@@ -134,6 +134,7 @@ code of its time, and the [manual](../docs/README.md) describes the present prod
 - [Cross-shard transactions on nodes](cross-shard-participant.md)
 - [Contention between cross-shard requests](cross-shard-contention.md)
 - [Liveness of cross-shard transactions](cross-shard-liveness.md)
+- [Deep pipelines with cross-shard requests](deep-pipelines.md)
 - [Blocking pops across shards](cross-shard-pops.md)
 - [Verifying cross-shard transactions](cross-shard-verification.md)
 

@@ -25,7 +25,7 @@ class LinkObserver {
   // The result of is_usable has changed.
   virtual void handle_usability_change(NodeLink& link) = 0;
   // The result of get_departures has changed.
-  virtual void handle_departure_change() = 0;
+  virtual void handle_departure_change(const NodeLink& link) = 0;
   // The result of denies_reads has become true.
   virtual void handle_denied_user() = 0;
   // An error closes the link.

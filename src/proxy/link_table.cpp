@@ -95,9 +95,9 @@ void LinkTable::handle_usability_change(NodeLink& link) {
   }
 }
 
-void LinkTable::handle_departure_change() {
+void LinkTable::handle_departure_change(const NodeLink& link) {
   has_route_changed_ = true;
-  routes_.increase_version();
+  routes_.handle_departure_change(link);
 }
 
 Status LinkTable::handle_map_update(const MapUpdate& update) {

@@ -58,7 +58,7 @@ class LinkTable final : public LinkReceiver, private LinkObserver {
   void schedule_flush(ServerConnection& connection, bool is_new) override;
   void handle_usability_change(NodeLink& link) override;
   void activate_link(NodeLink& link) override { active_links_.push_back(link); }
-  void handle_departure_change() override;
+  void handle_departure_change(const NodeLink& link) override;
   void handle_denied_user() override { has_denied_user_ = true; }
   Status handle_map_update(const MapUpdate& update) override;
 

@@ -408,7 +408,7 @@ Status NodeLink::handle_departures(std::string_view payload) {
     return make_error("it sent a malformed list of migrations");
   }
   departures_ = *std::move(departures);
-  environment_.observer.handle_departure_change();
+  environment_.observer.handle_departure_change(*this);
   return {};
 }
 

@@ -107,10 +107,11 @@ void OperationRunner::submit_round(const ClusterOperation::Round& round) {
     auto request = std::make_unique<PendingRequest>();
     request->route = route_;
     request->route.slot = slot;
-    request->generated_bytes.append(prefix).append(own_command).append(suffix);
+    request->generated_bytes.get_mutable().append(prefix).append(own_command).append(suffix);
     request->preceding_reply_count = is_transaction ? 1 + command_count : 0;
     request->capture = &replies_.back();
-    request->retry_time = round.is_repetition ? proxy_.now + kRepetitionDelay : MonotonicTime();
+    request->retry.get_mutable().retry_time =
+        round.is_repetition ? proxy_.now + kRepetitionDelay : MonotonicTime();
     pipeline_.submit_request(std::move(request));
   }
 }

@@ -9,6 +9,7 @@
 #include "commands/command_table.h"
 #include "proxy/cross_shard/cross_shard_request.h"
 #include "proxy/cross_shard_pop.h"
+#include "proxy/lazy_value.h"
 #include "proxy/routing_table.h"
 #include "proxy/shared_read_circuit.h"
 
@@ -38,8 +39,7 @@ struct ShardReply {
 
 // Where a command, or all commands of a transaction together, may run.
 struct RequestRoute {
-  std::optional<Slot> slot;       // Absent if any shard will do.
-  std::vector<Slot> other_slots;  // Of further keys.
+  std::optional<Slot> slot;  // Absent if any shard will do.
   bool may_write = false;
   bool may_publish = false;
   bool reads_keys = false;
@@ -47,7 +47,8 @@ struct RequestRoute {
   bool is_keyspace_wide = false;
   bool changes_catalog = false;  // Its effects are in no entry that could hold its reply.
   bool allows_replica = false;
-  bool is_expensive = false;  // It can occupy a node until the execution timeout.
+  bool is_expensive = false;      // It can occupy a node until the execution timeout.
+  std::vector<Slot> other_slots;  // Of further keys.
 
   bool has_writing_script() const { return has_script && may_write; }
   bool reaches_unnamed_keys() const { return has_script || is_keyspace_wide; }
@@ -87,7 +88,23 @@ struct RequestRoute {
   }
 };
 
-// A command or a whole transaction whose reply the client has yet to get.
+// See request_pipeline_retry.cpp.
+struct RetryState {
+  LinkId refusing_link_id;
+  std::string last_error;             // From a node.
+  std::optional<Slot> redirect_slot;  // That the last refusal of a script has named.
+  MonotonicTime retry_time;
+  std::optional<MonotonicTime> route_wait_time;  // Of the last dispatch, if that found no node.
+  Duration retry_duration{};
+
+  // Requires a `last_error`.
+  std::string_view get_last_error_message() const {
+    return std::string_view(last_error).substr(1, last_error.size() - 3);
+  }
+};
+
+// A command or a whole transaction whose reply the client has yet to get. A busy proxy has
+// thousands, so its size matters for the cache.
 struct PendingRequest {
   // A kBlocked request keeps its circuit, on which it awaits a ready notice. For kInDoubt, see
   // request_pipeline_outcomes.cpp. A kShared read awaits a SharedReadCircuit, and has no `circuit`.
@@ -100,8 +117,6 @@ struct PendingRequest {
   uint64_t number = 0;              // Increases in the client's order.
   uint64_t predecessor_number = 0;  // See KeyOrder.
   uint64_t circuit_number = 0;      // Of the last ShardCircuit on which it was sent.
-  // In this version of the routes, it is sent and reserves no other shard.
-  uint64_t settled_map_version = UINT64_MAX;
   State state = State::kWaiting;
   bool is_refused = false;  // In its present circuit.
   bool is_retried = false;
@@ -127,7 +142,8 @@ struct PendingRequest {
   uint64_t last_map_version = 0;   // When it was last sent.
   MonotonicTime arrival_time;
   MonotonicTime send_time;
-  ByteBuffer reply;
+  std::string reply;
+  size_t later_output_bytes = 0;  // Of the proxy's own output between `reply` and that of `next`.
   std::unique_ptr<SharedReadMember> shared_read;
   WriteTicket ticket;  // Of a write, from its last send.
 
@@ -135,24 +151,19 @@ struct PendingRequest {
   ShardReply* capture = nullptr;                   // Receives the reply instead of the client.
   std::unique_ptr<CrossShardRequest> cross_shard;  // Until it is answered.
   std::unique_ptr<CrossShardPop> cross_shard_pop;  // The request is its last attempt.
-  std::string generated_bytes;
+  LazyValue<std::string> generated_bytes;
   std::vector<std::string> script_digests;
 
-  LinkId refusing_link_id;
-  std::string last_error;             // From a node.
-  std::optional<Slot> redirect_slot;  // That the last refusal of a script has named.
-  MonotonicTime retry_time;
-  MonotonicTime queue_time;                      // When it arrived, or last returned from a node.
-  std::optional<MonotonicTime> route_wait_time;  // Of the last dispatch, if that found no node.
-  Duration retry_duration{};                     // See request_pipeline_retry.cpp.
+  LazyValue<RetryState> retry;
+  MonotonicTime queue_time;  // When it arrived, or last returned from a node.
 
   // Whether later requests for other shards may be sent while it is held.
   bool lets_others_pass() const { return !route.may_publish && (!watch || ends_watch); }
-  bool has_several_watches() const { return watch && ends_watch && watch->next; }
-  // Requires a `last_error`.
-  std::string_view get_last_error_message() const {
-    return std::string_view(last_error).substr(1, last_error.size() - 3);
+  // Whether KeyOrder alone orders it, because it does not use the client's circuits.
+  bool bypasses_circuits() const {
+    return cross_shard && cross_shard->skips_locks() && !is_exclusive;
   }
+  bool has_several_watches() const { return watch && ends_watch && watch->next; }
 };
 
 }  // namespace slotkv

@@ -197,7 +197,7 @@ void Proxy::run_ready_clients() {
       connection.wait.reason = WaitReason::kOutput;  // Each send wakes it, as does each reply.
       blocked_connections_.push_back(connection);
     }
-    client.get_pipeline().advance();
+    client.get_pipeline().advance_after_input();
     flush_overdue_links();
   }
   if (scratch_.capacity() > kSmallBufferBytes) {

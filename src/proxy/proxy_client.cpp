@@ -422,7 +422,7 @@ bool ProxyClient::run_watch(const Request& request) {
   }
   pieces.back()->discards_reply = connection_.session.reply_mode != ReplyMode::kOn;
   for (size_t index = 0; index < pieces.size(); ++index) {
-    pieces[index]->generated_bytes = encode_command(piece_arguments[index]);
+    pieces[index]->generated_bytes.get_mutable() = encode_command(piece_arguments[index]);
     pipeline_.submit_request(std::move(pieces[index]));
   }
   return true;
@@ -446,7 +446,7 @@ void ProxyClient::reset_transaction() {
   while (watch_) {
     std::shared_ptr<WatchState> next_watch = std::move(watch_->next);
     auto pending = std::make_unique<PendingRequest>();
-    pending->generated_bytes = encode_command({"UNWATCH"});
+    pending->generated_bytes.get_mutable() = encode_command({"UNWATCH"});
     pending->discards_reply = pending->ends_watch = true;
     attach_watch(*pending);
     watch_ = std::move(next_watch);
@@ -459,9 +459,11 @@ std::unique_ptr<PendingRequest> ProxyClient::create_request(const Request& reque
   auto pending = std::make_unique_for_overwrite<PendingRequest>();
   pending->input_offset = parse_offset_;
   pending->input_bytes = request_bytes;
+  key_hashes_.clear();
   add_command(request, *pending);
   if (request.command->name == "script|exists") [[unlikely]] {
-    pending->generated_bytes = proxy_.scripts.encode_existence_check(request.arguments);
+    pending->generated_bytes.get_mutable() =
+        proxy_.scripts.encode_existence_check(request.arguments);
     pending->input_bytes = 0;
   }
   return pending;
@@ -469,6 +471,7 @@ std::unique_ptr<PendingRequest> ProxyClient::create_request(const Request& reque
 
 void ProxyClient::add_command(const Request& request, PendingRequest& pending) {
   pending.route.add_request(request);
+  key_hashes_.add_request(request);
   if (const TrackedClient* tracking = connection_.session.tracking.get()) [[unlikely]] {
     pending.tracks_reads |= tracking->tracks_next_request() &&
                             (std::holds_alternative<ReadHandler>(request.command->handler) ||
@@ -494,7 +497,7 @@ void ProxyClient::forward_request(std::unique_ptr<PendingRequest> pending) {
   pending->discards_reply = connection_.session.reply_mode != ReplyMode::kOn;
   route.allows_replica =
       uses_replicas(connection_.session) && route.reads_keys && !route.may_write && !pending->watch;
-  pipeline_.submit_request(std::move(pending));
+  pipeline_.submit_request(std::move(pending), &key_hashes_);
 }
 
 }  // namespace slotkv

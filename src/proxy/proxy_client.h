@@ -66,6 +66,7 @@ class ProxyClient {
   bool has_queued_wait_ = false;                 // The last transaction has WAIT or WAITAOF.
   std::unique_ptr<PendingRequest> transaction_;  // From MULTI on, unless it has failed.
   std::shared_ptr<WatchState> watch_;            // The first of a list.
+  KeyHashes key_hashes_;                         // Of the last result of create_request.
   std::unique_ptr<OperationRunner> operation_;
   MonotonicTime operation_start_time_;
   std::optional<MonotonicTime> stall_start_time_;  // Since when its next request cannot start.

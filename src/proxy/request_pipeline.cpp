@@ -54,12 +54,7 @@ RequestPipeline::~RequestPipeline() {
   }
 }
 
-RequestPipeline::ShardState& RequestPipeline::get_state(const ShardLinks& shard) {
-  if (shard.index >= shards_.size()) [[unlikely]] {
-    shards_.resize(proxy_.routes.get_shards().size() + 1);
-  }
-  return shards_[shard.index];
-}
+void RequestPipeline::add_shard_states() { shards_.resize(proxy_.routes.get_shards().size() + 1); }
 
 bool RequestPipeline::accepts_requests() const {
   proxy_.clients.charge_output(connection_);
@@ -77,7 +72,8 @@ MonotonicTime RequestPipeline::estimate_arrival_time(const PendingRequest& reque
                                                       : connection_.last_input_time;
 }
 
-void RequestPipeline::submit_request(std::unique_ptr<PendingRequest> request) {
+void RequestPipeline::submit_request(std::unique_ptr<PendingRequest> request,
+                                     const KeyHashes* key_hashes) {
   PendingRequest& added = *request;
   if (is_empty()) {
     clear_reservations();
@@ -87,16 +83,14 @@ void RequestPipeline::submit_request(std::unique_ptr<PendingRequest> request) {
   ++request_count_;
   connection_.forwarded_bytes += sizeof(PendingRequest);
   added.number = ++last_request_number_;
+  dispatch_cache_.append_entry(added);
   added.queue_time = added.arrival_time = estimate_arrival_time(added);
   added.first_map_version = proxy_.routes.get_version();
   added.input_offset = std::max(added.input_offset, released_offset_);
-  if (added.state != State::kWaiting) {
-    return;
-  }
   ++waiting_count_;
   const bool may_span_shards = !added.route.other_slots.empty() || added.has_several_watches();
   if ((may_span_shards && convert_to_cross_shard(added)) || key_order_) [[unlikely]] {
-    order_by_keys(added);
+    order_by_keys(added, key_hashes);
   }
   if (is_blocked_) {
     return;
@@ -114,13 +108,8 @@ void RequestPipeline::append_output(std::string_view bytes) {
   if (is_empty() || (has_blocking_request() && !first_request_->has_partial_reply)) {
     return connection_.output.append(bytes);
   }
-  // repeat_later_reads may discard the reply of a node.
-  if (last_request_->state != State::kAnswered || last_request_->shard != nullptr) {
-    auto request = std::make_unique_for_overwrite<PendingRequest>();
-    request->state = State::kAnswered;
-    submit_request(std::move(request));
-  }
-  last_request_->reply.append(bytes);
+  later_output_.append(bytes);
+  last_request_->later_output_bytes += bytes.size();
   connection_.forwarded_bytes += bytes.size();
 }
 
@@ -153,7 +142,13 @@ void RequestPipeline::retry_requests() {
   advance();
 }
 
-void RequestPipeline::advance() {
+void RequestPipeline::advance_after_input() {
+  // submit_request has dispatched the new requests, and has extended the reservations.
+  advance_pipeline(/*needs_dispatch=*/is_blocked_ || is_registered_as_waiting_ ||
+                   !are_reservations_current_);
+}
+
+void RequestPipeline::advance_pipeline(bool needs_dispatch) {
   if (connection_.is_aborted) [[unlikely]] {
     return;
   }
@@ -161,10 +156,7 @@ void RequestPipeline::advance() {
   const bool was_blocked = is_blocked_;
   if (doubt_count_ > 0) [[unlikely]] {
     resolve_doubts();
-  } else if (waiting_count_ > 0) {
-    if (key_order_) {
-      output_replies();  // find_first_unanswered would skip them for each held request.
-    }
+  } else if (waiting_count_ > 0 && needs_dispatch) {
     dispatch_waiting_requests();
   }
   output_replies();
@@ -187,19 +179,27 @@ void RequestPipeline::output_replies() {
       proxy_.statistics.request_durations.add_sample(latency);
       max_latency_ = std::max(max_latency_, latency);
     }
-    connection_.output.append(first_request_->reply.get_view());
+    connection_.output.append(first_request_->reply);
     connection_.forwarded_bytes -= sizeof(PendingRequest) + first_request_->reply.size();
+    if (const size_t byte_count = first_request_->later_output_bytes; byte_count > 0) {
+      connection_.output.append(later_output_.get_view().substr(0, byte_count));
+      later_output_.consume_front(byte_count);
+      connection_.forwarded_bytes -= byte_count;
+      if (later_output_.capacity() > kSmallBufferBytes + 4 * later_output_.size()) [[unlikely]] {
+        later_output_.shrink_to_fit();
+      }
+    }
     first_request_ = std::move(first_request_->next);
     --request_count_;
   }
+  dispatch_cache_.remove_entries_before(count_answered_requests() + 1);
   // A large reply passes through in parts. It can then no longer be retried.
   if (PendingRequest* request = first_request_.get();
       request != nullptr && request->reply.size() >= kSmallBufferBytes &&
       request->capture == nullptr && !request->cross_shard && !request->cross_shard_pop &&
       !request->discards_reply && !request->circuit->is_refusing &&
-      (request->has_partial_reply || request->reply.get_view().front() != kNoticeMarker))
-      [[unlikely]] {
-    connection_.output.append(take_reply(*request).get_view());
+      (request->has_partial_reply || request->reply.front() != kNoticeMarker)) [[unlikely]] {
+    connection_.output.append(take_reply(*request));
     request->has_partial_reply = true;
   }
   if (!connection_.session.is_closing) {
@@ -212,7 +212,7 @@ void RequestPipeline::output_replies() {
   proxy_.clients.schedule_update(connection_);
 }
 
-ByteBuffer RequestPipeline::take_reply(PendingRequest& request) {
+std::string RequestPipeline::take_reply(PendingRequest& request) {
   connection_.forwarded_bytes -= request.reply.size();
   return std::exchange(request.reply, {});
 }
@@ -233,11 +233,11 @@ void RequestPipeline::handle_partial_reply(PendingRequest& request, std::string_
 void RequestPipeline::handle_reply(PendingRequest& request, std::string_view last_part,
                                    ReadPosition position) {
   std::string_view reply = last_part;
-  ByteBuffer joined_parts;
+  std::string joined_parts;
   if (!request.reply.empty() || request.capture != nullptr) [[unlikely]] {
     handle_partial_reply(request, last_part);
     joined_parts = take_reply(request);
-    reply = joined_parts.get_view();
+    reply = joined_parts;
   }
   ShardCircuit& circuit = *request.circuit;
   if (request.has_partial_reply) [[unlikely]] {
@@ -299,19 +299,20 @@ void RequestPipeline::handle_refusal(PendingRequest& request, std::string_view r
   }
   has_publishing_script_ |= reply.substr(1).starts_with(kUnorderedScriptError);
   request.is_refused = true;
-  request.last_error = reply;
-  request.last_error.front() = '-';
-  request.refusing_link_id = circuit.link_id;
-  request.retry_time = proxy_.now + kRetryDelay;
+  request.retry.get_mutable().last_error = reply;
+  request.retry.get_mutable().last_error.front() = '-';
+  request.retry.get_mutable().refusing_link_id = circuit.link_id;
+  request.retry.get_mutable().retry_time = proxy_.now + kRetryDelay;
   request.route.allows_replica = false;
   // The redirect may name the slot of a script's undeclared key.
   if ((!request.route.slot || request.route.has_script) &&
       !CrossShardRequest::is_retryable(reply)) {
     const std::string_view arguments = reply.substr(reply.find(' ') + 1);
-    request.redirect_slot = parse_slot(arguments.substr(0, arguments.find(' ')));
-    if (request.redirect_slot) {
-      request.route.add_slot(*request.redirect_slot);
-      request.settled_map_version = UINT64_MAX;
+    request.retry.get_mutable().redirect_slot =
+        parse_slot(arguments.substr(0, arguments.find(' ')));
+    if (request.retry->redirect_slot) {
+      request.route.add_slot(*request.retry->redirect_slot);
+      invalidate_dispatch(request);
     }
   }
 }
@@ -403,18 +404,18 @@ void RequestPipeline::abandon_circuit(ShardCircuit& circuit, bool is_clean) {
   }
   // A replica that still owns the slot is cut off or withdrawn.
   if (circuit.is_refusing && !circuit.was_primary && !requests.empty() &&
-      requests.front()->refusing_link_id == circuit.link_id &&
+      requests.front()->retry->refusing_link_id == circuit.link_id &&
       proxy_.routes.find_owner(requests.front()->route.slot.value_or(home_slot_)) ==
           &circuit.shard) {
     RoutingTable::avoid_replica(circuit.shard, circuit.link, proxy_.now);
   }
   const bool is_shard_refusing = circuit.shard.is_down && circuit.was_primary &&
                                  !requests.empty() && requests.front()->is_refused &&
-                                 requests.front()->last_error.starts_with("-CLUSTERDOWN");
-  const std::string cause =
-      !requests.empty() && requests.front()->is_refused && !requests.front()->last_error.empty()
-          ? std::string(requests.front()->get_last_error_message())
-          : "no reply from " + format_endpoint(circuit.link.get_endpoint());
+                                 requests.front()->retry->last_error.starts_with("-CLUSTERDOWN");
+  const std::string cause = !requests.empty() && requests.front()->is_refused &&
+                                    !requests.front()->retry->last_error.empty()
+                                ? std::string(requests.front()->retry->get_last_error_message())
+                                : "no reply from " + format_endpoint(circuit.link.get_endpoint());
   for (PendingRequest* request : requests) {
     take_reply(*request);
     if (request->has_partial_reply) {
@@ -423,14 +424,16 @@ void RequestPipeline::abandon_circuit(ShardCircuit& circuit, bool is_clean) {
     if (request->route.may_write && !is_clean && !request->is_refused &&
         request->state != State::kBlocked && circuit.may_have_sent(request->ticket)) {
       handle_lost_reply(*request, kLostReplyError);
-    } else if (is_clean && !request->refusing_link_id && !request->last_error.empty()) {
-      fail_request(*request, request->last_error);  // The node has closed it within a transaction.
+    } else if (is_clean && !request->retry->refusing_link_id &&
+               !request->retry->last_error.empty()) {
+      fail_request(*request,
+                   request->retry->last_error);  // The node has closed it within a transaction.
     } else {
       requeue_request(*request, cause);
       if (is_shard_refusing) {  // The node would refuse each in turn, on a new circuit.
-        request->refusing_link_id = circuit.link_id;
-        request->last_error = requests.front()->last_error;
-        request->retry_time = proxy_.now + kRetryDelay;
+        request->retry.get_mutable().refusing_link_id = circuit.link_id;
+        request->retry.get_mutable().last_error = requests.front()->retry->last_error;
+        request->retry.get_mutable().retry_time = proxy_.now + kRetryDelay;
       }
     }
   }
@@ -461,7 +464,7 @@ void RequestPipeline::finish_request(PendingRequest& request, std::string_view r
   }
   waiting_count_ -= request.state == State::kWaiting ? 1 : 0;
   unanswered_watch_ = unanswered_watch_ == &request ? nullptr : unanswered_watch_;
-  request.state = State::kAnswered;
+  mark_as_answered(request);
   request.circuit = nullptr;
   if (request.may_block) [[unlikely]] {
     end_waiter();
@@ -565,10 +568,10 @@ bool RequestPipeline::may_read_large_key(ShardCircuit& circuit) const {
 
 bool RequestPipeline::should_hedge(ShardCircuit& circuit, const PendingRequest& request) const {
   const Duration delay = proxy_.settings.hedge_delay;
-  if (circuit.was_primary || delay == Duration{} || request.is_hedged || request.route.has_script ||
+  const MonotonicTime max_start_time = proxy_.now - delay - circuit.link.get_expected_latency();
+  if (circuit.was_primary || delay == Duration{} || circuit.last_progress_time > max_start_time ||
+      request.send_time > max_start_time || request.is_hedged || request.route.has_script ||
       request.has_partial_reply || !request.reply.empty() || !circuit.is_reading() ||
-      proxy_.now - std::max(request.send_time, circuit.last_progress_time) <
-          delay + circuit.link.get_expected_latency() ||
       has_expensive_request(circuit) ||
       !RoutingTable::avoid_replica(circuit.shard, circuit.link, proxy_.now)) {
     return false;

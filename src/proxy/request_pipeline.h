@@ -3,6 +3,8 @@
 #include <array>
 #include <bitset>
 
+#include "proxy/cross_shard/key_hashes.h"
+#include "proxy/dispatch_cache.h"
 #include "proxy/outcome_query.h"
 #include "proxy/proxy_services.h"
 
@@ -45,7 +47,9 @@ class RequestPipeline {
   uint64_t count_answered_requests() const { return last_request_number_ - request_count_; }
   // Returns the highest latency of the requests that were answered since the last call.
   Duration take_max_latency() { return std::exchange(max_latency_, {}); }
-  void submit_request(std::unique_ptr<PendingRequest> request);
+  // `key_hashes` is null or describes `request`.
+  void submit_request(std::unique_ptr<PendingRequest> request,
+                      const KeyHashes* key_hashes = nullptr);
   // Outputs `bytes` after the replies of all submitted requests.
   void append_output(std::string_view bytes);
   // The client's input before `offset` is needed only by the submitted requests.
@@ -57,7 +61,9 @@ class RequestPipeline {
   void release_operation_bytes();
 
   // Sends the waiting requests, outputs the due replies and adjusts the backpressure.
-  void advance();
+  void advance() { advance_pipeline(/*needs_dispatch=*/true); }
+  // The same, if only submit_request may have been called since the last `advance`.
+  void advance_after_input();
   // For a client in ProxyServices::waiting_client_ids, which the caller removes from there.
   void retry_requests();
   // Makes `advance` run once in this iteration, after all input.
@@ -94,6 +100,11 @@ class RequestPipeline {
   void record_position(const ShardLinks& shard, ReadPosition position);
 
   // For a CrossShardRequest.
+  // Must follow each change of the state or phase of `request` outside of its dispatch.
+  void invalidate_dispatch(const PendingRequest& request) {
+    dispatch_cache_.get_entry(request.number).kind = CachedDispatch::Kind::kUnknown;
+    are_reservations_current_ = false;
+  }
   FrameHeader make_frame_header() const;
   bool has_tracking() const { return connection_.session.tracking != nullptr; }
   // Passes the commands that must precede `request` on a circuit of `link` to `send_command`.
@@ -137,7 +148,6 @@ class RequestPipeline {
   };
 
   // request_pipeline_dispatch.cpp. Each bool function returns false if the request blocks.
-  void dispatch_waiting_requests();
   bool dispatch_request(PendingRequest& request);
   bool dispatch_to_shard(PendingRequest& request, ShardLinks& shard);
   bool finish_without_watch(PendingRequest& request, const ShardCircuit* circuit);
@@ -184,14 +194,16 @@ class RequestPipeline {
   // request_pipeline_cross_shard.cpp
   // Returns whether it has given `request` a CrossShardRequest.
   bool convert_to_cross_shard(PendingRequest& request);
-  void order_by_keys(PendingRequest& request);
+  void order_by_keys(PendingRequest& request, const KeyHashes* key_hashes);
   // Returns the number of the request's predecessor, or zero.
-  uint64_t record_key_uses(const PendingRequest& request);
+  uint64_t record_key_uses(const PendingRequest& request, const KeyHashes* key_hashes);
   bool is_ready_to_decide(const PendingRequest& request);
   // These two return false if the request blocks.
   std::optional<bool> dispatch_split_request(PendingRequest& request);
   bool advance_cross_shard_request(PendingRequest& request);
   bool must_delay_attempt(const PendingRequest& request);
+  bool is_at_part_limit() const;
+  bool is_attempt_held(const ShardState& decider) const;
   bool follows_delayed_request(const PendingRequest& request);
   void reserve_for_cross_shard(const PendingRequest& request);
   const PendingRequest* find_overtaking_key_use(const PendingRequest& request) const;
@@ -222,13 +234,19 @@ class RequestPipeline {
   static bool can_repeat_later_reads(const PendingRequest& request);
   // Discards their replies and circuits. Requires that `request` is the first unanswered one.
   void repeat_later_reads(const PendingRequest& request);
-  const PendingRequest& find_first_unanswered() const;  // Requires that there is one.
   bool is_first_unanswered(const PendingRequest& request) const {
-    return &find_first_unanswered() == &request;
+    return request.number == dispatch_cache_.get_first_unanswered_number();
   }
+  void dispatch_waiting_requests();
   // The reservations cover the requests that were passed to reserve_shards since they were cleared.
   void clear_reservations();
   void reserve_shards(PendingRequest& request);
+  // Replaces dispatch_request and reserve_shards for the request with `number`, unless `cached` is
+  // outdated.
+  bool renew_reservation(const CachedDispatch& cached, uint64_t number);
+  CachedDispatch::Kind classify_dispatch(const PendingRequest& request) const;
+  // `shard` is null unless the write is sent.
+  void record_unanswered_write(ShardLinks* shard);
   bool is_reserved(const ShardLinks& shard);
   bool may_message_overtake_write(const ShardLinks& shard) const;
   bool has_exclusive_conflict(const PendingRequest& request) const;
@@ -236,14 +254,27 @@ class RequestPipeline {
 
   // Never too early. A request stays in the client's input while an earlier one blocks.
   MonotonicTime estimate_arrival_time(const PendingRequest& request) const;
-  ShardState& get_state(const ShardLinks& shard);
+  void advance_pipeline(bool needs_dispatch);
+  ShardState& get_state(ShardIndex shard_index) {
+    if (shard_index >= shards_.size()) [[unlikely]] {
+      add_shard_states();
+    }
+    return shards_[shard_index];
+  }
+  ShardState& get_state(const ShardLinks& shard) { return get_state(shard.index); }
+  void add_shard_states();
   void handle_refusal(PendingRequest& request, std::string_view reply);
   void handle_missing_script(PendingRequest& request, std::string_view reply);
   void finish_request(PendingRequest& request, std::string_view reply);
+  void mark_as_answered(PendingRequest& request) {
+    request.state = PendingRequest::State::kAnswered;
+    dispatch_cache_.get_entry(request.number).kind = CachedDispatch::Kind::kAnswered;
+    are_reservations_current_ = false;
+  }
   void fail_request(PendingRequest& request, std::string_view reply);
   // Makes the watch count as changed, and its circuit close.
   void discard_watch(WatchState& watch);
-  ByteBuffer take_reply(PendingRequest& request);
+  std::string take_reply(PendingRequest& request);
   void output_replies();
   size_t count_unsent_bytes() const {
     return connection_.output.size() + connection_.shared_values.get_value_bytes();
@@ -272,6 +303,8 @@ class RequestPipeline {
   ShardLinks* write_shard_ = nullptr;  // Of the last unanswered write among the reservations.
   bool has_writes_on_several_shards_ = false;  // Or one that is not sent.
   bool is_blocked_ = false;
+  // No request has been answered or invalidated since the start of dispatch_waiting_requests.
+  bool are_reservations_current_ = false;
   uint32_t running_part_count_ = 0;      // Of the cross-shard requests among the reservations.
   std::unique_ptr<KeyOrder> key_order_;  // While a cross-shard request is unanswered.
   bool is_waiter_ready_ = false;         // The kBlocked request has got its ready notice.
@@ -292,6 +325,8 @@ class RequestPipeline {
   MonotonicTime prefers_primary_until_;
   std::unique_ptr<OutcomeQuery> outcome_query_;
   MonotonicTime query_retry_time_;
+  ByteBuffer later_output_;  // See PendingRequest::later_output_bytes.
+  DispatchCache dispatch_cache_;
   std::vector<ShardState> shards_;  // By ShardLinks::index.
 };
 

@@ -28,9 +28,9 @@ void RequestPipeline::handle_blocking_notice(PendingRequest& request, std::strin
     replace_arguments(request, std::span(fields).subspan(1));
   }
   request.state = State::kBlocked;
-  request.retry_duration = {};
-  request.refusing_link_id = {};
-  request.last_error.clear();
+  request.retry.get_mutable().retry_duration = {};
+  request.retry.get_mutable().refusing_link_id = {};
+  request.retry.get_mutable().last_error.clear();
   is_waiter_ready_ = false;
   circuit.shard.is_down = false;
   circuit.unlink();
@@ -55,7 +55,7 @@ void RequestPipeline::replace_arguments(PendingRequest& request,
     arguments.at(get_reply_integer(indexes_and_values[index])) =
         get_bulk_text(indexes_and_values[index + 1]);
   }
-  request.generated_bytes = encode_command(arguments);
+  request.generated_bytes.get_mutable() = encode_command(arguments);
   request.input_bytes = 0;
 }
 

@@ -54,7 +54,7 @@ bool RequestPipeline::convert_to_cross_shard(PendingRequest& request) {
   }
   const RequestList& requests = parse_queued_commands(request, request.preceding_reply_count > 0);
   // The route can also have the slot of a script's undeclared key.
-  if (!has_several_watches && request.redirect_slot &&
+  if (!has_several_watches && request.retry->redirect_slot &&
       std::ranges::none_of(requests.get_all_keys(), is_foreign, &SlotKey::get_slot)) {
     return false;
   }
@@ -65,17 +65,19 @@ bool RequestPipeline::convert_to_cross_shard(PendingRequest& request) {
   }
   // The parts of a request with watches need the client's circuits to themselves.
   request.is_exclusive |= request.watch || layout->keys.size() > kMaxRecordedKeyCount;
-  request.refusing_link_id = {};
-  request.last_error.clear();
+  if (request.retry.is_allocated()) [[unlikely]] {
+    request.retry.get_mutable().refusing_link_id = {};
+    request.retry.get_mutable().last_error.clear();
+  }
   request.cross_shard =
       std::make_unique<CrossShardRequest>(proxy_, *this, request, requests, *std::move(layout));
   return true;
 }
 
-// Recording parses each request again, so it lasts only while a remote use is unanswered.
-void RequestPipeline::order_by_keys(PendingRequest& request) {
-  const PendingRequest& first_unanswered = find_first_unanswered();
-  if (key_order_ && key_order_->get_last_remote_number() < first_unanswered.number) {
+// Recording is expensive, so it lasts only while a remote use is unanswered.
+void RequestPipeline::order_by_keys(PendingRequest& request, const KeyHashes* key_hashes) {
+  const uint64_t first_unanswered_number = dispatch_cache_.get_first_unanswered_number();
+  if (key_order_ && key_order_->get_last_remote_number() < first_unanswered_number) {
     key_order_.reset();
   }
   if (!key_order_) {
@@ -83,19 +85,20 @@ void RequestPipeline::order_by_keys(PendingRequest& request) {
       return;
     }
     key_order_ = std::make_unique<KeyOrder>();
-    // An answered read can be repeated. The proxy's own replies have no shard.
-    for (const PendingRequest* earlier = &first_unanswered; earlier != &request;
-         earlier = earlier->next.get()) {
+    // An answered read can be repeated, unless it has no shard.
+    for (const PendingRequest* earlier = &dispatch_cache_.get_first_unanswered();
+         earlier != &request; earlier = earlier->next.get()) {
       if (earlier->state != PendingRequest::State::kAnswered || earlier->shard != nullptr) {
-        record_key_uses(*earlier);
+        record_key_uses(*earlier, nullptr);
       }
     }
   }
-  key_order_->remove_answered_uses(first_unanswered.number);
-  request.predecessor_number = record_key_uses(request);
+  key_order_->remove_answered_uses(first_unanswered_number, request.number);
+  request.predecessor_number = record_key_uses(request, key_hashes);
 }
 
-uint64_t RequestPipeline::record_key_uses(const PendingRequest& request) {
+uint64_t RequestPipeline::record_key_uses(const PendingRequest& request,
+                                          const KeyHashes* key_hashes) {
   KeyOrder& order = *key_order_;
   if (request.is_exclusive || request.capture != nullptr) {
     return 0;
@@ -104,17 +107,23 @@ uint64_t RequestPipeline::record_key_uses(const PendingRequest& request) {
     return coordinator->get_layout().record_uses(order, request.number,
                                                  !coordinator->may_skip_locks());
   }
-  const RequestList& requests = parse_queued_commands(request, request.preceding_reply_count > 0);
-  if (requests.get_all_keys().size() > kMaxRecordedKeyCount) {
-    return order.add_unrecorded_request(request.number);
-  }
   uint64_t predecessor = 0;
-  for (const SlotKey& key : requests.get_all_keys()) {
-    predecessor = std::max(predecessor, order.add_circuit_use(request.number, key.get_hash()));
-  }
   bool reaches_unnamed_keys = request.route.reaches_unnamed_keys() || request.watch;
-  for (size_t index = 0; index < requests.size(); ++index) {
-    reaches_unnamed_keys |= has_key_pattern(requests.get_request(index));
+  if (key_hashes != nullptr && key_hashes->is_complete()) {
+    for (const uint64_t hash : key_hashes->get_hashes()) {
+      predecessor = std::max(predecessor, order.add_circuit_use(request.number, hash));
+    }
+  } else {
+    const RequestList& requests = parse_queued_commands(request, request.preceding_reply_count > 0);
+    if (requests.get_all_keys().size() > kMaxRecordedKeyCount) {
+      return order.add_unrecorded_request(request.number);
+    }
+    for (const SlotKey& key : requests.get_all_keys()) {
+      predecessor = std::max(predecessor, order.add_circuit_use(request.number, key.get_hash()));
+    }
+    for (size_t index = 0; index < requests.size(); ++index) {
+      reaches_unnamed_keys |= has_key_pattern(requests.get_request(index));
+    }
   }
   if (request.route.slot && reaches_unnamed_keys) {
     if (const ShardLinks* shard = proxy_.routes.find_owner(*request.route.slot)) {
@@ -176,15 +185,25 @@ bool RequestPipeline::must_delay_attempt(const PendingRequest& request) {
     register_as_waiting();
     return true;
   }
-  return running_part_count_ >= kMaxRunningPartCount || follows_delayed_request(request);
+  if (request.bypasses_circuits()) {
+    return is_at_part_limit();
+  }
+  return is_attempt_held(get_state(coordinator.get_layout().decider_index));
+}
+
+bool RequestPipeline::is_at_part_limit() const {
+  return running_part_count_ >= kMaxRunningPartCount;
+}
+
+bool RequestPipeline::is_attempt_held(const ShardState& decider) const {
+  return is_at_part_limit() || decider.delay_reservation_number == reservation_number_;
 }
 
 // A decision waits for the earlier requests for its shard. If one of those is delayed, it may be
 // waiting for this request's locks, directly or through other connections, so none may be held.
 bool RequestPipeline::follows_delayed_request(const PendingRequest& request) {
   const KeyLayout& layout = request.cross_shard->get_layout();
-  return get_state(proxy_.routes.get_shard_at(layout.decider_index)).delay_reservation_number ==
-         reservation_number_;
+  return get_state(layout.decider_index).delay_reservation_number == reservation_number_;
 }
 
 void RequestPipeline::reserve_for_cross_shard(const PendingRequest& request) {
@@ -196,9 +215,8 @@ void RequestPipeline::reserve_for_cross_shard(const PendingRequest& request) {
   }
   running_part_count_ += phase != Phase::kIdle ? coordinator.get_parts().size() : 0;
   const KeyLayout& layout = coordinator.get_layout();
-  if (phase == Phase::kIdle || coordinator.is_contended()) {
-    get_state(proxy_.routes.get_shard_at(layout.decider_index)).delay_reservation_number =
-        reservation_number_;
+  if ((phase == Phase::kIdle || coordinator.is_contended()) && !request.bypasses_circuits()) {
+    get_state(layout.decider_index).delay_reservation_number = reservation_number_;
   }
 }
 
@@ -245,7 +263,7 @@ const PendingRequest* RequestPipeline::find_overtaking_key_use(
 void RequestPipeline::finish_cross_shard_request(PendingRequest& request, std::string_view reply) {
   if (request.cross_shard->get_phase() == Phase::kDeciding &&
       CrossShardRequest::is_retryable(reply)) [[unlikely]] {
-    request.last_error = reply;
+    request.retry.get_mutable().last_error = reply;
     return mark_as_waiting(request);
   }
   const std::unique_ptr<CrossShardRequest> coordinator = std::move(request.cross_shard);

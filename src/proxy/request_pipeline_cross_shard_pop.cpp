@@ -20,7 +20,7 @@ bool RequestPipeline::convert_to_cross_shard_pop(PendingRequest& request) {
 }
 
 void RequestPipeline::prepare_pop_attempt(PendingRequest& request) {
-  request.generated_bytes = request.cross_shard_pop->encode_attempt();
+  request.generated_bytes.get_mutable() = request.cross_shard_pop->encode_attempt();
   request.input_bytes = 0;
   const RequestList& commands = parse_queued_commands(request, /*is_transaction=*/true);
   request.preceding_reply_count = 1 + commands.size();
@@ -28,11 +28,11 @@ void RequestPipeline::prepare_pop_attempt(PendingRequest& request) {
   for (size_t index = 0; index < commands.size(); ++index) {
     request.route.add_request(commands.get_request(index));
   }
-  request.refusing_link_id = {};
-  request.last_error.clear();
-  request.redirect_slot.reset();
-  request.retry_time = {};
-  request.retry_duration = {};
+  request.retry.get_mutable().refusing_link_id = {};
+  request.retry.get_mutable().last_error.clear();
+  request.retry.get_mutable().redirect_slot.reset();
+  request.retry.get_mutable().retry_time = {};
+  request.retry.get_mutable().retry_duration = {};
   request.is_retried = false;
 }
 

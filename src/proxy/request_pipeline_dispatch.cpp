@@ -16,27 +16,18 @@ constexpr std::string_view kOvertakenReply =
 
 }  // namespace
 
-void RequestPipeline::dispatch_waiting_requests() {
-  clear_reservations();
-  is_blocked_ = doubt_count_ > 0;
-  for (PendingRequest* request = first_request_.get(); request != nullptr && !is_blocked_;
-       request = request->next.get()) {
-    is_blocked_ = request->state == PendingRequest::State::kWaiting && !dispatch_request(*request);
-    reserve_shards(*request);
-  }
-}
-
 bool RequestPipeline::dispatch_request(PendingRequest& request) {
   if (request.may_block && connection_.has_hung_up &&
-      (request.route_wait_time || request.is_retried || connection_.session.blocked)) [[unlikely]] {
+      (request.retry->route_wait_time || request.is_retried || connection_.session.blocked))
+      [[unlikely]] {
     connection_.session.is_closing = true;  // It must take no element for a client that has left.
     return false;
   }
-  if (request.route_wait_time) [[unlikely]] {
-    request.retry_duration += proxy_.now - *request.route_wait_time;
-    request.route_wait_time.reset();
+  if (request.retry->route_wait_time) [[unlikely]] {
+    request.retry.get_mutable().retry_duration += proxy_.now - *request.retry->route_wait_time;
+    request.retry.get_mutable().route_wait_time.reset();
   }
-  if (!request.refusing_link_id && proxy_.now < request.retry_time) [[unlikely]] {
+  if (!request.retry->refusing_link_id && proxy_.now < request.retry->retry_time) [[unlikely]] {
     register_as_waiting();
     return false;
   }
@@ -88,7 +79,7 @@ bool RequestPipeline::dispatch_to_shard(PendingRequest& request, ShardLinks& sha
     }
   }
   if (request.predecessor_number != 0 &&
-      find_first_unanswered().number > request.predecessor_number) [[unlikely]] {
+      dispatch_cache_.get_first_unanswered_number() > request.predecessor_number) [[unlikely]] {
     request.predecessor_number = 0;
   }
   const bool awaits_parts = request.cross_shard && !is_ready_to_decide(request);
@@ -126,23 +117,24 @@ bool RequestPipeline::dispatch_to_shard(PendingRequest& request, ShardLinks& sha
   if (link == nullptr || !link->serves_shard(shard.id)) [[unlikely]] {
     return wait_for_route(request, &shard);
   }
-  if (link->get_id() == request.refusing_link_id) [[unlikely]] {
-    if (request.last_error.starts_with("-CROSSSLOT") && convert_to_cross_shard_pop(request)) {
+  if (link->get_id() == request.retry->refusing_link_id) [[unlikely]] {
+    if (request.retry->last_error.starts_with("-CROSSSLOT") &&
+        convert_to_cross_shard_pop(request)) {
       return dispatch_request(request);
     }
     // The map alone does not decide this, because it may show only a part of a group's move.
     // A script's route can also have a slot that an earlier redirect has named arbitrarily.
     const bool is_split_confirmed =
-        is_split &&
-        (!request.route.has_script ||
-         (request.redirect_slot && proxy_.routes.find_owner(*request.redirect_slot) != &shard));
+        is_split && (!request.route.has_script ||
+                     (request.retry->redirect_slot &&
+                      proxy_.routes.find_owner(*request.retry->redirect_slot) != &shard));
     if (is_split_confirmed ||
         ((request.route.has_script || request.may_block || request.route.may_publish) &&
-         !request.cross_shard_pop && request.last_error.starts_with("-CROSSSLOT"))) {
+         !request.cross_shard_pop && request.retry->last_error.starts_with("-CROSSSLOT"))) {
       fail_request(request, encode_error(describe_split_keys(request)));
       return true;
     }
-    if (proxy_.now < request.retry_time || is_behind_timed_out_request(request, shard)) {
+    if (proxy_.now < request.retry->retry_time || is_behind_timed_out_request(request, shard)) {
       return wait_for_route(request, &shard);
     }
   }
@@ -164,6 +156,7 @@ bool RequestPipeline::dispatch_to_shard(PendingRequest& request, ShardLinks& sha
     circuit = std::make_unique<ShardCircuit>(*this, shard, *link, ++proxy_.last_circuit_number,
                                              is_internal);
     circuit->sticky_until = proxy_.now + kStickyDuration;
+    circuit->last_progress_time = proxy_.now;
     proxy_.circuits.push_back(*circuit);
   }
   send_request(request, *circuit);
@@ -319,7 +312,7 @@ void RequestPipeline::send_request(PendingRequest& request, ShardCircuit& circui
 
 std::string_view RequestPipeline::get_request_bytes(const PendingRequest& request) const {
   return request.input_bytes == 0
-             ? request.generated_bytes
+             ? *request.generated_bytes
              : connection_.input.get_view().substr(request.input_offset - connection_.input_offset,
                                                    request.input_bytes);
 }

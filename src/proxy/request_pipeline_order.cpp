@@ -8,6 +8,7 @@ namespace slotkv {
 namespace {
 
 using State = PendingRequest::State;
+using DispatchKind = CachedDispatch::Kind;
 
 // Whether a client can tell if `later` runs before `request`. A message must follow the earlier
 // writes and messages, but need not precede a later write.
@@ -83,36 +84,146 @@ void RequestPipeline::clear_reservations() {
   running_part_count_ = 0;
 }
 
+[[gnu::always_inline]] inline bool RequestPipeline::renew_reservation(const CachedDispatch& cached,
+                                                                      uint64_t number) {
+  using enum CachedDispatch::Kind;
+  const DispatchKind kind = cached.kind;
+  if (kind == kAnswered) {
+    return true;
+  }
+  if (proxy_.routes.get_route_version(cached.shard_index) > cached.map_version) [[unlikely]] {
+    return false;
+  }
+  if (kind > kDeciding) {
+    // Each of the latter can make a held request block.
+    if (kind == kUnknown || exclusive_request_ != nullptr || unanswered_watch_ != nullptr ||
+        (has_publishing_script_ && cached.has_script)) {
+      return false;
+    }
+    ShardState& state = get_state(cached.shard_index);
+    const bool is_shard_reserved = state.reservation_number == reservation_number_;
+    if (kind == kAwaitsShard) {
+      has_writes_on_several_shards_ |= is_shard_reserved && cached.may_write;
+      return is_shard_reserved;
+    }
+    const bool is_held =
+        kind == kAwaitsPredecessor || kind == kReadAwaitsPredecessor
+            ? dispatch_cache_.get_first_unanswered_number() + cached.predecessor_distance <= number
+        : kind == kAwaitsAttempt     ? is_attempt_held(state)
+        : kind == kReadAwaitsAttempt ? is_at_part_limit()
+        : kind == kAwaitsDecider
+            ? is_shard_reserved && state.delay_reservation_number != reservation_number_
+            : true;
+    if (!is_held) {
+      return false;
+    }
+    if (kind > kAwaitsShard) {
+      state.reservation_number = reservation_number_;
+    }
+    if (kind == kAwaitsPredecessor || kind == kAwaitsAttempt) {
+      state.delay_reservation_number = reservation_number_;
+    }
+  }
+  running_part_count_ += cached.running_part_count;
+  if (!has_writes_on_several_shards_ && cached.may_write) {
+    record_unanswered_write(
+        kind == DispatchKind::kSent ? &proxy_.routes.get_shard_at(cached.shard_index) : nullptr);
+  }
+  return true;
+}
+
+void RequestPipeline::dispatch_waiting_requests() {
+  clear_reservations();
+  is_blocked_ = doubt_count_ > 0;
+  are_reservations_current_ = true;
+  for (uint64_t number = dispatch_cache_.get_first_unanswered_number();
+       number <= last_request_number_ && !is_blocked_; ++number) {
+    if (const CachedDispatch& cached = dispatch_cache_.get_entry(number);
+        !renew_reservation(cached, number)) {
+      PendingRequest& request = *cached.request;
+      is_blocked_ = request.state == State::kWaiting && !dispatch_request(request);
+      reserve_shards(request);
+    }
+  }
+}
+
 void RequestPipeline::reserve_shards(PendingRequest& request) {
   if (request.state == State::kAnswered) {
     return;
   }
-  if (request.cross_shard) [[unlikely]] {
-    reserve_for_cross_shard(request);
-  }
+  const RoutingTable& routes = proxy_.routes;
+  const ShardLinks* owner = request.route.slot ? routes.find_owner(*request.route.slot) : nullptr;
+  bool is_cacheable = owner != nullptr && (request.shard == nullptr || request.shard == owner);
   const auto reserve_shard = [&](const ShardLinks* shard) {
-    if (shard != nullptr && shard != request.shard) [[unlikely]] {
+    if (shard != nullptr && shard != request.shard && !request.bypasses_circuits()) [[unlikely]] {
       get_state(*shard).reservation_number = reservation_number_;
       if (request.predecessor_number != 0) {
         get_state(*shard).delay_reservation_number = reservation_number_;
       }
-      request.settled_map_version = UINT64_MAX;
     }
   };
-  if (request.settled_map_version != proxy_.routes.get_version()) {
-    request.settled_map_version = request.state == State::kSent || request.state == State::kShared
-                                      ? proxy_.routes.get_version()
-                                      : UINT64_MAX;
-    request.route.visit_slots([&](Slot slot) {
-      reserve_shard(proxy_.routes.find_owner(slot));
-      reserve_shard(proxy_.routes.find_next_owner(slot));
-    });
+  request.route.visit_slots([&](Slot slot) {
+    const ShardLinks* slot_owner = routes.find_owner(slot);
+    const ShardLinks* next_owner = routes.find_next_owner(slot);
+    reserve_shard(slot_owner);
+    reserve_shard(next_owner);
+    is_cacheable &= slot_owner == owner && next_owner == nullptr;
+  });
+  const uint32_t old_part_count = running_part_count_;
+  if (request.cross_shard) [[unlikely]] {
+    reserve_for_cross_shard(request);
   }
   if (request.route.may_write) {
-    has_writes_on_several_shards_ |=
-        request.shard == nullptr || (write_shard_ != nullptr && write_shard_ != request.shard);
-    write_shard_ = request.shard;
+    record_unanswered_write(request.shard);
   }
+  if (!is_cacheable) [[unlikely]] {
+    dispatch_cache_.get_entry(request.number).kind = DispatchKind::kUnknown;
+    return;
+  }
+  dispatch_cache_.get_entry(request.number) = {
+      .request = &request,
+      .map_version = routes.get_version(),
+      .shard_index = owner->index,
+      .running_part_count = static_cast<uint16_t>(running_part_count_ - old_part_count),
+      .predecessor_distance = static_cast<uint16_t>(request.number - request.predecessor_number),
+      .kind = classify_dispatch(request),
+      .may_write = request.route.may_write,
+      .has_script = request.route.has_script};
+}
+
+DispatchKind RequestPipeline::classify_dispatch(const PendingRequest& request) const {
+  if (request.state == State::kSent || request.state == State::kShared) [[likely]] {
+    return request.cross_shard ? DispatchKind::kDeciding : DispatchKind::kSent;
+  }
+  if (request.state != State::kWaiting || is_blocked_ || request.circuit_number != 0 ||
+      request.is_exclusive || request.watch || request.may_block) {
+    return DispatchKind::kUnknown;
+  }
+  const bool is_read = request.bypasses_circuits();
+  if (request.predecessor_number != 0) {
+    return request.number - request.predecessor_number > UINT16_MAX ? DispatchKind::kUnknown
+           : is_read ? DispatchKind::kReadAwaitsPredecessor
+                     : DispatchKind::kAwaitsPredecessor;
+  }
+  if (!request.cross_shard) {
+    return DispatchKind::kAwaitsShard;
+  }
+  switch (request.cross_shard->get_phase()) {
+    case CrossShardRequest::Phase::kIdle:
+      return is_read ? DispatchKind::kReadAwaitsAttempt : DispatchKind::kAwaitsAttempt;
+    case CrossShardRequest::Phase::kVoted:
+      return DispatchKind::kAwaitsDecider;
+    default:
+      return is_read                               ? DispatchKind::kReadAwaitsParts
+             : request.cross_shard->is_contended() ? DispatchKind::kUnknown
+                                                   : DispatchKind::kAwaitsParts;
+  }
+}
+
+void RequestPipeline::record_unanswered_write(ShardLinks* shard) {
+  has_writes_on_several_shards_ |=
+      shard == nullptr || (write_shard_ != nullptr && write_shard_ != shard);
+  write_shard_ = shard;
 }
 
 bool RequestPipeline::is_reserved(const ShardLinks& shard) {
@@ -126,14 +237,6 @@ bool RequestPipeline::may_message_overtake_write(const ShardLinks& shard) const 
 
 bool RequestPipeline::has_exclusive_conflict(const PendingRequest& request) const {
   return request.is_exclusive ? !is_first_unanswered(request) : exclusive_request_ != nullptr;
-}
-
-const PendingRequest& RequestPipeline::find_first_unanswered() const {
-  const PendingRequest* first_unanswered = first_request_.get();
-  while (first_unanswered->state == State::kAnswered) {
-    first_unanswered = first_unanswered->next.get();
-  }
-  return *first_unanswered;
 }
 
 // A WATCH that is unanswered elsewhere can still end up on `shard`, unannounced.

@@ -93,7 +93,8 @@ void RequestPipeline::adopt_outcomes(std::string_view reply) {
     PendingRequest& request = *requests[index];
     const std::string_view outcome = outcomes.size() == requests.size() ? outcomes[index] : "";
     if (outcome == "$-1\r\n") {
-      request.retry_duration += std::max(proxy_.now - request.queue_time, kMinDoubtDuration);
+      request.retry.get_mutable().retry_duration +=
+          std::max(proxy_.now - request.queue_time, kMinDoubtDuration);
       mark_as_waiting(request);
       if (!std::exchange(request.is_retried, true) ||
           !enforce_retry_timeout(request, shard, "each attempt has lost its reply")) {

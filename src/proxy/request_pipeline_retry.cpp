@@ -35,19 +35,19 @@ bool RequestPipeline::wait_for_route(PendingRequest& request, ShardLinks* shard)
   }
   // An outage also counts while the request was behind one for another shard.
   const Duration outage_duration = proxy_.now - shard->unusable_since.value_or(proxy_.now);
-  request.retry_duration =
-      std::max(request.retry_duration, std::min(outage_duration, proxy_.now - request.queue_time));
-  const bool is_refused = request.refusing_link_id && shard->primary != nullptr &&
+  request.retry.get_mutable().retry_duration = std::max(
+      request.retry->retry_duration, std::min(outage_duration, proxy_.now - request.queue_time));
+  const bool is_refused = request.retry->refusing_link_id && shard->primary != nullptr &&
                           !shard->unusable_since &&
-                          shard->primary->get_id() == request.refusing_link_id;
+                          shard->primary->get_id() == request.retry->refusing_link_id;
   // No reply to a message clears is_down, so that may remain from an earlier outage.
   const bool is_down = shard->is_down && (is_refused || outage_duration >= timeout / 2);
   if (is_down || (is_refused && is_behind_timed_out_request(request, *shard))) {
-    request.retry_duration = std::max(request.retry_duration, timeout);
+    request.retry.get_mutable().retry_duration = std::max(request.retry->retry_duration, timeout);
   }
   if (enforce_retry_timeout(
           request, *shard,
-          is_refused ? request.get_last_error_message() : "its primary does not answer")) {
+          is_refused ? request.retry->get_last_error_message() : "its primary does not answer")) {
     // The request may have spent most of its timeout before the present outage.
     shard->is_down |= outage_duration >= timeout / 2;
     if (is_refused) {
@@ -59,7 +59,7 @@ bool RequestPipeline::wait_for_route(PendingRequest& request, ShardLinks* shard)
     blocked_input_offset_ = connection_.input_offset + connection_.input.size();
     blocked_input_time_ = proxy_.now;
   }
-  request.route_wait_time = proxy_.now;
+  request.retry.get_mutable().route_wait_time = proxy_.now;
   register_as_waiting();
   return false;
 }
@@ -73,13 +73,13 @@ void RequestPipeline::requeue_request(PendingRequest& request, std::string_view 
   }
   mark_as_waiting(request);
   if (circuit.last_answer_time > request.send_time) {
-    request.retry_duration = {};
+    request.retry.get_mutable().retry_duration = {};
   }
   if (std::exchange(request.is_retried, true)) {
     const MonotonicTime start_time =
         std::max({request.send_time, circuit.last_answer_time, circuit.resume_time});
     // A node that keeps a request for longer has accepted it, as it does with WAIT.
-    request.retry_duration +=
+    request.retry.get_mutable().retry_duration +=
         std::min(proxy_.now - start_time, proxy_.settings.common.unavailable_timeout);
     if (enforce_retry_timeout(request, shard, cause)) {
       if (is_refused_by_primary) {
@@ -97,15 +97,15 @@ void RequestPipeline::mark_as_waiting(PendingRequest& request) {
   request.state = PendingRequest::State::kWaiting;
   request.circuit = nullptr;
   request.shard = nullptr;
-  request.settled_map_version = UINT64_MAX;
+  invalidate_dispatch(request);
   request.is_refused = false;
   request.queue_time = proxy_.now;
   if (request.cross_shard) [[unlikely]] {
-    request.cross_shard->handle_refused_decision(request.last_error);
-    if (CrossShardRequest::is_retryable(request.last_error)) {
-      request.last_error.clear();
-      request.refusing_link_id = {};
-      request.retry_time = {};
+    request.cross_shard->handle_refused_decision(request.retry->last_error);
+    if (CrossShardRequest::is_retryable(request.retry->last_error)) {
+      request.retry.get_mutable().last_error.clear();
+      request.retry.get_mutable().refusing_link_id = {};
+      request.retry.get_mutable().retry_time = {};
       request.is_retried = false;  // The CrossShardRequest has its own timeout for these.
     }
   }
@@ -113,7 +113,7 @@ void RequestPipeline::mark_as_waiting(PendingRequest& request) {
 
 // A refusal that concerns only some slots fails no other client's request.
 void RequestPipeline::record_refusal_timeout(const PendingRequest& request, ShardLinks& shard) {
-  shard.is_down |= concerns_whole_shard(request.last_error);
+  shard.is_down |= concerns_whole_shard(request.retry->last_error);
   get_state(shard).timed_out_input_offset = connection_.input_offset + connection_.input.size();
 }
 
@@ -135,11 +135,11 @@ bool RequestPipeline::check_attempt_timeout(const PendingRequest& request, const
 bool RequestPipeline::enforce_retry_timeout(PendingRequest& request, const ShardLinks& shard,
                                             std::string_view cause) {
   const Duration timeout = proxy_.settings.retry_timeout;
-  if (request.retry_duration >= std::min(timeout, kMapSourceInterval)) {
+  if (request.retry->retry_duration >= std::min(timeout, kMapSourceInterval)) {
     proxy_.links.distrust_subscription(kMapSourceInterval);
   }
   // A command that has begun to block has only its own timeout.
-  if (request.retry_duration < timeout || connection_.session.blocked) {
+  if (request.retry->retry_duration < timeout || connection_.session.blocked) {
     return false;
   }
   ++proxy_.statistics.timed_out_request_count;

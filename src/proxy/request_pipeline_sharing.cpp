@@ -127,7 +127,7 @@ void RequestPipeline::handle_shared_reply(PendingRequest& request, const SharedB
   SharedReadMember& member = *request.shared_read;
   connection_.forwarded_bytes += reply->size() - std::exchange(member.charged_bytes, reply->size());
   member.reply = reply;
-  request.state = State::kAnswered;
+  mark_as_answered(request);
   proxy_.statistics.node_durations.add_sample(proxy_.now - request.send_time);
   defer_advance();
 }

@@ -27,6 +27,7 @@ Status RoutingTable::merge_update(const MapUpdate& update) {
   }
   cluster_id_ = update.cluster_id;
   is_complete_ |= update.is_complete;
+  const size_t old_shard_count = shards_.size();
   for (const ShardId id : update.delta.removed_shard_ids) {
     ShardLinks& shard = get_shard(id);
     merged_record_count_ += std::exchange(shard.is_removed, true) ? 0 : 1;
@@ -40,6 +41,9 @@ Status RoutingTable::merge_update(const MapUpdate& update) {
   for (const uint64_t new_version = version_ + 1;
        const AssignedRange& range : update.delta.assignments) {
     merge_assignment(range, new_version);
+  }
+  if (shards_.size() > old_shard_count) {  // An announced departure may name the new shard.
+    std::ranges::fill(route_versions_, ++version_);
   }
   while (first_unowned_index_ < kSlotCount && owner_indexes_[first_unowned_index_] != 0) {
     ++first_unowned_index_;
@@ -71,6 +75,7 @@ ShardLinks& RoutingTable::get_shard(ShardId id) {
     SLOTKV_CHECK(shards_.size() <= UINT16_MAX);
     shards_.push_back(
         std::make_unique<ShardLinks>(ShardLinks{id, static_cast<uint16_t>(shards_.size())}));
+    route_versions_.push_back(0);
     shard = shards_.back().get();
   }
   return *shard;
@@ -103,7 +108,9 @@ void RoutingTable::merge_shard(const ShardRecord& record) {
     NodeLink& link = get_link_(node.address.get_client_endpoint());
     link.add_member(node.id);
     if (node.id == record.primary_id) {
-      shard.primary = &link;
+      if (std::exchange(shard.primary, &link) != &link && !link.get_departures().empty()) {
+        handle_departure_change(link);
+      }
       shard.is_primary_in_own_zone = is_in_own_zone(node);
     } else if (node.is_serving) {
       shard.replicas.push_back({&link, is_in_own_zone(node)});
@@ -124,12 +131,23 @@ void RoutingTable::merge_assignment(const AssignedRange& range, uint64_t new_ver
       continue;
     }
     if (ShardLinks* former_owner = find_owner(make_slot(index))) {
-      former_owner->slot_version = new_version;
+      route_versions_[former_owner->index] = former_owner->slot_version = new_version;
     }
     assignments_[index] = range.assignment;
     owner_indexes_[index] = owner.index;
     owner.slot_version = owner.gain_version = version_ = new_version;
+    route_versions_[owner.index] = new_version;
     owner.min_position = kUnknownReadPosition;
+  }
+}
+
+void RoutingTable::handle_departure_change(const NodeLink& link) {
+  ++version_;
+  for (const std::unique_ptr<ShardLinks>& shard : shards_) {
+    if (shard && shard->primary == &link) {
+      route_versions_[shard->index] = version_;
+      shard->may_have_departures = !link.get_departures().empty();
+    }
   }
 }
 
@@ -148,12 +166,11 @@ std::vector<Slot> RoutingTable::select_slot_per_owner(const SlotSet& slots) cons
   return selected;
 }
 
-ShardLinks* RoutingTable::find_next_owner(Slot slot) const {
-  const ShardLinks* owner = find_owner(slot);
-  if (owner == nullptr || owner->primary == nullptr) {
+ShardLinks* RoutingTable::find_target(const ShardLinks& owner, Slot slot) const {
+  if (owner.primary == nullptr) {
     return nullptr;
   }
-  for (const SlotDeparture& departure : owner->primary->get_departures()) {
+  for (const SlotDeparture& departure : owner.primary->get_departures()) {
     if (departure.slots.contains(slot)) {
       const auto target = shards_by_id_.find(departure.target_id);
       return target != shards_by_id_.end() ? target->second : nullptr;

@@ -21,6 +21,7 @@ struct ShardLinks {
   uint16_t index = 0;  // Dense, for the tables of the clients.
   // A request has timed out since the primary last served one, so others do not wait.
   bool is_down = false;
+  bool may_have_departures = false;  // False if `primary` has none.
   NodeLink* primary = nullptr;
   std::optional<MonotonicTime> unusable_since;  // While the link to the primary takes no request.
   bool is_primary_in_own_zone = false;
@@ -64,7 +65,9 @@ class RoutingTable {
   uint64_t get_version() const { return version_; }
   // Increases whenever the members of a shard may have changed.
   uint64_t count_merged_records() const { return merged_record_count_; }
-  void increase_version() { ++version_; }
+  // Returns the version at which a slot of the shard last changed its owner or next owner.
+  uint64_t get_route_version(uint16_t shard_index) const { return route_versions_[shard_index]; }
+  void handle_departure_change(const NodeLink& link);
   ShardLinks* find_owner(Slot slot) const { return shards_[owner_indexes_[slot.value]].get(); }
   ShardLinks& get_shard_at(uint16_t index) const { return *shards_[index]; }
   // A slot that has an owner never loses it.
@@ -73,7 +76,10 @@ class RoutingTable {
                                              : std::nullopt;
   }
   // Returns the target of the migration of `slot` that its primary has announced, or null.
-  ShardLinks* find_next_owner(Slot slot) const;
+  ShardLinks* find_next_owner(Slot slot) const {
+    const ShardLinks* owner = find_owner(slot);
+    return owner != nullptr && owner->may_have_departures ? find_target(*owner, slot) : nullptr;
+  }
   SlotSet list_owned_slots(const ShardLinks* owner) const;
   // Sends the ProxyView of `shard` unless the node has it.
   void send_view(const ShardLinks& shard, NodeLink& link) const;
@@ -94,11 +100,13 @@ class RoutingTable {
 
  private:
   ShardLinks& get_shard(ShardId id);
+  ShardLinks* find_target(const ShardLinks& owner, Slot slot) const;
   void merge_shard(const ShardRecord& record);
   void merge_assignment(const AssignedRange& range, uint64_t new_version);
 
   std::array<uint16_t, kSlotCount> owner_indexes_{};
   std::vector<std::unique_ptr<ShardLinks>> shards_;  // The first is null.
+  std::vector<uint64_t> route_versions_{0};          // Indexed like `shards_`.
   size_t first_unowned_index_ = 0;
   uint64_t version_ = 0;
   uint64_t merged_record_count_ = 0;

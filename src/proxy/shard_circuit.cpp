@@ -48,7 +48,7 @@ void ShardCircuit::handle_circuit_data(LinkCircuit& circuit, std::string_view by
     if (request.skipped_reply_count > 0) {
       request.skipped_reply_count -= is_last_part ? 1 : 0;
       if (is_first_part && is_last_part && part.starts_with('-')) [[unlikely]] {
-        request.last_error = part;
+        request.retry.get_mutable().last_error = part;
       }
     } else if (is_last_part) {
       first_request_ = request.next_in_circuit;

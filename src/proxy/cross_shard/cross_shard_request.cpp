@@ -6,7 +6,6 @@ namespace slotkv {
 namespace {
 
 constexpr size_t kDeciderIndex = TransactionPlan::kDeciderIndex;
-constexpr uint8_t kMaxFailedReadCount = 2;
 // An earlier request of the pipeline may indirectly wait for the locks of an undecided attempt.
 constexpr Duration kMaxVotedDuration = 100ms;
 // A decision that waits for a lock also blocks the later decisions of its circuit, which hold locks
@@ -127,7 +126,7 @@ void CrossShardRequest::start_attempt() {
   const size_t contested_index = std::ranges::find(plan_.get_parts(), contested_shard_index_,
                                                    &TransactionPlan::Part::shard_index) -
                                  plan_.get_parts().begin();
-  if (may_skip_locks_ && failed_read_count_ < kMaxFailedReadCount) {
+  if (skips_locks()) {
     phase_ = Phase::kReading;
     PartHeader header = make_header(PartKind::kRead);
     header.needs_validation = true;
@@ -228,6 +227,7 @@ bool CrossShardRequest::admit_reply_bytes(size_t byte_count) {
 
 void CrossShardRequest::handle_part_end() {
   if (--unanswered_part_count_ == 0) {
+    pipeline_.invalidate_dispatch(request_);
     advance_phase();
     if (unanswered_part_count_ == 0) {
       pipeline_.defer_advance();
@@ -308,6 +308,7 @@ void CrossShardRequest::finish_with_reply(std::string_view reply) {
 void CrossShardRequest::suspend_attempt() {
   end_attempt();
   ++proxy_.statistics.cross_shard_retry_count;
+  pipeline_.invalidate_dispatch(request_);
   pipeline_.defer_advance();
 }
 

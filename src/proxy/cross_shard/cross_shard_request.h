@@ -47,6 +47,8 @@ class CrossShardRequest final : public AutoUnlinkHook, private PartObserver {
   bool is_transaction() const { return is_transaction_; }
   // Whether it can finish without a part on the client's circuit.
   bool may_skip_locks() const { return may_skip_locks_; }
+  // Whether its present or next attempt does so.
+  bool skips_locks() const { return may_skip_locks_ && failed_read_count_ < kMaxFailedReadCount; }
   // Whether its last failure was a conflict or a stale vote.
   bool is_contended() const { return is_contended_; }
   bool has_exports() const { return plan_.has_exports(); }
@@ -76,6 +78,8 @@ class CrossShardRequest final : public AutoUnlinkHook, private PartObserver {
   static bool is_retryable(std::string_view reply);
 
  private:
+  static constexpr uint8_t kMaxFailedReadCount = 2;
+
   // cross_shard_request.cpp
   void set_route();
   bool has_lost_watch(std::optional<ShardIndex> shard_index = {}) const;

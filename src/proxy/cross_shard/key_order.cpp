@@ -6,14 +6,14 @@
 namespace slotkv {
 
 uint64_t KeyOrder::add_circuit_use(uint64_t number, uint64_t key_hash) {
-  Uses& uses = uses_[key_hash];
+  Uses& uses = get_uses(key_hash);
   uses.last_number = number;
   uses.sharing_decider = 0;
   return uses.last_remote_number == number ? 0 : uses.last_remote_number;
 }
 
 uint64_t KeyOrder::add_remote_use(uint64_t number, uint64_t key_hash, uint16_t sharing_decider) {
-  Uses& uses = uses_[key_hash];
+  Uses& uses = get_uses(key_hash);
   if (uses.last_number == number) {
     return 0;
   }
@@ -30,20 +30,31 @@ uint64_t KeyOrder::add_whole_shard_use(uint64_t number, uint16_t shard_index) {
 }
 
 uint64_t KeyOrder::add_remote_part(uint64_t number, uint16_t shard_index) {
-  Uses& uses = uses_[shard_index];
+  Uses& uses = get_uses(shard_index);
   uses.last_remote_number = number;
   return uses.last_number == number ? 0 : uses.last_number;
 }
 
-void KeyOrder::remove_answered_uses(uint64_t first_unanswered_number) {
-  if (uses_.size() < removal_size_) {
+KeyOrder::Uses& KeyOrder::get_uses(uint64_t key_hash) {
+  const auto [entry, is_new] = uses_.try_emplace(key_hash);
+  if (is_new) {
+    if (const auto old_entry = old_uses_.find(key_hash); old_entry != old_uses_.end()) {
+      entry->second = old_entry->second;
+    }
+  }
+  return entry->second;
+}
+
+void KeyOrder::remove_answered_uses(uint64_t first_unanswered_number, uint64_t next_number) {
+  if (first_unanswered_number < old_end_number_ || uses_.size() < kMinRemovalSize) {
     return;
   }
-  erase_if(uses_, [&](const auto& entry) {
-    return std::max(entry.second.last_number, entry.second.last_remote_number) <
-           first_unanswered_number;
-  });
-  removal_size_ = std::max(kMinRemovalSize, 4 * uses_.size());
+  uses_.swap(old_uses_);
+  uses_.clear();
+  if (uses_.bucket_count() > 8 * old_uses_.size()) {
+    uses_.rehash(2 * old_uses_.size());
+  }
+  old_end_number_ = next_number;
 }
 
 }  // namespace slotkv

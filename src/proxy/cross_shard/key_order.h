@@ -27,8 +27,8 @@ class KeyOrder {
   }
 
   uint64_t get_last_remote_number() const { return last_remote_number_; }
-  // Takes amortized constant time.
-  void remove_answered_uses(uint64_t first_unanswered_number);
+  // Takes amortized constant time. `next_number` exceeds that of each use so far.
+  void remove_answered_uses(uint64_t first_unanswered_number, uint64_t next_number);
 
  private:
   static constexpr size_t kMinRemovalSize = 64;
@@ -40,8 +40,12 @@ class KeyOrder {
     uint16_t sharing_decider = 0;
   };
 
-  boost::unordered_flat_map<uint64_t, Uses> uses_;  // By key hash or shard index.
-  size_t removal_size_ = kMinRemovalSize;
+  Uses& get_uses(uint64_t key_hash);
+
+  // Two generations, by key hash or shard index. An entry of the first overrides one of the second.
+  boost::unordered_flat_map<uint64_t, Uses> uses_;
+  boost::unordered_flat_map<uint64_t, Uses> old_uses_;
+  uint64_t old_end_number_ = 0;          // Exceeds each number in `old_uses_`.
   uint64_t last_unrecorded_number_ = 0;  // The last request whose keys are unknown.
   uint64_t last_remote_number_ = 0;
 };

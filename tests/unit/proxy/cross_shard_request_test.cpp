@@ -172,6 +172,55 @@ TEST_F(CrossShardRequestTest, FirstRequestWaitsOnlyForEarlierUsesOfItsKeys) {
   EXPECT_LT(independent_duration, dependent_duration * 9 / 10);
 }
 
+TEST_F(CrossShardRequestTest, ReadHoldsOnlyTheLaterRequestsForItsKeys) {
+  const std::string other_key = make_key(2);
+  proxy.hold_link(foreign_primary);
+  application.send_command({"MGET", key, foreign_key});
+  application.send_command({"SET", other_key, "later"});
+  application.send_command({"SET", key, "later"});
+  world.run_for(15ms);
+  EXPECT_EQ(cluster.connect_to(primary).run_command({"MGET", other_key, key}), "[later, nil]");
+  proxy.release_links();
+  EXPECT_EQ(application.receive_text(), "[nil, nil]");
+  EXPECT_EQ(application.receive_text(), "OK");
+  EXPECT_EQ(application.receive_text(), "OK");
+}
+
+TEST_F(CrossShardRequestTest, DeepPipelineKeepsTheOrderOfEachKey) {
+  constexpr int kRequestCount = 6000;
+  constexpr size_t kKeyCount = 400;
+  const auto get_key = [&](size_t index) {
+    return make_key(index % 2 == 0 ? 1 : kForeignSlot, std::to_string(index));
+  };
+  std::vector<int> counters(kKeyCount);
+  std::vector<std::string> expected_replies;
+  Random random(1);
+  for (int index = 0; index < kRequestCount; ++index) {
+    const size_t first = random.draw_below(kKeyCount);
+    const size_t second = (first + 1 + 2 * random.draw_below(kKeyCount / 2)) % kKeyCount;
+    const auto format_value = [&](size_t key_index) {
+      return counters[key_index] == 0 ? "nil" : std::to_string(counters[key_index]);
+    };
+    const uint64_t kind = random.draw_below(10);
+    if (kind == 0) {
+      application.send_command({"MGET", get_key(first), get_key(second)});
+    } else if (kind == 1) {
+      send_transaction({{"INCR", get_key(first)}, {"INCR", get_key(second)}});
+      ++counters[first];
+      ++counters[second];
+    } else {
+      application.send_command({"INCR", get_key(first)});
+      ++counters[first];
+    }
+    expected_replies.push_back(
+        kind <= 1 ? format_text("[{}, {}]", format_value(first), format_value(second))
+                  : format_value(first));
+  }
+  for (const std::string& expected_reply : expected_replies) {
+    ASSERT_EQ(receive_transaction(), expected_reply);
+  }
+}
+
 TEST_F(CrossShardRequestTest, PipelinedCheckoutsOnTwoHotCountersOverlap) {
   constexpr int kCheckoutCount = 200;
   const auto run_checkouts = [&](int first_number, int count) {

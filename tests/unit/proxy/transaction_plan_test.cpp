@@ -3,7 +3,10 @@
 #include "proxy/cross_shard/transaction_plan.h"
 
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
+
+#include <map>
 
 #include "proxy/cross_shard/hot_key_sketch.h"
 #include "proxy/cross_shard/key_order.h"
@@ -99,6 +102,24 @@ TEST(HotKeySketchTest, FindsTheMostFrequentKeyAndFollowsAChange) {
   }
 }
 
+// See docs/known-issues.md.
+TEST(HotKeySketchTest, ProxiesSelectTheSameDeciderIfOnlyOneGetsListings) {
+  constexpr std::array<uint64_t, 2> kCounterHashes = {1, 2};
+  HotKeySketch listing_sketch;
+  HotKeySketch other_sketch;
+  for (int index = 0; index < 1000; ++index) {
+    listing_sketch.record_transaction(kCounterHashes);
+    other_sketch.record_transaction(kCounterHashes);
+    if (index % 20 == 0) {
+      listing_sketch.record_pinned_decider(kCounterHashes.back());
+    }
+  }
+  const std::optional<uint64_t> decider_hash = listing_sketch.record_transaction(kCounterHashes);
+  ASSERT_EQ(decider_hash, kCounterHashes.back());
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(other_sketch.record_transaction(kCounterHashes), decider_hash),
+                          "decider_hash");
+}
+
 TEST(KeyOrderTest, OnlyRemoteUsesWait) {
   constexpr uint64_t kKeyHash = 1234567;
   KeyOrder order;
@@ -110,6 +131,23 @@ TEST(KeyOrderTest, OnlyRemoteUsesWait) {
   EXPECT_EQ(order.add_circuit_use(6, kKeyHash), 5);
   EXPECT_EQ(order.add_remote_use(7, kKeyHash, /*sharing_decider=*/2), 6);
   EXPECT_EQ(order.add_remote_use(8, kKeyHash + 1), 0);
+}
+
+TEST(KeyOrderTest, RemovalKeepsEachUnansweredUse) {
+  KeyOrder order;
+  std::map<uint64_t, uint64_t> last_numbers;  // By key hash.
+  Random random(1);
+  uint64_t first_unanswered_number = 1;
+  for (uint64_t number = 1; number < 100'000; ++number) {
+    if (random.draw_below(100) == 0) {
+      first_unanswered_number += random.draw_below(number - first_unanswered_number + 1);
+    }
+    order.remove_answered_uses(first_unanswered_number, number);
+    const uint64_t key_hash = random.draw_below(1000);
+    const uint64_t expected_predecessor = std::exchange(last_numbers[key_hash], number);
+    ASSERT_EQ(std::max(order.add_remote_use(number, key_hash), first_unanswered_number - 1),
+              std::max(expected_predecessor, first_unanswered_number - 1));
+  }
 }
 
 }  // namespace

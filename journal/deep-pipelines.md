@@ -1,0 +1,49 @@
+# Deep pipelines with cross-shard requests
+
+## Problem
+
+With every checkout across three shards, 120 shards served only 790,000 of 1.5 million operations/s, and a proxy took 8.8 µs per operation instead of 3.6.
+
+All figures are single runs of 4 s on a 32-vCPU EPYC VM whose other cores were compiling, so that the same program's CPU time varied by 2x between runs.
+The stand-in has 36 shards on six servers, the customer's transfers, and two generators with 171,000 operations/s each. **Each generator has a different
+build of the proxy**, so both builds see the same servers and the same noise. From the fourth row of the table on, the two also exchanged their cores every 100 ms,
+because one core could be 20% slower than its neighbour.
+
+## Cause
+
+It was a collapse, but not through retries, which were under 3% of the cross-shard requests. While any request of a connection is held, each iteration dispatched
+the whole pipeline again, and a cross-shard request is held while it prepares. That visit took 60% of the proxy's profile, mostly in cache misses on a linked list of
+4,096 requests. A longer iteration delays both rounds of each transaction, which deepens the pipeline further. One stall was enough, and the queue never drained.
+
+A dump of the pipelines showed a second cause. A read-only cross-shard request reserved its decider's shard for both of its rounds, although it never uses the
+client's circuit, and a delayed one also delayed every later checkout of that decider.
+
+## Changes
+
+| Change | Compared with the row above |
+|---|---|
+| Cache each dispatch in the request's first cache line, with a version of the routes for each shard | One hot counter: 176,000 against 127,000 operations/s. None: 121,000 against 76,000. The visit still took up to 30% |
+| A read without locks reserves no shard | No hot counter: 154,000 against 124,000 |
+| The cached dispatches in one array (`DispatchCache`) | 144,000 against 124,000, and 140,000 against 110,000, on a slower machine. The visit took 12 to 19% |
+| No second visit after parsing, no second parse for the `KeyOrder`, and the first unanswered request from the array | Not measured alone. The visit takes 3 to 5% of the user time |
+| Two generations of the `KeyOrder` instead of a sweep, and a smaller `PendingRequest` without a request for the proxy's own replies | 17% less user time with one hot counter |
+
+| The first four together | Before: operations/s, p50 and p99 in ms | After |
+|---|---|---|
+| One hot counter | 139,000, 93, 1,098 | 171,000, 8.1, 33 |
+| None | 136,000, 557, 1,475 | 170,000, 9.2, 61 |
+
+## What failed
+
+- **Single-shard traffic gained nothing.** The first four changes even cost it 11% more user time, since they enlarged each request. The fifth restored the old
+  cost. That profile is flat: no function has over 4% of it.
+- A faster loop runs more iterations. With 40% less user time, an unsaturated proxy spent 55% more time in the kernel, and only 9% less in total. So CPU time per
+  operation understates the headroom.
+- The kernel has 43% of the single-shard profile: 23% in sends, and 10% in the acknowledgements that TCP sends from `recv` when two segments have arrived since the
+  last send. Reading each client once per tick would avoid most of the latter, but more requests would then miss their tick. It was not built.
+
+## What remains
+
+- A request waits for all requests through its predecessor, not only for those with its keys. Without a hot counter, each `SCAN` or `RANDOMKEY` in a checkout
+  conflicts with every remote part on its shard, and a deep pipeline of 36 shards then advanced by only about 25,000 requests/s. Exact dependencies were not built.
+- A hot counter's primary took about 6.5 µs per decision beyond the other servers' load, which is a third of a core at 50,000 checkouts/s.
