@@ -73,6 +73,9 @@ class MigrationSource {
     bool has_missed_backlog_deadline = false;
     // Once this many chunks are acknowledged, the target is at most one round trip behind.
     std::optional<uint64_t> catch_up_chunk_count;
+    MonotonicTime catch_up_start_time;
+    Duration last_catch_up_duration = Duration::max();  // Since the last freeze.
+    uint64_t copied_index = 0;      // The chunks depend on the log entries through this one.
     MonotonicTime freeze_deadline;  // Ends kFrozen.
     unsigned freeze_timeout_count = 0;
   };
@@ -89,6 +92,9 @@ class MigrationSource {
   Status check_pull_request(const PullRequest& request) const;
   // Fails if the shard of `target` cannot take over the slots of `job`.
   Status check_target(const TransferSender& target) const;
+  // Returns whether the target is close enough for a freeze. Otherwise it may begin another round.
+  bool finish_catch_up(Session& session) const;
+  void begin_catch_up(Session& session) const;
   void set_state(const OutgoingMigration& job, SourceState state);
   void change_slot_states(const SlotSet& slots, SlotState from, SlotState to);
 

@@ -195,11 +195,36 @@ bool MigrationSource::poll_turn(const Session& session) {
       session.target_turn_time, context_.environment.now + context_.pacer.reserve_turn(stream_)));
 }
 
+void MigrationSource::begin_catch_up(Session& session) const {
+  session.catch_up_chunk_count = session.window.get_sent_count();
+  session.catch_up_start_time = context_.environment.now;
+}
+
+// A freeze waits for the writes of the last round. While throttling shortens the rounds, another
+// one therefore costs less than a freeze that is long enough for them.
+bool MigrationSource::finish_catch_up(Session& session) const {
+  if (session.window.get_acknowledged_count() < *session.catch_up_chunk_count) {
+    return false;
+  }
+  const Duration duration = context_.environment.now - session.catch_up_start_time;
+  if (session.freeze_timeout_count < kFreezeTimeoutsUntilThrottling || session.window.is_empty() ||
+      duration <= context_.config.freeze_timeout ||
+      duration > session.last_catch_up_duration / 4 * 3) {
+    return true;
+  }
+  session.last_catch_up_duration = duration;
+  begin_catch_up(session);
+  return false;
+}
+
 bool MigrationSource::send_next_chunk(const OutgoingMigration& job, Session& session,
                                       size_t target_bytes, bool may_seal) {
   if (!session.copier) {
     session.copier = std::make_unique<SlotCopier>(context_.keyspace, job.slots, kMaxBacklogBytes);
     session.copier->get_pacer().set_min_stall_timeout(kTargetStallTimeout);
+  }
+  if (!session.copier->is_caught_up()) {
+    session.copied_index = context_.environment.next_log_index - 1;
   }
   ByteBuffer effects;
   session.copier->read_chunk(target_bytes, effects);
@@ -207,17 +232,16 @@ bool MigrationSource::send_next_chunk(const OutgoingMigration& job, Session& ses
       context_.environment.now, session.copier->get_backlog_bytes(),
       context_.config.migration_timeout);
 
-  const ChunkWindow& window = session.window;
   std::optional<uint64_t> sealed_key_count;
   if (session.copier->is_caught_up()) {
     if (!session.catch_up_chunk_count) {
-      session.catch_up_chunk_count = window.get_sent_count();
+      begin_catch_up(session);
     }
     if (!session.earliest_seal_time) {
       session.earliest_seal_time = context_.environment.now +
                                    (is_handoff_imminent(job) ? Duration{} : kAnnouncementDuration);
     }
-    if (may_seal && window.get_acknowledged_count() >= *session.catch_up_chunk_count &&
+    if (may_seal && finish_catch_up(session) &&
         context_.poll_deadline(*session.earliest_seal_time) && context_.drain_locks(job.slots)) {
       session.copier->delete_aliases(effects);
       sealed_key_count = sum_slot_counters(context_.keyspace, job.slots).key_count;
@@ -239,11 +263,13 @@ void MigrationSource::send_new_chunk(const OutgoingMigration& job, Session& sess
   session.window.append_chunk(
       std::move(effects),
       sealed_key_count ? std::optional(make_seal(context_, job, *sealed_key_count)) : std::nullopt);
-  if (!sealed_key_count) {
+  // A slot plan can select a sealed copy. With an uncommitted write, that would keep only the part
+  // of its transaction that is in these slots.
+  if (!sealed_key_count || session.copied_index > context_.environment.commit_index) {
     return send_data(job, session, session.window.get_sent_count() - 1);
   }
   // The target prepares while the freeze commits. Its copy is served only after the handoff, which
-  // follows in the same term. Earlier chunks may still be waiting for their commit.
+  // follows in the same term. Earlier chunks may still be waiting for their batch's commit.
   const uint64_t sequence = session.window.get_acknowledged_count();
   context_.messenger.send_speculatively(
       job.peer_shard_id,
@@ -272,7 +298,8 @@ void MigrationSource::resume_writes(const OutgoingMigration& job, Session& sessi
   set_state(job, SourceState::kCopying);
   // An unsealed chunk revokes the seal, and its acknowledgement shows that the target is back.
   send_new_chunk(job, session, {}, std::nullopt);
-  session.catch_up_chunk_count = session.window.get_sent_count();
+  begin_catch_up(session);
+  session.last_catch_up_duration = Duration::max();
   ++session.freeze_timeout_count;
 }
 

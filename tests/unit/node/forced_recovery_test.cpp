@@ -3,6 +3,8 @@
 #include "simulation/recovery_coordinator.h"
 #include "topology/cluster_map.h"
 #include "topology/gossip_messages.h"
+#include "transaction/outcome_messages.h"
+#include "transfer/transfer_manager.h"
 #include "transfer/transfer_messages.h"
 #include "unit/node/paused_handoff.h"
 #include "unit/node/shard_fixture.h"
@@ -59,10 +61,8 @@ class RecoveredShardTest : public testing::Test {
   template <typename Body>
   void drop_transfer_messages() {
     network.set_message_filter([](const Endpoint&, PeerChannel channel, std::string& bytes) {
-      // The channel also carries the outcomes of cross-shard transactions.
-      const auto message =
-          channel == PeerChannel::kTransfer ? decode_value<TransferMessage>(bytes) : std::nullopt;
-      return !message || !std::holds_alternative<Body>(message->body);
+      return channel != PeerChannel::kTransfer || bytes.starts_with(kOutcomeMessagePrefix) ||
+             !std::holds_alternative<Body>(decode_value<TransferMessage>(bytes).value().body);
     });
   }
 
@@ -114,6 +114,35 @@ class RecoveredShardTest : public testing::Test {
   const std::string key = get_hash_tag(Slot{1});
   RecoveryCoordinator coordinator{cluster};
 };
+
+TEST_F(RecoveredShardTest, MigrationCopyKeepsNoPartOfAnUncommittedTransaction) {
+  const std::string other_key = get_hash_tag(Slot{2});
+  ASSERT_EQ(run_command(first, {"MSET", key, "free", other_key, "free"}), "OK");
+  ASSERT_EQ(run_command(first, {"CLUSTER", "MIGRATESLOTS", "SLOTSRANGE", "1", "1", "NODE",
+                                format_node_id(neighbor)}),
+            "OK");
+  neighbor.set_extra_disk_latency(10ms);
+  ASSERT_TRUE(
+      world.run_until([&] { return neighbor.get_services().transfers.has_unfinished_jobs(); }, 1s));
+  second.lose_power();
+  third.lose_power();
+  BlockingClient client = cluster.connect_to(first);
+  client.send_command({"MSET", key, "sold", key + "order", "paid", other_key, "sold"});
+  const Keyspace& keyspace = first.get_services().keyspace;
+  ASSERT_TRUE(world.run_until(
+      [&] { return keyspace.get_slot_state(Slot{1}) == SlotState::kMigrating; }, 100ms));
+  ASSERT_EQ(keyspace.get_slot_counters(Slot{1}).key_count, 2);
+  world.run_for(50ms);
+
+  first.lose_power();
+  second.start_process();
+  third.start_process();
+  recover_shard(second);
+
+  ASSERT_GT(get_epoch(second).value, 0);
+  EXPECT_EQ(run_command(*cluster.find_owner(Slot{1}), {"GET", key}), "free");
+  EXPECT_EQ(run_command(*cluster.find_owner(Slot{2}), {"GET", other_key}), "free");
+}
 
 TEST_F(RecoveredShardTest, SurvivorDiscardsTheMembersOfARecoveryThatItHasNotHeardOf) {
   recover_without_loss();

@@ -2,6 +2,7 @@
 
 #include "simulation/cluster_inspector.h"
 #include "simulation/recovery_coordinator.h"
+#include "transaction/outcome_messages.h"
 #include "transfer/slot_recovery.h"
 #include "transfer/transfer_manager.h"
 #include "transfer/transfer_messages.h"
@@ -171,12 +172,11 @@ TEST_P(LaggingSurvivorTest, KeepsEveryAcknowledgedWriteOfASurvivingCopy) {
   // Lost messages keep each migration in its intermediate states for longer.
   const double decision_probability = GetParam() % 2 == 0 ? 0.4 : 0.005;
   cluster.get_network().set_message_filter([&](const Endpoint&, PeerChannel channel, auto& bytes) {
-    if (channel != PeerChannel::kTransfer) {
+    if (channel != PeerChannel::kTransfer || bytes.starts_with(kOutcomeMessagePrefix)) {
       return true;
     }
-    // The channel also carries the outcomes of cross-shard transactions.
-    const auto message = decode_value<TransferMessage>(bytes);
-    const bool is_decision = message && std::holds_alternative<DecisionNotice>(message->body);
+    const bool is_decision =
+        std::holds_alternative<DecisionNotice>(decode_value<TransferMessage>(bytes).value().body);
     return random.draw_boolean(is_decision ? decision_probability : 0.4);
   });
   const Migrator migrator(cluster, world.get_elapsed() + 10s);

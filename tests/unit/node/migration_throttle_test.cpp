@@ -40,11 +40,6 @@ TEST_F(MigrationThrottleTest, OnlyWritesThatOutrunTheCopyWait) {
     }
     const Duration duration = world.get_elapsed() - start_time;
     throttled_count += duration >= 100ms && duration < 150ms ? 1 : 0;
-    // A freeze with a doubled timeout can outlast unavailable_timeout, and the job then continues.
-    if (reply == format_text("-ASK 1 {}:7000", foreign_primary.get_name())) {
-      ASSERT_GE(duration, primary.get_services().settings.unavailable_timeout);
-      reply = "1";
-    }
   }
 
   EXPECT_EQ(reply, format_moved(1, foreign_primary));
