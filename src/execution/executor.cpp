@@ -17,7 +17,7 @@ constexpr size_t kMaxSmallQueueBytes = 16 * kKiB;
 
 // While a copier is behind, a write of this size is rolled back and waits, even if its connection
 // is new or one of a large pool, and so has not been recognized as a heavy writer.
-constexpr size_t kMinHeavyWriteBytes = 64 * kKiB;
+constexpr size_t kMinHeavyWriteBytes = 16 * kKiB;
 
 // A size-bounded command runs untimed up to this fraction of the bytes of a fast one.
 constexpr size_t kUntimedBytesDivisor = 16;
@@ -468,6 +468,9 @@ ExecutionResult Executor::execute_unit(Unit& unit, Attempt& attempt) {
                         : attempt.progress.retry_term ? ReplyKind::kMultiBatchWrite
                                                       : ReplyKind::kWrite;
     admission_state_.has_proposal_capacity &= effect_bytes < max_batch_effect_bytes_;
+    if (effect_bytes > max_batch_effect_bytes_ / 2) [[unlikely]] {
+      keyspace_.set_replica_backlogged(true);  // Heavy writers leave the rest to the others.
+    }
     admission_state_.has_waiter_capacity &= effect_bytes < max_waiter_effect_bytes_;
   }
   return result;

@@ -1,5 +1,3 @@
-#include <gtest/gtest-spi.h>
-
 #include "replication/messages.h"
 #include "unit/node/shard_fixture.h"
 
@@ -88,19 +86,12 @@ class LightWriterBurst : public SlowLinkTest {
   void TestBody() override {}
 };
 
-// The outage depends on the phases of the timers, so one run shows neither its median nor its
-// maximum. The maximum is an expected failure: see docs/known-issues.md.
+// The outage depends on the phases of the timers, so one run does not show its maximum.
 TEST(SlowLinkBurstTest, BurstOfLightWritersStopsWritesForAtMostTwoSeconds) {
-  constexpr int kRunCount = 61;
-  std::vector<Duration> outages;
-  outages.reserve(kRunCount);
-  for (int index = 0; index < kRunCount; ++index) {
-    outages.push_back(LightWriterBurst().measure_outage_after_delay(index * 7ms));
+  for (int index = 0; index < 61; ++index) {
+    const Duration outage = LightWriterBurst().measure_outage_after_delay(index * 7ms);
+    EXPECT_LE(outage, 2s) << "index=" << index;
   }
-  std::ranges::sort(outages);
-  EXPECT_LE(outages[outages.size() / 2], 2s);
-  EXPECT_LE(outages.back(), 3s);
-  EXPECT_NONFATAL_FAILURE(EXPECT_LE(outages.back(), 2s), "outages.back()");
 }
 
 }  // namespace
