@@ -333,6 +333,15 @@ void CrossShardRequest::end_attempt(bool keeps_locks) {
 void CrossShardRequest::run_timers() {
   if (unanswered_part_count_ > 0) {
     std::ranges::for_each(parts_, &PartCircuit::check_primary);
+    // A silent node cannot report that the keys have left it.
+    for (PartCircuit& part : parts_) {
+      if (part.get_silence() >= kMapSourceInterval) [[unlikely]] {
+        proxy_.links.distrust_subscription(kMapSourceInterval);
+        if (layout_.has_changed_owner(proxy_.routes)) {
+          return part.fail_request();
+        }
+      }
+    }
   } else if (phase_ == Phase::kVoted && proxy_.now - vote_time_ >= kMaxVotedDuration) {
     suspend_attempt();
   }

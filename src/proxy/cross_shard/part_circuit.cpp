@@ -41,6 +41,10 @@ void PartCircuit::check_primary() {
   }
 }
 
+Duration PartCircuit::get_silence() const {
+  return is_awaiting_reply() ? circuit_->link.get_silence() : Duration{};
+}
+
 void PartCircuit::fail_request() {
   close_circuit();
   reply_.clear();

@@ -43,14 +43,15 @@ class PartCircuit final : public CircuitReceiver {
   void clear_reply() { reply_.clear(); }
   // Ends an unanswered request as lost if its node is no longer the primary.
   void check_primary();
+  // For how long the node of an unanswered request has been silent.
+  Duration get_silence() const;
+  void fail_request();  // Ends an unanswered request as lost.
 
   void handle_circuit_data(LinkCircuit& circuit, std::string_view bytes,
                            ReadPosition position) override;
   void handle_circuit_closed(bool is_clean) override;
 
  private:
-  void fail_request();
-
   PartObserver* observer_;
   ShardLinks* shard_;
   LinkCircuit* circuit_ = nullptr;

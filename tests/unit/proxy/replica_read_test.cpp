@@ -85,14 +85,27 @@ TEST_F(ProxyReplicaReadTest, PrefersTheMemberInItsOwnZone) {
   }
 }
 
-TEST_F(ProxyReplicaReadTest, ReadsItsOwnWriteAfterAMigrationHasJoinedTwoSlots) {
-  ASSERT_EQ(application.run_command({"GET", key}), "0");
-  network.isolate_machine(reader);
-  hold_seed_links(&reader);
-  start_migration(1);
-  ASSERT_TRUE(world.run_until([&] { return cluster.find_owner(Slot{1}) == &foreign_primary; }, 1s));
-  world.run_for(20ms);
-  // With a declared key of each shard, the request would wait for the silent former owner.
+// The slot of `key` has moved to the shard of `foreign_key`. Of the former owner, the proxy hears
+// only a replica that has missed the migration.
+class ProxyJoinedSlotsTest : public ProxyReplicaReadTest {
+ protected:
+  void SetUp() override {
+    ASSERT_EQ(application.run_command({"GET", key}), "0");
+    network.isolate_machine(reader);
+    hold_seed_links(&reader);
+    start_migration(1);
+    ASSERT_TRUE(
+        world.run_until([&] { return cluster.find_owner(Slot{1}) == &foreign_primary; }, 1s));
+    world.run_for(20ms);
+  }
+};
+
+TEST_F(ProxyJoinedSlotsTest, ReadsItsOwnWriteAfterAMigrationHasJoinedTwoSlots) {
+  ASSERT_EQ(application.run_command({"MSET", foreign_key, "paid", key, "sold"}), "OK");
+  EXPECT_EQ(application.run_command({"GET", key}), "sold");
+}
+
+TEST_F(ProxyJoinedSlotsTest, ReadsItsOwnWriteOfAnUndeclaredKey) {
   ASSERT_EQ(application.run_command({"EVAL",
                                      "return redis.call('MSET', KEYS[1], 'paid', ARGV[1], 'sold')",
                                      "1", foreign_key, key}),
