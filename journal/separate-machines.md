@@ -68,6 +68,11 @@ The recorder now repeats its final reads until two passes agree. A third run, wi
 histories of about 37,000 requests, or in eleven short ones after them. From 20 s after the last power loss, 17 of its 10,442 successful
 cross-shard requests took over 1 s, so a commit that late does occur.
 
+Repeating the passes left the check inexact, and five disagreeing passes ended silently. The checker now requires a write with an unknown outcome
+only in the reads that observed it elsewhere, or that started after such a read had ended, and matches it to a version within those bounds.
+So a late commit is no violation, and a write that was partial for a while is one. The passes end once they reveal no new write of
+their own recorder, which needs no limit. One atomic read of all registers was rejected: it needs a proxy, and trusts the protocol under test.
+
 Not run: 12 minutes with the 40 GB import, a destroyed machine, packet loss, slow zones and disks, Valkey, the opening minute, and the second question.
 
 ## Questions for the next clusters

@@ -8,6 +8,7 @@ from checker.report import CheckOptions, check_history
 REPLICA = {"replica_session": "first"}
 PROXY = REPLICA | {"is_proxied": True}
 CROSS_SHARD = {"is_proxied": True, "is_cross_shard": True}
+CROSS_SHARD_LISTING = CROSS_SHARD | {"is_listing_complete": True, "may_span_shards": True}
 OTHER_REPLICA = {"replica_session": "second"}
 
 
@@ -56,13 +57,23 @@ VALID_HISTORIES = {
     ],
     "cross_shard_listing_omits_a_hold_of_another_shard": [
         CREATE_HOLD,
-        make_operation("b", 2, OLD_Y, HELD_X, is_listing_complete=True, **CROSS_SHARD),
+        make_operation("b", 2, OLD_Y, HELD_X, **CROSS_SHARD_LISTING),
     ],
     "unknown_write_never_applied": [UNKNOWN_WRITE_XY, make_operation("b", 2, OLD_X, OLD_Y)],
     "unknown_write_applied_late": [
         UNKNOWN_WRITE_XY,
         make_operation("b", 2, OLD_X),
         make_operation("c", 4, NEW_X, NEW_Y),
+    ],
+    "unknown_write_commits_between_the_last_reads": [
+        UNKNOWN_WRITE_XY,
+        make_operation("b", 2, OLD_Y),
+        make_operation("c", 4, NEW_X),
+    ],
+    "lagging_replica_lacks_an_unknown_write": [
+        UNKNOWN_WRITE_XY,
+        make_operation("b", 2, NEW_X),
+        make_operation("c", 4, OLD_Y, **REPLICA),
     ],
     "unknown_write_overwritten_unobserved": [
         UNKNOWN_WRITE_XY,
@@ -121,7 +132,7 @@ INVALID_HISTORIES = {
         "listing_mismatch",
         [
             CREATE_HOLD,
-            make_operation("b", 2, HELD_X, OLD_Y, is_listing_complete=True, **CROSS_SHARD),
+            make_operation("b", 2, HELD_X, OLD_Y, **CROSS_SHARD_LISTING),
         ],
     ),
     "write_skew": (
@@ -180,6 +191,49 @@ INVALID_HISTORIES = {
         "partial_transaction",
         [UNKNOWN_WRITE_XY, make_operation("b", 2, NEW_X), make_operation("c", 4, OLD_Y)],
     ),
+    "unknown_write_partial_within_one_replica_read": (
+        "partial_transaction",
+        [UNKNOWN_WRITE_XY, make_operation("b", 2, NEW_X, OLD_Y, **REPLICA)],
+    ),
+    "unknown_write_partial_until_a_later_read": (
+        "order_cycle",
+        [
+            UNKNOWN_WRITE_XY,
+            make_operation("b", 2, NEW_X),
+            make_operation("c", 4, OLD_Y),
+            make_operation("d", 6, NEW_X, NEW_Y),
+        ],
+    ),
+    "unknown_write_partial_and_then_overwritten_unobserved": (
+        "partial_transaction",
+        [
+            UNKNOWN_WRITE_XY,
+            make_operation("b", 2, NEW_X),
+            make_operation("c", 4, OLD_Y),
+            make_operation("d", 6, make_write("y"), outcome="unknown"),
+            make_operation("e", 8, make_read("y", 2, "d")),
+        ],
+    ),
+    "unknown_write_partial_after_an_earlier_unobserved_version": (
+        "partial_transaction",
+        [
+            make_operation("b", -6, make_write("y"), outcome="unknown"),
+            make_operation("c", -4, make_write("y"), outcome="unknown"),
+            make_operation("d", -2, make_read("y", 2, "c")),
+            UNKNOWN_WRITE_XY,
+            make_operation("e", 2, NEW_X),
+            make_operation("f", 4, make_read("y", 2, "c")),
+        ],
+    ),
+    "two_unknown_writes_share_one_unobserved_version": (
+        "partial_transaction",
+        [
+            UNKNOWN_WRITE_XY,
+            make_operation("b", 0, make_write("y"), make_write("z"), outcome="unknown"),
+            make_operation("c", 0, make_write("y"), outcome="unknown"),
+            make_operation("d", 2, NEW_X, make_read("z", 1, "b"), make_read("y", 2, "c")),
+        ],
+    ),
     "hold_outlives_its_deadline": (
         "expired_hold_read",
         [CREATE_HOLD, make_operation("b", 111, HELD_X, **REPLICA)],
@@ -211,6 +265,13 @@ INVALID_HISTORIES = {
             CREATE_HOLD,
             make_operation("b", 2, make_write("x", 1, "a", has_hold=True)),
             make_operation("c", 4, listed_registers=["x"]),
+        ],
+    ),
+    "proxied_listing_omits_the_hold_of_a_later_register": (
+        "listing_mismatch",
+        [
+            CREATE_HOLD,
+            make_operation("b", 2, OLD_Y, HELD_X, is_listing_complete=True, is_proxied=True),
         ],
     ),
     "listing_omits_a_live_hold": (

@@ -6,11 +6,17 @@ import signal
 import subprocess
 import sys
 
-from checker.history import Operation, read_history
+import pytest
+
+from checker.history import History, HistoryWriter, Operation, read_history
+from checker.recorder import LONG_TIMEOUT_SECONDS, read_final_states
 from checker.registers import Request, Write
 from checker.report import CheckOptions, check_history
+from checker.request_worker import RequestWorker
+from checker.routing import Credentials, Router
 from checker.scripts import ROLLBACK_ERROR_CODE, ScriptForm
-from harness import REPOSITORY_ROOT, get_error_code
+from checker.workload import Workload
+from harness import REPOSITORY_ROOT, get_error_code, make_key
 from harness.certificates import create_certificate
 from harness.histories import wait_for_history_coverage
 from harness.transfers import set_slot_migrating
@@ -114,3 +120,54 @@ def test_each_script_form_commits_or_rolls_back_like_a_transaction(start_cluster
         assert (access.version, access.writer_id, access.has_hold) == (1, "committed", True)
         assert access.collections == [["committed"]] * 4
         assert operation.listed_registers == [register]
+
+
+@pytest.mark.parametrize(
+    ("is_partial", "expected_kinds"), [(False, []), (True, ["partial_transaction"])]
+)
+def test_final_reads_check_a_write_that_commits_between_them(
+    start_cluster, tmp_path, is_partial, expected_kinds
+):
+    primary = start_cluster(1).shards[0].wait_for_primary()
+    workload = Workload("run", register_count=2, lists_all_keys=False)
+
+    def make_request(registers):
+        return Request(registers, dict.fromkeys(registers, Write("keep")))
+
+    accesses = make_request(workload.registers).list_accesses()
+    late_write = Operation("recorder-0", 0, 1, accesses, outcome="unknown")
+    pending_requests = [make_request(workload.registers[1:] if is_partial else workload.registers)]
+
+    class InterruptedReader(RequestWorker):
+        def read_final_state(self, request):
+            operation = super().read_final_state(request)
+            if pending_requests:
+                with primary.connect() as client:
+                    client.execute_pipeline(pending_requests.pop().build_commands(late_write.id))
+            return operation
+
+    history_path = tmp_path / "history.jsonl"
+    with history_path.open("w") as file:
+        router = Router(primary.address, Credentials(), LONG_TIMEOUT_SECONDS)
+        reader = InterruptedReader("final", router, HistoryWriter(file))
+        read_final_states(reader, workload, writer_id_prefix="recorder")
+        router.close_sessions(primary.address)
+
+    history = History([late_write, *read_history([history_path]).operations])
+    violations = check_history(history, CheckOptions()).violations
+    assert [violation.kind for violation in violations] == expected_kinds
+
+
+@pytest.mark.parametrize("script_form", [None, ScriptForm()])
+def test_complete_listing_through_a_proxy_is_refused_across_shards(
+    start_cluster, start_proxy, script_form
+):
+    """The expiry checker relies on it when it requires the hold of every register."""
+    with start_proxy(start_cluster(2)).connect() as client:
+        for other_slot, is_refused in ((1, False), (16_000, True)):
+            registers = [make_key(slot, "register") for slot in (0, other_slot)]
+            request = Request(registers, listing=["KEYS", "*"], script_form=script_form)
+
+            reply = client.execute_pipeline(request.build_commands("read"))[-1]
+
+            assert (get_error_code(reply) is not None) == is_refused, reply

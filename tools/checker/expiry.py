@@ -58,8 +58,8 @@ class ExpiryChecker:
     def _check_listing(self, operation: Operation) -> Iterator[Violation]:
         for index, access in enumerate(operation.accesses):
             is_listed = access.register in operation.listed_registers
-            # Through a proxy, only the first register is certain to be on the listed shard.
-            is_covered = operation.is_listing_complete and (index == 0 or not operation.is_proxied)
+            is_on_listed_shard = index == 0 or not operation.may_span_shards
+            is_covered = operation.is_listing_complete and is_on_listed_shard
             if is_listed != access.has_hold and (is_listed or is_covered):
                 message = f"{access.register} has is_listed={is_listed}, has_hold={access.has_hold}"
                 yield Violation("listing_mismatch", message, [operation])

@@ -55,12 +55,19 @@ class Operation:
     # The registers whose holds KEYS, SCAN or RANDOMKEY returned before the operation's writes.
     listed_registers: list[str] = field(default_factory=list)
     is_listing_complete: bool = False
+    # Whether only the first register is certain to be on the shard that the listing covers.
+    may_span_shards: bool = False
     is_script: bool = False
     # A proxy does not name the shard, and orders a connection's reads only within each shard.
     is_proxied: bool = False
     # Whether the registers were on several shards in the recorder's slot map. Only for coverage.
     is_cross_shard: bool = False
     has_dependent_writes: bool = False
+
+    def may_be_stale(self) -> bool:
+        """Whether a lagging replica may have answered."""
+        is_write = any(access.is_write for access in self.accesses)
+        return self.replica_session is not None and not is_write
 
 
 @dataclass

@@ -79,9 +79,8 @@ class PrecedenceGraph:
         for operation in successful_operations:
             self._add_edge(operation.id, operation.end_time)
         for operation in self._operations.values():
-            is_write = any(access.is_write for access in operation.accesses)
             earlier_count = bisect.bisect_left(end_times, operation.start_time)
-            if earlier_count > 0 and (is_write or operation.replica_session is None):
+            if earlier_count > 0 and not operation.may_be_stale():
                 self._add_edge(end_times[earlier_count - 1], operation.id)
 
     def _add_session_edges(self, successful_operations: list[Operation]) -> None:

@@ -19,7 +19,6 @@ from checker.workload import Workload
 # for whatever the old primary answers.
 SHORT_TIMEOUT_SECONDS = 0.5
 LONG_TIMEOUT_SECONDS = 15
-MAX_FINAL_PASS_COUNT = 5
 
 
 @dataclass(frozen=True)
@@ -76,14 +75,14 @@ def record_history(
             stop_event.set()
     for future in futures:
         future.result()
-    read_stable_state(final_reader, workload)
+    read_final_states(final_reader, workload, writer_id_prefix=name)
 
 
-def read_stable_state(reader: RequestWorker, workload: Workload) -> None:
-    """Reads every register until two passes agree.
+def read_final_states(reader: RequestWorker, workload: Workload, writer_id_prefix: str) -> None:
+    """Reads every register, until a pass observes no new write with `writer_id_prefix`.
 
-    A transaction that has timed out can still commit between two reads of one pass, and would then
-    appear to be applied in part. Another recorder may still write, so the passes are limited.
+    A write that has timed out can commit during a pass, and only reads that start after it was
+    observed can show that it is partial. The loop ends because this recorder's writes are finite.
     """
     requests = [
         *(Request([register]) for register in workload.registers),
@@ -93,10 +92,14 @@ def read_stable_state(reader: RequestWorker, workload: Workload) -> None:
             for register in itertools.chain(*workload.mset_register_groups)
         ),
     ]
-    previous_versions = None
-    for _ in range(MAX_FINAL_PASS_COUNT):
-        operations = [reader.read_final_state(request) for request in requests]
-        versions = [access.version for operation in operations for access in operation.accesses]
-        if versions == previous_versions:
+    observed_ids: set[str] = set()
+    while True:
+        writer_ids = {
+            access.writer_id
+            for request in requests
+            for access in reader.read_final_state(request).accesses
+            if access.writer_id is not None and access.writer_id.startswith(writer_id_prefix)
+        }
+        if writer_ids <= observed_ids:
             return
-        previous_versions = versions
+        observed_ids |= writer_ids

@@ -96,6 +96,7 @@ class Request:
     registers: list[str]
     writes: dict[str, Write] = field(default_factory=dict)
     listing: Command | None = None  # KEYS, SCAN or RANDOMKEY, matching only holds.
+    may_span_shards: bool = False  # Otherwise KEYS is refused unless one shard has all registers.
     is_transaction: bool = True  # False only for a read without a listing, sent as one MGET.
     rolls_back: bool = False  # Appends a command that fails after the writes.
     asserted_index: int = 0  # The register in whose slot that command fails.
@@ -118,6 +119,9 @@ class Request:
         commands = self._build_reads()
         if self.listing is not None:
             commands.append(self.listing)
+            if self.listing[0] == "KEYS" and not self.may_span_shards:
+                # Across shards SUNION copies keys, and a request that copies keys cannot run KEYS.
+                commands.append(["SUNION", *(f"{register}:set" for register in self.registers)])
         for index, (register, write) in enumerate(self.writes.items()):
             if self.has_dependent_writes and index > 0:
                 source = next(iter(self.writes))
@@ -149,6 +153,7 @@ class Request:
             keys = _parse_listed_keys(self.listing, reply[read_count])
             operation.listed_registers = [key.removesuffix(HOLD_SUFFIX) for key in keys]
             operation.is_listing_complete = self.listing[0] == "KEYS"
+            operation.may_span_shards = self.may_span_shards
 
     def _list_keys(self) -> list[Argument]:
         return [

@@ -4,6 +4,7 @@ This finds lost writes, refused writes that were applied, writes applied twice, 
 with an unknown outcome that were applied in part.
 """
 
+import bisect
 from collections import defaultdict
 from dataclasses import dataclass, field
 
@@ -19,6 +20,8 @@ class RegisterVersions:
     last_version: int = 0
     versions_by_writer_id: dict[str, int] = field(default_factory=dict)
     unknown_writes: list[Operation] = field(default_factory=list)
+    # Each successful access, with the version that it read.
+    reads: list[tuple[Operation, int]] = field(default_factory=list)
 
 
 class VersionIndex:
@@ -26,7 +29,8 @@ class VersionIndex:
         self.registers: defaultdict[str, RegisterVersions] = defaultdict(RegisterVersions)
         self.violations: list[Violation] = []
         self._operations_by_id = {operation.id: operation for operation in operations}
-        self._applied_ids: set[str] = set()
+        # The successful operations that have read a write, by the ID of its writer.
+        self._observers: defaultdict[str, list[Operation]] = defaultdict(list)
         for operation in operations:
             for access in operation.accesses:
                 self._add_access(operation, access)
@@ -36,6 +40,7 @@ class VersionIndex:
     def _add_access(self, operation: Operation, access: Access) -> None:
         versions = self.registers[access.register]
         if operation.outcome == "ok":
+            versions.reads.append((operation, access.version))
             self._add_observation(operation, access)
             if access.is_write:
                 self._assign_writer(access.register, access.version + 1, operation)
@@ -67,12 +72,12 @@ class VersionIndex:
         if access.version == 0:
             self.violations.append(Violation("partial_transaction", state, [writer, reader]))
         else:
+            self._observers[writer.id].append(reader)
             self._assign_writer(access.register, access.version, writer)
 
     def _assign_writer(self, register: str, version: int, writer: Operation) -> None:
         versions = self.registers[register]
         versions.last_version = max(versions.last_version, version)
-        self._applied_ids.add(writer.id)
         if (other_writer := versions.writers.setdefault(version, writer)) is not writer:
             message = f"two operations wrote version {version} of {register}"
             self.violations.append(Violation("lost_write", message, [other_writer, writer]))
@@ -90,10 +95,53 @@ class VersionIndex:
             for write in versions.unknown_writes
             if write.id not in versions.versions_by_writer_id
         ]
-        applied_candidates = [write for write in candidates if write.id in self._applied_ids]
         if unobserved_count > len(candidates):
             message = f"{unobserved_count} versions of {register} have no known writer"
             self.violations.append(Violation("unexplained_write", message, candidates))
-        if unobserved_count < len(applied_candidates):
-            message = f"{register} lacks a write that other registers have"
-            self.violations.append(Violation("partial_transaction", message, applied_candidates))
+        self._check_applied_writes(register, candidates)
+
+    def _check_applied_writes(self, register: str, candidates: list[Operation]) -> None:
+        """Assigns an unobserved version to each of `candidates` that a read had to include.
+
+        The earliest upper bound takes the lowest free version, which is optimal.
+        """
+        versions = self.registers[register]
+        bounded_writes = [
+            (read, write)
+            for write in candidates
+            if (read := self._find_lowest_later_read(versions, write)) is not None
+        ]
+        if not bounded_writes:
+            return
+        free_versions = sorted(set(range(1, versions.last_version + 1)) - versions.writers.keys())
+        for (reader, max_version), write in sorted(bounded_writes, key=lambda pair: pair[0][1]):
+            earlier_version = max(
+                (version for other, version in versions.reads if other.end_time < write.start_time),
+                default=0,
+            )
+            index = bisect.bisect_right(free_versions, earlier_version)
+            if index < len(free_versions) and free_versions[index] <= max_version:
+                del free_versions[index]
+            else:
+                message = f"version {max_version} of {register} lacks a write of other registers"
+                self.violations.append(Violation("partial_transaction", message, [write, reader]))
+
+    def _find_lowest_later_read(
+        self, versions: RegisterVersions, write: Operation
+    ) -> tuple[Operation, int] | None:
+        """Returns the read with the lowest version among those that must include `write`.
+
+        A write with an unknown outcome can commit at any time, so only an observer bounds it.
+        """
+        observers = self._observers.get(write.id)
+        if not observers:
+            return None
+        observer_ids = {observer.id for observer in observers}
+        max_commit_time = min(observer.end_time for observer in observers)
+        later_reads = [
+            (reader, version)
+            for reader, version in versions.reads
+            if reader.id in observer_ids
+            or (reader.start_time > max_commit_time and not reader.may_be_stale())
+        ]
+        return min(later_reads, key=lambda read: read[1], default=None)

@@ -48,6 +48,7 @@ class Workload:
         registers = list(dict.fromkeys(generator.choices(self.registers, k=register_count)))
         other_register = generator.choice(self.registers)
         request = self._generate_commands(generator, registers)
+        request.may_span_shards = True
         if request.script_form is not None:
             request.script_form = replace(request.script_form, declares_keys=True)
         elif (
