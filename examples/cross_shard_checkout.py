@@ -11,7 +11,7 @@ import redis
 
 
 def hold_seats(client: Any, buyer: str, event: str, seats: list[str]) -> None:
-    client.sadd(f"cart:{buyer}:{event}", *seats)
+    client.set(f"cart:{buyer}:{event}", ",".join(seats))
     for seat in seats:
         client.set(f"hold:{event}:{seat}", buyer, nx=True, ex=600)
 
@@ -21,6 +21,8 @@ def check_out(client: Any, buyer: str, event: str, seats: list[str]) -> str:
     order_key = f"order:{buyer}:{event}:{','.join(seats)}"
     transaction = client.pipeline(transaction=True)
     transaction.execute_command("ASSERT", order_key, "ABSENT")
+    # A delayed repetition must not buy seats after the buyer has selected others.
+    transaction.execute_command("ASSERT", f"cart:{buyer}:{event}", "EQ", ",".join(seats))
     for seat in seats:
         transaction.execute_command("ASSERT", f"hold:{event}:{seat}", "EQ", buyer)
         transaction.execute_command("ASSERT", f"sold:{event}:{seat}", "ABSENT")
