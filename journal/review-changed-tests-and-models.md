@@ -185,3 +185,19 @@ write, move between servers and crash at random, with disk errors and power loss
 | `shared_log` | A file of 0.3.0, or records with a valid checksum | Partitions keep their size limit and yield only consecutive entries |
 | `link_request`, `link_reply` | The frames of a proxy link, to a node or to a proxy with waiting requests | Neither crashes, and the node serves other clients |
 | `link_request_chunk`, `link_reply_chunk` | The same inside the chunks of a shared connection | The same |
+
+### Restored before 0.4.0
+
+The author of these changes (a model) also wrote the fixes, so they await an independent review.
+
+| Test | What it had tolerated | Change |
+|---|---|---|
+| `BurstOfLightWritersStopsWritesForAtMostTwoSeconds` | 3 s | A write is heavy from 16 KiB instead of 64, and heavy writers stop at half of a batch's capacity. The longest of 61 outages was 2.15 s with the first change alone, and is 0.31 s with both. A smaller window was not needed |
+| `OnlyWritesThatOutrunTheCopyWait` | `ASK` after a freeze of 1 s | A throttled migration repeats its catch-up while that gets a quarter shorter. In 12 runs with shifted timers the last freeze took at most 0.23 s |
+| `ReadsItsOwnWriteAfterAMigrationHasJoinedTwoSlots` | A script instead of `MSET`, which got no reply for 10 s | A part that waits 1 s for a silent node asks another shard for the map, and is retried if the keys have moved. Both requests are tested |
+| Complete listings through a proxy | Missing holds of all registers but the first | A request for one shard adds `SUNION`, so that it is refused across shards, and all of its holds are required |
+| `test_cross_shard_checkout.py` | No repetitions, and a seat on the cart's shard | The cases are back. A delayed duplicate of a declined checkout bought a seat, so the example now asserts the cart's selection |
+| The agent's affinity | Any affinity for a while | Every thread but the event loop must have all cores at once, and the loop all or one |
+| `SharedServerSeedsReplayExactlyAndShareTheirWork` | 100 shared commits and one tick, without faults | 3,000 and 1,500 with and without faults, and loads after power losses and empty logs |
+| `LaggingSurvivorTest` | Undecodable messages, and outcomes that consumed random numbers | Outcomes pass by their prefix, and all else must decode. A seeded bug shows that the test can fail |
+| The seeded bug `expiry-ignores-read-lock` | It was dropped | The workload pauses a proxy between prepare and decision, while a hold expires and a second proxy reads |

@@ -120,10 +120,16 @@ def restart_node(node, *options):
     wait_until(lambda: node.execute("CLUSTER", "PROCESSSTATE")[1] != run_id, f"{node} restarts")
 
 
-def wait_until_unbound(node, process_id):
-    """An event loop is bound to one core while it is busy, as it can be at its start."""
+def check_affinity(node, process_id):
+    """Only the event loop is bound, to one core and while it is busy, as it can be at its start."""
+    all_cores = os.sched_getaffinity(0)
+    for task_path in Path(f"/proc/{process_id}/task").iterdir():
+        with suppress(ProcessLookupError):  # A thread that has loaded a node exits.
+            cores = os.sched_getaffinity(int(task_path.name))
+            is_bound_loop = task_path.name == str(process_id) and len(cores) == 1
+            assert cores == all_cores or is_bound_loop, f"thread {task_path.name} has {cores=}"
     wait_until(
-        lambda: node.get_id() and os.sched_getaffinity(process_id) == os.sched_getaffinity(0),
+        lambda: node.get_id() and os.sched_getaffinity(process_id) == all_cores,
         f"{node} may use all cores",
     )
 
@@ -147,7 +153,7 @@ def test_nodes_share_servers_and_keep_their_own_files(host, flags, expected_coun
         assert node.get_info("server")["server_node_count"] == count
         assert node.read_log().count("listening on") == 1
         assert f"port={node.port} " in node.read_log()
-        wait_until_unbound(node, process_id)
+        check_affinity(node, process_id)
 
 
 def test_sum_over_nodes_counts_the_usage_of_their_server_once(host):

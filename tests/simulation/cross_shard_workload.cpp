@@ -16,6 +16,7 @@ constexpr size_t kClientCount = 6;
 constexpr size_t kRegistersPerSlot = 2;
 constexpr size_t kMaxAccessCount = 4;
 constexpr size_t kMaxPipelineDepth = 3;
+constexpr Duration kRaceInterval = 200ms;
 
 // These promise that nothing was applied.
 constexpr auto kRefusalCodes =
@@ -45,6 +46,7 @@ CrossShardWorkload::CrossShardWorkload(Cluster& cluster, Duration end_time,
                                        const std::vector<Slot>& moving_slots)
     : Actor(cluster, end_time),
       clients_(kClientCount),
+      race_clients_(kProxyCount),
       max_step_delay_(random_.draw_boolean(0.3) ? 10ms : 40ms),
       hot_register_share_(random_.draw_boolean(0.3) ? 0.6 : 0) {
   for (const Slot slot : moving_slots) {
@@ -56,6 +58,7 @@ CrossShardWorkload::CrossShardWorkload(Cluster& cluster, Duration end_time,
   while (proxies_.size() < kProxyCount) {
     proxies_.emplace_back(cluster, end_time);
   }
+  schedule_before_end(kRaceInterval, [this] { start_expiry_race(); });
 }
 
 std::string CrossShardWorkload::make_key(size_t register_index, std::string_view kind) const {
@@ -129,6 +132,48 @@ void CrossShardWorkload::watch_register(Client& client) {
       });
 }
 
+// A hold expires between the prepare and the decision of a transaction that reads it. If a second
+// client can observe that expiry, and then the decider's register without the transaction's write,
+// a decider whose clock is behind commits a transaction that fits no serial order.
+void CrossShardWorkload::start_expiry_race() {
+  constexpr Duration kHoldLifetime = 30ms;
+  schedule_before_end(kRaceInterval, [this] { start_expiry_race(); });
+  const size_t hold_index = random_.draw_below(slots_.size());
+  const size_t order_index = random_.draw_below(slots_.size());
+  if (cluster_.find_owner(slots_[hold_index]) == cluster_.find_owner(slots_[order_index])) {
+    return;
+  }
+  send_race_request(0, {{.register_index = hold_index,
+                         .is_write = true,
+                         .creates_hold = true,
+                         .hold_lifetime = kHoldLifetime}});
+  schedule_before_end(kHoldLifetime - 5ms, [=, this] {
+    send_race_request(0, {{.register_index = order_index, .is_write = true, .hold_lifetime = 1ms},
+                          {.register_index = hold_index}});
+    // The prepare has left the proxy by then, and the vote has not arrived.
+    schedule_before_end(world_.draw_duration(300us, 700us), [this] {
+      proxies_[0].get_proxy().pause_process(world_.draw_duration(7ms, 15ms));
+    });
+  });
+  schedule_before_end(kHoldLifetime + world_.draw_duration(500us, 2ms), [=, this] {
+    send_race_request(1, {{.register_index = hold_index}},
+                      [=, this] { send_race_request(1, {{.register_index = order_index}}); });
+  });
+}
+
+void CrossShardWorkload::send_race_request(size_t proxy_index, std::vector<RegisterAccess> accesses,
+                                           std::function<void()> on_reply) {
+  Client& client = race_clients_[proxy_index];
+  if (client.is_waiting) {
+    return;
+  }
+  if (!client.socket || !client.socket->is_open()) {
+    connect_client(client, proxies_[proxy_index].get_proxy(), /*is_read_only=*/false);
+  }
+  client.on_reply = std::move(on_reply);
+  send_requests(client, {std::move(accesses)});
+}
+
 void CrossShardWorkload::send_requests(Client& client,
                                        const std::vector<std::vector<RegisterAccess>>& access_lists,
                                        const std::optional<RegisterAccess>& watched) {
@@ -170,6 +215,9 @@ void CrossShardWorkload::send_requests(Client& client,
           finish_request(request, end_index <= replies.size()
                                       ? replies[end_index - 1]
                                       : Reply{client::ReplyType::kError, "CLOSED"});
+        }
+        if (client.on_reply) {  // It may replace the socket, whose handler is running.
+          schedule_before_end(1us, std::exchange(client.on_reply, {}));
         }
       });
 }

@@ -31,6 +31,7 @@ class CrossShardWorkload final : public Actor {
     size_t connection_id = 0;
     bool is_read_only = false;
     bool is_waiting = false;
+    std::function<void()> on_reply;  // Runs once.
   };
 
   struct Request {
@@ -46,6 +47,9 @@ class CrossShardWorkload final : public Actor {
   void connect_client(Client& client, ProxyMachine& proxy, bool is_read_only);
   std::vector<RegisterAccess> draw_accesses();
   void watch_register(Client& client);
+  void start_expiry_race();
+  void send_race_request(size_t proxy_index, std::vector<RegisterAccess> accesses,
+                         std::function<void()> on_reply = {});
   void send_requests(Client& client, const std::vector<std::vector<RegisterAccess>>& access_lists,
                      const std::optional<RegisterAccess>& watched = {});
   std::vector<Command> build_commands(Request& request);
@@ -58,6 +62,7 @@ class CrossShardWorkload final : public Actor {
   std::vector<Slot> slots_;  // By register index.
   std::deque<ProxyFaults> proxies_;
   std::vector<Client> clients_;
+  std::vector<Client> race_clients_;  // By proxy index.
   const Duration max_step_delay_;
   const double hot_register_share_;  // Of the transactions that write register 0.
   CrossShardHistory history_;

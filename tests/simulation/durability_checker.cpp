@@ -100,6 +100,7 @@ Status DurabilityChecker::load_entry(LogEntry entry) {
 
 void DurabilityChecker::finish_loading(const HardState& hard_state, DiskTrust trust) {
   loaded_.hard_state = hard_state;
+  loaded_trust_ = trust;
   loaded_.is_damaged = trust == DiskTrust::kDamaged;
   loaded_.is_verified = trust == DiskTrust::kVerified;
   loader_->finish_loading(hard_state, trust);

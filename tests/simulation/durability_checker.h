@@ -22,6 +22,7 @@ class DurabilityChecker final : public StoredStateLoader {
   void attach_loader(StoredStateLoader& loader);
   // Call it after a successful load. What was loaded then counts as acknowledged.
   Status check_load();
+  DiskTrust get_loaded_trust() const { return loaded_trust_; }
 
   void begin_loading(ShardId shard_id) override { loader_->begin_loading(shard_id); }
   Status load_checkpoint_chunk(std::string_view chunk) override {
@@ -59,6 +60,7 @@ class DurabilityChecker final : public StoredStateLoader {
   bool may_lose_data_ = false;
   StoredStateLoader* loader_ = nullptr;
   Contents loaded_;
+  DiskTrust loaded_trust_ = DiskTrust::kEmpty;
 };
 
 }  // namespace slotkv::simulation

@@ -82,6 +82,9 @@ Status Machine::load_node() {
     durability_checker_.attach_loader(run_->node->get_loader());
     SLOTKV_ASSIGN_OR_RETURN(outcome, run_->directory->load_contents(durability_checker_));
   }
+  const DiskTrust trust = durability_checker_.get_loaded_trust();
+  server_->get_coverage().unverified_load_count += trust == DiskTrust::kUnverified ? 1 : 0;
+  server_->get_coverage().damaged_load_count += trust == DiskTrust::kDamaged ? 1 : 0;
   return {};
 }
 

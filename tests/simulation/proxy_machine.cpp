@@ -199,6 +199,9 @@ void ProxyMachine::schedule_iteration(Duration delay) {
 void ProxyMachine::run_iteration() {
   world_.set_actor_name(name_);
   process_->next_iteration_time = Duration::max();
+  if (world_.get_elapsed() < resume_time_) {
+    return schedule_iteration(resume_time_ - world_.get_elapsed());
+  }
   Proxy& proxy = *process_->proxy;
   proxy.set_time(read_time());
   for (const std::function<void()>& input : std::exchange(process_->inputs, {})) {

@@ -21,6 +21,8 @@ class ProxyMachine final : public SocketServer, ClientIo, LinkIo, ProcessMonitor
   // Each does nothing if the machine is already in that state.
   void start_process();
   void kill_process();
+  // Like SIGSTOP, and SIGCONT after `duration`.
+  void pause_process(Duration duration) { resume_time_ = world_.get_elapsed() + duration; }
   // Resets the link to `machine`, whose process continues.
   void reset_link(const Machine& machine);
   // Later links to the name of `machine` reach `target`.
@@ -73,6 +75,7 @@ class ProxyMachine final : public SocketServer, ClientIo, LinkIo, ProcessMonitor
   ProxySettings settings_;
   std::string name_ = "proxy";
   uint64_t last_id_ = 0;  // Of clients and links, over all processes.
+  Duration resume_time_{};
   std::unique_ptr<Process> process_;
   std::map<LinkId, HeldLink> held_links_;
   std::map<std::string, std::string> resolved_names_;

@@ -2,6 +2,7 @@
 
 #include <sstream>
 
+#include "replication/messages.h"
 #include "topology/cluster_map.h"
 #include "util/features.h"
 
@@ -12,6 +13,18 @@ constexpr std::string_view kAnnouncedHoldPrefix = "pubsub-hold:";
 constexpr std::string_view kPublicationJournalName = "pubsub-journal";
 
 }  // namespace
+
+PubSubClient::PubSubClient(Cluster& cluster, Duration end_time, Slot slot)
+    : Actor(cluster, end_time), slot_(slot) {
+  cluster.get_network().set_message_filter(
+      [this](const Endpoint& recipient, PeerChannel channel, std::string& bytes) {
+        if (channel == PeerChannel::kSnapshot &&
+            std::holds_alternative<SnapshotChunk>(decode_replication_message(bytes).value().body)) {
+          last_snapshot_times_[recipient.host] = world_.get_elapsed();
+        }
+        return true;
+      });
+}
 
 void PubSubClient::run_step() {
   schedule_step(80ms);
@@ -175,9 +188,17 @@ void PubSubClient::check_deliveries(bool has_had_faults) {
     mark_if_open(connections_.at(cluster_.get_machine_at(node.address.host).get_index()));
   }
   mark_if_open(*proxy_connection_);
-  if (!has_had_faults &&
-      !std::ranges::all_of(history_.subscribers, &SubscriberHistory::is_current)) {
-    world_.report_violation("a subscriber was closed without a fault");
+  for (const SubscriberHistory& subscriber : history_.subscribers) {
+    // The load alone can put a replica more than max_backlog_bytes behind. Its snapshot has no
+    // messages, so it must close its subscribers.
+    const auto snapshot = last_snapshot_times_.find(subscriber.machine_name);
+    const bool has_had_snapshot =
+        snapshot != last_snapshot_times_.end() && snapshot->second >= subscriber.subscribe_time;
+    if (!has_had_faults && !subscriber.is_current && !has_had_snapshot) {
+      world_.report_violation(
+          format_text("a subscriber on {} was closed without a fault: subscribe_time_ms={}",
+                      subscriber.machine_name, subscriber.subscribe_time / 1ms));
+    }
   }
   std::istringstream journal(
       cluster_.connect_to(*owner).run_command({"GET", make_name(kPublicationJournalName)}));

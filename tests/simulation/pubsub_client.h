@@ -12,8 +12,7 @@ namespace slotkv::simulation {
 // sets and renews holds in `slot`, which migrates.
 class PubSubClient final : public Actor {
  public:
-  PubSubClient(Cluster& cluster, Duration end_time, Slot slot)
-      : Actor(cluster, end_time), slot_(slot) {}
+  PubSubClient(Cluster& cluster, Duration end_time, Slot slot);
 
   // Requires a converged cluster. Reports violations to the world.
   void check_deliveries(bool has_had_faults);
@@ -40,7 +39,8 @@ class PubSubClient final : public Actor {
   Slot slot_;
   uint64_t next_number_ = 1;
   uint64_t delivery_count_ = 0;
-  std::map<size_t, Connection> connections_;  // By machine index.
+  std::map<size_t, Connection> connections_;             // By machine index.
+  std::map<std::string, Duration> last_snapshot_times_;  // By the name of the recipient.
   PubSubHistory history_;
   ProxyMachine proxy_{cluster_};
   std::optional<Connection> proxy_connection_;

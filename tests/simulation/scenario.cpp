@@ -489,8 +489,11 @@ ScenarioResult run_scenario(uint64_t seed, const FeatureSelection& selection, bo
   if (prints_log) {
     logged_world = &cluster.get_world();
     set_log_handler(print_log_line);
-    log_info("shard_count={} fsync={} features={}", options.shard_count,
-             options.settings.durability == Durability::kFsync, features.format_names());
+    const ReplicationConfig& replication = options.settings.replication;
+    log_info("shard_count={} fsync={} max_inflight_bytes={} max_backlog_bytes={} features={}",
+             options.shard_count, options.settings.durability == Durability::kFsync,
+             replication.max_inflight_bytes, replication.max_backlog_bytes,
+             features.format_names());
   }
   ScenarioResult result = Scenario(cluster, features, options.settings.durability).run_phases();
   if (prints_log) {

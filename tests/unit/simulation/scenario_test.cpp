@@ -44,10 +44,11 @@ TEST(ScenarioTest, SelectedFeaturesTakeEffect) {
 }
 
 TEST(ScenarioTest, SharedServerSeedsReplayExactlyAndShareTheirWork) {
-  const auto measure_coverage = [](Feature feature) {
-    const FeatureSelection selection{.required = {feature}, .draws_others = false};
+  const auto measure_coverage = [](std::vector<Feature> features, uint64_t seed_count) {
+    features.push_back(Feature::kSharedServers);
+    const FeatureSelection selection{.required = features, .draws_others = false};
     ServerCoverage total;
-    for (uint64_t seed = 1; seed <= 5; ++seed) {
+    for (uint64_t seed = 1; seed <= seed_count; ++seed) {
       const ScenarioResult result = run_scenario(seed, selection);
       EXPECT_EQ(result.violations, std::vector<std::string>()) << "seed=" << seed;
       if (seed <= 2) {
@@ -56,13 +57,24 @@ TEST(ScenarioTest, SharedServerSeedsReplayExactlyAndShareTheirWork) {
       }
       total += result.coverage.servers;
     }
+    fmt::print("{} shared={} tick={} unv={} dam={}\n", get_feature_name(features[0]),
+               total.shared_commit_count, total.tick_wait_count, total.unverified_load_count,
     return total;
   };
-  const ServerCoverage without_faults = measure_coverage(Feature::kSharedServers);
-  EXPECT_GT(without_faults.shared_commit_count, 100);
-  EXPECT_GT(without_faults.tick_wait_count, 0);
-  EXPECT_GT(measure_coverage(Feature::kMoveNode).export_task_count, 0);
-  EXPECT_GT(measure_coverage(Feature::kMoveCrashedNodes).foreign_read_count, 0);
+  using enum Feature;
+  // Cross-shard transactions make the nodes of one server write at the same time.
+  const ServerCoverage without_faults = measure_coverage({kCrossShard}, 10);
+  ServerCoverage with_faults = measure_coverage({kCutPower, kCrossShard}, 10);
+  EXPECT_GT(with_faults.unverified_load_count, 0);
+  const ServerCoverage with_empty_logs = measure_coverage({kEmptyCommonLog, kCrossShard}, 10);
+  EXPECT_GT(with_empty_logs.damaged_load_count, 0);
+  with_faults += with_empty_logs;
+  for (const ServerCoverage& coverage : {without_faults, with_faults}) {
+    EXPECT_GT(coverage.shared_commit_count, 3000);
+    EXPECT_GT(coverage.tick_wait_count, 1500);
+  }
+  EXPECT_GT(measure_coverage({kMoveNode}, 5).export_task_count, 0);
+  EXPECT_GT(measure_coverage({kMoveCrashedNodes}, 5).foreign_read_count, 0);
 }
 
 TEST(ScenarioTest, OperatorsRaceWithAutomaticRepairs) {
