@@ -1,15 +1,19 @@
-"""Shows that simulation detects faults: seeds one bug at a time into a copy of the sources."""
+"""Shows that simulation detects faults: links its programs with one seeded bug at a time."""
 
 import argparse
+import json
 import os
-import shutil
 import subprocess
 import sys
+import tempfile
+from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
 from pathlib import Path
 
 REPOSITORY = Path(__file__).resolve().parent.parent
-WORK_DIRECTORY = REPOSITORY / "build" / "seeded-bugs"
+BUILD_DIRECTORY = REPOSITORY / "build" / "release"
+SIMULATOR = "bin/slotkv-simulate"
+UNIT_TESTS = {name: f"tests/bin/{name}_test" for name in ("wal", "node", "proxy", "replication")}
 
 
 @dataclass(frozen=True)
@@ -20,6 +24,16 @@ class SeededBug:
     faulty_code: str
     # The simulator's --only, for a bug that needs features which few seeds draw together.
     features: str = ""
+    # For a bug that random seeds miss: a key of UNIT_TESTS, a colon and a --gtest_filter.
+    unit_tests: str = ""
+    # For a bug in a header: the only source file that is compiled with it.
+    translation_unit: str = ""
+
+    def apply_to_source(self) -> str:
+        source = (REPOSITORY / self.path).read_text()
+        if (count := source.count(self.correct_code)) != 1:
+            raise ValueError(f"{self.name}: {self.path} has {count} matches of correct_code, not 1")
+        return source.replace(self.correct_code, self.faulty_code)
 
 
 SEEDED_BUGS = (
@@ -54,6 +68,7 @@ SEEDED_BUGS = (
         "src/node/commit_pipeline.cpp",
         "*batch.round <= log.get_confirmed_round()",
         "true",
+        unit_tests="node:*",
     ),
     SeededBug(
         "redirect-unknown-write",
@@ -79,6 +94,7 @@ SEEDED_BUGS = (
         "return {name, compute_slot(name), hash_bytes(name)};",
         'thread_local Slot slot; if (!name.ends_with("hold1")) { slot = compute_slot(name); }'
         "return {name, slot, hash_bytes(name)};",
+        translation_unit="src/commands/command_table.cpp",
     ),
     SeededBug(
         "missed-transaction-undo",
@@ -91,6 +107,7 @@ SEEDED_BUGS = (
         "src/node/shard_replica.cpp",
         " || executor_.needs_time_entry()",
         "",
+        unit_tests="node:*",
     ),
     SeededBug(
         "replica-read-without-barrier",
@@ -109,12 +126,14 @@ SEEDED_BUGS = (
         "src/storage/key_reader.cpp",
         "    depend_on_live_deadline(entry->get_deadline());\n    return false;",
         "    return false;",
+        unit_tests="node:*",
     ),
     SeededBug(
         "read-index-without-quorum",
         "src/replication/leader.cpp",
         " || !has_quorum(log_, is_in_term)",
         "",
+        unit_tests="replication:*",
     ),
     SeededBug(
         "commit-without-claim",
@@ -133,6 +152,20 @@ SEEDED_BUGS = (
         "src/node/commit_pipeline.cpp",
         "open_batch_.messages.push_back({recipient, channel});",
         "return peers_.send_parts(recipient, channel, parts);",
+    ),
+    SeededBug(
+        "seal-uncommitted-write",
+        "src/transfer/migration_source_copy.cpp",
+        " || session.copied_index > context_.environment.commit_index",
+        "",
+        unit_tests="node:*MigrationCopyKeepsNoPart*",
+    ),
+    SeededBug(
+        "plan-ignores-copy-position",
+        "src/placement/recovery_planner.cpp",
+        "copy.version.position, copy.origin",
+        "OwnerPosition{}, copy.origin",
+        unit_tests="node:*/LaggingSurvivorTest.*",
     ),
     SeededBug(
         "copier-drops-later-writes",
@@ -212,7 +245,7 @@ SEEDED_BUGS = (
         "src/replication/stop_witness.cpp",
         "last_two == std::pair(stopped, successor)",
         "(successor || last_two.first)",
-        "reboot-beside-dead-peer",
+        unit_tests="replication:*",
     ),
     SeededBug(
         "handoff-without-relay",
@@ -244,24 +277,28 @@ SEEDED_BUGS = (
         "src/wal/common_log.cpp",
         "partition.release_writes_before(state.first_write);",
         "partition.release_writes_before(UINT64_MAX);",
+        unit_tests="wal:*",
     ),
     SeededBug(
         "ignore-lost-writes",
         "src/wal/data_directory.cpp",
         "if (stored.has_lost_writes && trust != DiskTrust::kEmpty) {",
         "if (false) {",
+        unit_tests="wal:*",
     ),
     SeededBug(
         "join-writes-of-later-state",
         "src/wal/stored_log.cpp",
         " || header.state_generation > log.state.generation",
         "",
+        unit_tests="wal:*",
     ),
     SeededBug(
         "activate-outdated-export",
         "src/wal/data_directory.cpp",
         "if (log_export.activation_count != activation_count_) {",
         "if (false) {",
+        unit_tests="wal:*",
     ),
     SeededBug(
         "skip-log-of-former-server",
@@ -329,18 +366,21 @@ SEEDED_BUGS = (
         "src/wal/data_directory.cpp",
         "DiskTrust::kUnverified) : DiskTrust::kDamaged;",
         "DiskTrust::kUnverified) : trust;",
+        unit_tests="wal:*",
     ),
     SeededBug(
         "trust-old-shared-log",
         "src/wal/shared_log.cpp",
         " || (has_marker && marker->batch_count > contents.sequence)",
         "",
+        unit_tests="wal:*",
     ),
     SeededBug(
         "trust-shared-log-without-marker",
         "src/wal/shared_log.cpp",
         "contents.partitions.mark_unverified();",
         "",
+        unit_tests="wal:*",
     ),
     SeededBug(
         "proxy-resends-write",
@@ -357,14 +397,15 @@ SEEDED_BUGS = (
     SeededBug(
         "proxy-drops-read-position",
         "src/proxy/request_pipeline.cpp",
-        "state.position = std::max(state.position, position);",
-        "",
+        "std::max(state.position, position);\n  circuit.last_progress_time",
+        "state.position; circuit.last_progress_time",
     ),
     SeededBug(
         "proxy-forgets-position-on-migration",
         "src/proxy/routing_table.cpp",
         "owner.min_position = kUnknownReadPosition;",
         "",
+        unit_tests="proxy:*",
     ),
     SeededBug(
         "proxy-overtakes-moved-request",
@@ -377,6 +418,7 @@ SEEDED_BUGS = (
         "src/proxy/request_pipeline_order.cpp",
         "later->shard != nullptr && must_precede(",
         "false && must_precede(",
+        unit_tests="proxy:*",
     ),
     SeededBug(
         "proxy-ignores-lost-watch",
@@ -413,6 +455,13 @@ SEEDED_BUGS = (
         "cross-shard",
     ),
     SeededBug(
+        "expiry-ignores-read-lock",
+        "src/execution/executor_locks.cpp",
+        "has_expired_parts(make_key_reader(), key)",
+        "false",
+        "cross-shard",
+    ),
+    SeededBug(
         "validation-ignores-change",
         "src/execution/executor_parts.cpp",
         "watch.has_changed(*writer_)",
@@ -443,39 +492,50 @@ SEEDED_BUGS = (
 )
 
 
-def build_checks() -> Path:
-    build_directory = WORK_DIRECTORY / "build" / "release"
-    for command in (
-        ["cmake", "--preset", "release", "-DCMAKE_CXX_FLAGS=-w"],
-        [
-            "cmake",
-            "--build",
-            str(build_directory),
-            "--target",
-            "slotkv-simulate",
-            "wal_test",
-            "node_test",
-            "proxy_test",
-            "replication_test",
-            "-j",
-            str(len(os.sched_getaffinity(0))),
-        ],
-    ):
-        result = subprocess.run(
-            command, cwd=WORK_DIRECTORY, capture_output=True, text=True, check=False
-        )
-        if result.returncode != 0:
-            sys.exit(result.stdout + result.stderr)
-    return build_directory
+def load_build_steps() -> list[dict[str, str]]:
+    """Builds the unmodified programs. Returns the `command`, `file` and `output` of each step."""
+    subprocess.run(["cmake", "--preset", "release"], cwd=REPOSITORY, check=True)
+    subprocess.run(["ninja", SIMULATOR, *UNIT_TESTS.values()], cwd=BUILD_DIRECTORY, check=True)
+    steps: list[dict[str, str]] = json.loads(
+        subprocess.check_output(["ninja", "-t", "compdb"], cwd=BUILD_DIRECTORY)
+    )
+    return [step for step in steps if "_analysis.dir" not in step["output"]]
 
 
-def list_failures(
-    command: list[str], build_directory: Path, line_prefixes: tuple[str, ...]
-) -> list[str]:
-    """Runs `command`. If it fails, returns its output lines that have one of `line_prefixes`."""
+class FaultyBuild:
+    """Links programs with one faulty object file, which takes precedence over its library's."""
+
+    def __init__(self, bug: SeededBug, steps: list[dict[str, str]], output_directory: Path) -> None:
+        self._steps = steps
+        self._output_directory = output_directory
+        self._object_path = output_directory / "faulty.o"
+        faulty_path = output_directory / bug.path
+        faulty_path.parent.mkdir(parents=True)
+        faulty_path.write_text(bug.apply_to_source())
+        source = str(REPOSITORY / (bug.translation_unit or bug.path))
+        step = next(step for step in steps if step["file"] == source)
+        command = step["command"].replace(step["output"], str(self._object_path))
+        if not bug.translation_unit:
+            command = command.replace(source, str(faulty_path))
+        self._run_step(f"{command} -w -iquote {output_directory / 'src'}")
+
+    def link_program(self, target: str) -> str:
+        program_path = self._output_directory / Path(target).name
+        command = next(step["command"] for step in self._steps if step["output"] == target)
+        self._run_step(command.replace(f"-o {target}", f"{self._object_path} -o {program_path}"))
+        return str(program_path)
+
+    @staticmethod
+    def _run_step(command: str) -> None:
+        environment = os.environ | {"CCACHE_DISABLE": "1"}
+        subprocess.run(command, shell=True, cwd=BUILD_DIRECTORY, env=environment, check=True)
+
+
+def find_failure(command: list[str], line_prefixes: tuple[str, ...]) -> str | None:
+    """Runs `command`. If it fails, returns its first output line with one of `line_prefixes`."""
     result = subprocess.run(
         command,
-        cwd=build_directory,
+        cwd=BUILD_DIRECTORY,
         stdout=subprocess.PIPE,
         stderr=subprocess.STDOUT,
         text=True,
@@ -483,31 +543,24 @@ def list_failures(
         check=False,
     )
     if result.returncode == 0:
-        return []
-    lines = [line for line in result.stdout.splitlines() if line.startswith(line_prefixes)]
-    return lines or [f"{command[0]} exited with {result.returncode}"]
+        return None
+    lines = (line for line in result.stdout.splitlines() if line.startswith(line_prefixes))
+    return next(lines, f"{Path(command[0]).name} exited with {result.returncode}")
 
 
-def find_first_violation(bug: SeededBug, seed_count: int) -> str | None:
-    source_path = WORK_DIRECTORY / bug.path
-    source = source_path.read_text()
-    if (match_count := source.count(bug.correct_code)) != 1:
-        sys.exit(f"{bug.name}: {bug.path} has {match_count} matches of {bug.correct_code!r}, not 1")
-    source_path.write_text(source.replace(bug.correct_code, bug.faulty_code))
-    try:
-        build_directory = build_checks()
-    finally:
-        source_path.write_text(source)
-    simulator = ["bin/slotkv-simulate", "--count", str(seed_count)]
-    if bug.features:
-        simulator += ["--only", bug.features]
-    simulator += ["--max-failures", "1"]
-    if failures := list_failures(simulator, build_directory, ("seed ", "../")):
-        return failures[0]
-    for name in ("wal_test", "node_test", "proxy_test", "replication_test"):
-        if failures := list_failures([f"tests/bin/{name}"], build_directory, ("[  FAILED  ]",)):
-            return failures[0]
-    return None
+def find_first_violation(
+    bug: SeededBug, steps: list[dict[str, str]], seed_count: int
+) -> str | None:
+    with tempfile.TemporaryDirectory() as output_directory:
+        build = FaultyBuild(bug, steps, Path(output_directory))
+        if bug.unit_tests:
+            name, test_filter = bug.unit_tests.split(":", maxsplit=1)
+            flags = ["--gtest_fail_fast", f"--gtest_filter={test_filter}"]
+            return find_failure([build.link_program(UNIT_TESTS[name]), *flags], ("[  FAILED  ]",))
+        flags = ["--count", str(seed_count), "--max-failures", "1", "--threads", "1"]
+        if bug.features:
+            flags += ["--only", bug.features]
+        return find_failure([build.link_program(SIMULATOR), *flags], ("seed ", "../"))
 
 
 def main() -> int:
@@ -516,17 +569,16 @@ def main() -> int:
     parser.add_argument("--seed-count", type=int, default=3000, help="most seeds for one bug")
     options = parser.parse_args()
 
-    shutil.rmtree(WORK_DIRECTORY, ignore_errors=True)
-    shutil.copytree(
-        REPOSITORY, WORK_DIRECTORY, ignore=shutil.ignore_patterns("build", ".*", "node_modules")
-    )
-    missed_count = 0
-    for bug in SEEDED_BUGS:
-        if options.only is None or bug.name in options.only:
-            violation = find_first_violation(bug, options.seed_count)
-            missed_count += violation is None
-            print(f"{bug.name}: {(violation or 'NOT DETECTED')[:150]}", flush=True)
-    return 1 if missed_count else 0
+    bugs = [bug for bug in SEEDED_BUGS if options.only is None or bug.name in options.only]
+    steps = load_build_steps()
+
+    def check_bug(bug: SeededBug) -> bool:
+        violation = find_first_violation(bug, steps, options.seed_count)
+        print(f"{bug.name}: {(violation or 'NOT DETECTED')[:150]}", flush=True)
+        return violation is not None
+
+    with ThreadPoolExecutor(len(os.sched_getaffinity(0))) as executor:
+        return 0 if all(list(executor.map(check_bug, bugs))) else 1
 
 
 if __name__ == "__main__":
