@@ -93,7 +93,8 @@ TEST_P(PeerTransportTest, DialsANameAgainThatHasLedToAnotherNode) {
   for (const size_t count : {1, 2}) {
     first.port.send_message(name, PeerChannel::kGossip, "message");
     ASSERT_TRUE(run_until([&] { return second.messages.size() == count; }));
-    ASSERT_TRUE(deliver_message(first, third, std::to_string(count)));
+    first.send_to(third, "message", PeerChannel::kGossip);
+    ASSERT_TRUE(run_until([&] { return third.messages.size() == count; }));
     EXPECT_EQ(second.transport.count_links(), count);
     EXPECT_EQ(third.transport.count_links(), 1);
     now += 3s;

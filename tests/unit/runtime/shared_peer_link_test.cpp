@@ -238,6 +238,19 @@ TEST_F(SharedPeerLinkTest, AFragmentedMessageSurvivesTheReplacementOfItsLink) {
   EXPECT_THAT(left_a.disconnects, IsEmpty());
 }
 
+TEST_F(SharedPeerLinkTest, AFragmentedMessageSurvivesTheDialOfARefusedAlias) {
+  ASSERT_TRUE(deliver_message(left_a, right_a));
+  const std::string large_message(48 * kMiB, 'x');
+  left_a.send_to(right_a, large_message);
+  left_b.port.send_message({"127.1", right_b.endpoint.port}, PeerChannel::kReplication, "alias");
+  ASSERT_TRUE(
+      run_until([&] { return right_a.messages.size() == 2 && !left_b.disconnects.empty(); }));
+  EXPECT_TRUE(right_a.messages.back() == large_message);
+  ASSERT_TRUE(deliver_message(left_b, right_b));
+  EXPECT_EQ(right_b.messages.size(), 1);
+  EXPECT_THAT(left_a.disconnects, IsEmpty());
+}
+
 TEST_F(SharedPeerLinkTest, APeerOfFormat3GetsOneLinkForEachPair) {
   TestServer& old_server = add_server(kFormatVersion3);
   RecordingPeer& old_node = old_server.add_node();
