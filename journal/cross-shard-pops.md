@@ -22,3 +22,5 @@ Only the last was built.
 - Repeating a notified probe would end its reservation before the pop, and wake the next worker for the same job. So the notified probe
   stays open, and a second one asks for the key. With 20 idle workers, a job causes exactly one probe.
 - A blocking `XREAD` or `XREADGROUP` across shards is still refused. None of the tested libraries sends one.
+- The first attempt has no earlier key to assert, so a node refuses it for a user with the transaction guard. The proxy then repeats it with
+  `ASSERT key ANY`. `EXISTS` would skip the validation of the arguments while the key is absent, and an exemption for pops would weaken the guard.

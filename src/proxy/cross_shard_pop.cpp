@@ -42,6 +42,9 @@ std::string CrossShardPop::encode_attempt() const {
   for (size_t index = 0; index < *attempted_key_index_; ++index) {
     bytes += encode_command({"ASSERT", get_key(index), "ABSENT"});
   }
+  if (needs_assertion_ && *attempted_key_index_ == 0) {
+    bytes += encode_command({"ASSERT", get_key(0), "ANY"});
+  }
   const std::span all_arguments(arguments_);
   std::vector<std::string_view> pop;
   std::ranges::copy(all_arguments.first(first_key_argument_), std::back_inserter(pop));
@@ -51,10 +54,17 @@ std::string CrossShardPop::encode_attempt() const {
   pop.push_back(get_key(*attempted_key_index_));
   std::ranges::copy(all_arguments.subspan(first_key_argument_ + slots_.size()),
                     std::back_inserter(pop));
+  // A BLMPOP or BZMPOP that ends with its keys must get a syntax error, not an arity error.
+  if (std::ssize(pop) < -command_.arity) {
+    pop.emplace_back("");
+  }
   return bytes + encode_command(pop) + encode_command({"EXEC"});
 }
 
 std::optional<std::string> CrossShardPop::finish_attempt(std::string_view reply) {
+  if (is_null_reply(reply)) {  // The attempt has no WATCH, so the transaction guard has refused it.
+    return std::exchange(needs_assertion_, true) ? std::optional<std::string>(reply) : std::nullopt;
+  }
   attempted_key_index_.reset();
   groups_.clear();
   if (reply.starts_with('-')) {

@@ -38,6 +38,7 @@ class CrossShardPop : public AutoUnlinkHook {
   // Returns MULTI, the commands of the attempt, and EXEC.
   std::string encode_attempt() const;
   // Takes the reply to EXEC. Returns the client's reply, or nothing if the pop must continue.
+  // If it then still has an attempt, that must be encoded and sent again.
   std::optional<std::string> finish_attempt(std::string_view reply);
 
   // Sends the probes that are due, and evaluates the replies. Requires that there is no attempt.
@@ -67,6 +68,7 @@ class CrossShardPop : public AutoUnlinkHook {
   size_t first_key_argument_;
   std::vector<Slot> slots_;  // Of the awaited keys, which exclude the destination of BLMOVE.
   std::optional<size_t> attempted_key_index_ = 0;
+  bool needs_assertion_ = false;  // The user has require-transaction-guard.
   std::vector<KeyGroup> groups_;  // In the order of their first keys.
 };
 

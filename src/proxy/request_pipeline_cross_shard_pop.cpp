@@ -68,6 +68,9 @@ void RequestPipeline::finish_cross_shard_pop(PendingRequest& request, std::strin
   if (request.state != PendingRequest::State::kWaiting) {
     mark_as_waiting(request);
   }
+  if (pop.has_attempt()) {
+    prepare_pop_attempt(request);
+  }
   exclusive_request_ = nullptr;
   defer_advance();
 }

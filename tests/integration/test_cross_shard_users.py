@@ -47,6 +47,20 @@ def test_guard_on_one_shard_covers_the_whole_transaction(connect_user, keys):
         assert shop.execute_transaction(["INCR", written_key]) == [2]
 
 
+def test_guard_permits_blocking_pops(connect_user, keys):
+    shop = connect_user("shop", "one")
+    for key in keys:
+        shop.execute("RPUSH", key, "job")
+        assert shop.execute("BLPOP", *keys, 0) == [key, "job"]
+    assert shop.execute("BLPOP", *keys, 0.01) is None
+    assert shop.execute("BLMOVE", *keys, "LEFT", "LEFT", 0.01) is None
+    assert str(shop.try_execute("BLPOP", *keys, -1)) == "ERR timeout is negative"
+    shop.execute("RPUSH", keys[0], "job")
+    assert shop.execute("BLMOVE", *keys, "LEFT", "LEFT", 0) == "job"
+    assert shop.execute_transaction(["BLPOP", *keys, 0]) is None
+    assert shop.execute("LRANGE", keys[1], 0, -1) == ["job"]
+
+
 def test_nodes_let_a_reader_read_but_not_write(connect_user, keys):
     connect_user("shop", "one").execute("MSET", keys[0], "a", keys[1], "ab")
     for reader in connect_user("reports", "two"), connect_user("demoted", "three"):

@@ -33,7 +33,7 @@ Status check_at_least(const Entry* entry, int64_t min_value) {
   return value >= min_value ? Status() : make_error("is less than {}", min_value);
 }
 
-// ASSERT key EXISTS | ABSENT | EQ value | GE integer
+// ASSERT key EXISTS | ABSENT | EQ value | GE integer | ANY
 void execute_assert(ReadContext& context, ReplyWriter& reply) {
   const auto is_condition = [&context](std::string_view keyword, size_t operand_count) {
     return context.arguments.size() == 3 + operand_count &&
@@ -50,7 +50,7 @@ void execute_assert(ReadContext& context, ReplyWriter& reply) {
   } else if (is_condition("ge", 1)) {
     SLOTKV_ASSIGN_OR_REPLY(const int64_t min_value, parse_integer(context.arguments[3]), reply);
     outcome = check_at_least(entry, min_value);
-  } else {
+  } else if (!is_condition("any", 0)) {  // ANY only satisfies the transaction guard.
     return reply.write_error(kSyntaxError);
   }
   if (!outcome) {

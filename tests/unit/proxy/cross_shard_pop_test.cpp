@@ -81,6 +81,9 @@ TEST_F(CrossShardPopTest, ErrorsAreThoseOfOneServer) {
   EXPECT_EQ(application.run_command(make_pop("-1")), "-ERR timeout is negative");
   EXPECT_EQ(application.run_command({"BLMPOP", "0", "2", key, foreign_key, "UP"}),
             "-ERR syntax error");
+  for (const char* name : {"BLMPOP", "BZMPOP"}) {
+    EXPECT_EQ(application.run_command({name, "0", "2", key, foreign_key}), "-ERR syntax error");
+  }
   ASSERT_EQ(application.run_command({"SET", foreign_key, "text"}), "OK");
   push_job(other_key);
   EXPECT_THAT(application.run_command(make_pop()), StartsWith("-WRONGTYPE"));
