@@ -73,6 +73,11 @@ class LocalCluster:
         for process_id in self.list_all_process_ids():
             _set_process_cores(process_id, cores)
 
+    def kill_processes(self) -> None:
+        """Avoids a clean stop, which copies each node's entries out of its server's log."""
+        for process_id in self.read_agent_process_ids() + self.list_server_process_ids():
+            os.kill(process_id, signal.SIGKILL)
+
 
 def _set_process_cores(process_id: int, cores: Sequence[int]) -> None:
     for thread in Path(f"/proc/{process_id}/task").iterdir():

@@ -312,6 +312,7 @@ def measure_system(
                     figures = measure_profile(options, system, cluster, proxies, profile, run_index)
                     figures |= measure_footprint(cluster, Path(directory))
                     yield profile, name, figures
+        cluster.kill_processes()
 
 
 def format_row(profile: str, system_name: str, runs: Sequence[Figures]) -> str:
