@@ -442,7 +442,7 @@ CPU time counts. Valkey runs the proxied cases directly, and without `WAIT` exce
 
 ## Streams
 
-`--groups streams --million-keys 1`, measured in the same way. An order has three fields with 24 bytes of values, and `large` has 10 million orders.
+`--groups large-streams streams --million-keys 1`, measured in the same way. An order has three fields with 24 bytes of values, and `large` has 10 million orders.
 `XREADGROUP` rows are for each entry, on one connection. A proxy's CPU time counts, and Valkey has no proxy in either set of rows. A stall is the longest reply
 within 2 s. While `large` migrated on a loaded machine, in 1.2 to 1.6 s, it was 8 ms.
 
@@ -473,6 +473,23 @@ within 2 s. While `large` migrated on a loaded machine, in 1.2 to 1.6 s, it was 
 | Proxied: XREADGROUP, XACK of 1 | CPU µs | 18 (12-19) | 47 (32-47) |
 | Proxied: XREADGROUP, XACK of 100 | CPU µs | 2.3 (1.8-2.4) | 24 (16-25) |
 
+## Client tracking
+
+`--groups tracking --million-keys 1`: three runs of each system in separate invocations, on twelve cores of a loaded machine. The readers are Python clients, so the
+rows with 100,000 keys include the nodes' idle cost. An earlier invocation under more load gave slotkv up to 0.92 ms, 594 ms directly and 1,455 ms proxied.
+
+| Case | Unit | slotkv-replicated | Valkey |
+| --- | --- | --- | --- |
+| Direct: from the reply to SET to its invalidation, p99 | ms | 0.098 (0.091-0.099) | 0.19 (0.13-0.23) |
+| Direct: the same with BCAST | ms | 0.087 (0.082-0.094) | 0.096 (0.087-0.15) |
+| Direct: one SET invalidates 1,000 caches | ms | 17 (16-19) | 34 (32-42) |
+| Direct: tracking 100,000 keys | CPU ms | 341 (312-364) | 189 (182-261) |
+| Proxied: from the reply to SET to its invalidation, p99 | ms | 0.12 (0.1-0.13) | 0.22 (0.19-0.28) |
+| Proxied: the same with BCAST | ms | 0.69 (0.14-0.83) | 0.13 (0.097-0.25) |
+| Proxied: one SET invalidates 1,000 caches | ms | 14 (12-18) | 33 (23-37) |
+| Proxied: tracking 100,000 keys | CPU ms | 495 (415-568) | 140 (139-163) |
+| Replica: from the reply to SET to its invalidation, p99 | ms | 3.6 (2.4-3.6) | Not measured |
+
 ## Gaps
 
 Sizes compare the medians of `slotkv-replicated` and the better peer.
@@ -491,6 +508,8 @@ Sizes compare the medians of `slotkv-replicated` and the better peer.
 | Pipelined blocking commands through a proxy | 5 to 7 times the CPU, and one commit each | Later requests must not run before a blocking one has ended, so the proxy sends it alone |
 | A job for one of many waiting workers, with `fsync` | 2.3 times the CPU, and 3 times through a proxy | Each job has its own commit, for which Valkey does not wait |
 | Waking a proxy's waiter | One round trip and one commit after the push | The proxy repeats the request, so that a failover finds no pop in flight |
+| An invalidation on a replica of an idle shard | A p99 of 3.6 ms, against the target of 2 | The primary delays a commit notification by 2 ms, so that the next entry can carry it. The replica's own reads lag equally |
+| The first tracked read of a key | 2 to 7 times the CPU | A quorum confirms each request, and `TrackingTable::record_read` takes about 0.5 µs for a new key |
 | `XADD` of 4 KB through a proxy | 1.4 times the CPU | The proxy copies the entry, and every node checksums and logs it |
 | `SRANDMEMBER` in a million elements | 1.2-1.7 times the CPU | Not profiled |
 | The first reply after a restart | 107-109 ms against 20 | Clients wait for a load of up to 100 ms instead of getting an error |

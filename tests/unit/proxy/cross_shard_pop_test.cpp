@@ -181,14 +181,15 @@ TEST_F(CrossShardPopTest, WaiterOutlastsAnOutageAndAFailover) {
   EXPECT_EQ(application.receive_text(), format_pop(foreign_key));
 }
 
-TEST_F(CrossShardPopTest, WaiterKeepsItsDeadlineOverAMigrationAndAFailover) {
-  const Duration start_time = world.get_elapsed();
-  start_waiting(application, "4");
+TEST_F(CrossShardPopTest, WaiterKeepsItsDeadlineWhenItsKeysSeparateAndAPrimaryFails) {
+  const Duration deadline = world.get_elapsed() + 4s;
+  application.send_command({"BLPOP", key, other_key, "4"});
   migrate_slot(1);
+  ASSERT_FALSE(proxy.get_services().cross_shard_pops.empty());
   foreign_primary.kill_process();
 
   EXPECT_EQ(application.receive_text(), "nil");
-  EXPECT_NEAR((world.get_elapsed() - start_time) / 1ms, 4000, 10);
+  EXPECT_NEAR(world.get_elapsed() / 1ms, deadline / 1ms, 10);
 }
 
 TEST_F(CrossShardPopTest, CommittedPopOutlastsItsPrimaryAndItsTimeout) {
