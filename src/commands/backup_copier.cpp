@@ -20,8 +20,10 @@ void BackupCopier::advance_copy(Keyspace& keyspace, UnixTime state_time) {
   if (!copier_) {
     copier_ = std::make_unique<SlotCopier>(keyspace, options_.max_backlog_bytes);
   }
-  const uint64_t debt_bytes = copier_->get_pacer().get_debt_bytes();
-  const size_t capacity = std::min({kBackupBufferBytes + debt_bytes, kMaxBackupBufferBytes,
+  // The duration of a continuous stream's copy is a gap in the backup.
+  const uint64_t extra_bytes =
+      options_.is_continuous ? kMaxBackupBufferBytes : copier_->get_pacer().get_debt_bytes();
+  const size_t capacity = std::min({kBackupBufferBytes + extra_bytes, kMaxBackupBufferBytes,
                                     options_.max_backlog_bytes / kBacklogBytesPerBufferByte + 1});
   if (buffer_.size() < capacity) {
     copier_->read_chunk(

@@ -32,6 +32,7 @@ class BackupCopier {
   struct Options {
     uint64_t id = 0;
     bool follows_writes = false;  // Otherwise the copier ends once it has caught up.
+    bool is_continuous = false;
     size_t max_backlog_bytes = 0;
     size_t max_chunk_bytes = SIZE_MAX;  // Splits effects if necessary.
   };

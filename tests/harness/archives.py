@@ -26,13 +26,13 @@ class Follower:
     def __init__(self, cluster: Cluster, directory: Path, *flags: object) -> None:
         self.directory = directory
         self._cluster = cluster
-        self._flags = flags
+        self.flags = flags
         self._output_path = directory.with_suffix(".log")
         self.start()
 
     def start(self) -> None:
         command = [get_program("slotkv"), "backup", "--follow", "--dir", self.directory]
-        command += ["--seed", self._cluster.get_seed().address, *self._flags]
+        command += ["--seed", self._cluster.get_seed().address, *self.flags]
         with self._output_path.open("ab") as output:
             self.process = subprocess.Popen(list(map(str, command)), stdout=output, stderr=output)
 

@@ -20,7 +20,7 @@ from harness.datasets import (
 from harness.imports import run_failing_import, run_import
 from harness.keys import execute_in_batches
 from harness.operations import get_node_state, run_operation
-from harness.transfers import migrate_slots
+from harness.transfers import ImportSource, migrate_slots
 
 StartCluster = Callable[..., Cluster]
 StartFollower = Callable[..., Follower]
@@ -108,6 +108,28 @@ def test_restore_ends_just_before_a_listed_event(
     assert "lists no event" in run_failing_import(cluster, follower.directory, "--before", 1)
 
 
+def test_import_that_began_before_the_backup_is_not_listed(
+    start_cluster: StartCluster, start_follower: StartFollower
+) -> None:
+    cluster = start_cluster(2)
+
+    def commit_job(shard_index: int, job_id: str) -> None:
+        slot = cluster.shards[shard_index].get_slots()[0]
+        with cluster.shards[shard_index].wait_for_primary().connect() as client:
+            source = ImportSource(client, range(slot, slot + 1), job_id=job_id)
+            source.apply_strings({make_key(slot, job_id): "imported"})
+            assert source.try_commit() == "OK"
+
+    commit_job(0, "import-7-1")
+    follower = start_follower(cluster)
+    follower.wait_until_current()
+    commit_job(1, "import-7-2")
+    commit_job(0, "tour")
+    follower.wait_until_current()
+
+    assert [event["name"] for event in follower.get_status()["events"]] == ["tour"]
+
+
 def test_gaps_and_damaged_files_are_named(
     start_cluster: StartCluster, start_follower: StartFollower
 ) -> None:
@@ -165,6 +187,9 @@ def test_retention_deletes_old_files_without_a_gap(
     [(start, end)] = follower.list_ranges()
     assert end - start >= 2
     assert restore_values(cluster, follower, "--until", start) == {"seat": "sold"}
+    follower.flags = ()  # The directory keeps its retention.
+    follower.start()
+    wait_until(lambda: follower.list_ranges()[0][0] > end, "the files of the first run are deleted")
 
 
 def test_stalled_follower_loses_its_stream_and_copies_again(

@@ -668,11 +668,12 @@ class CommandLine {
             .add_flag("--follow", backup_.follows_writes,
                       "Record all writes until stopped, for a restore to any time")
             ->excludes("--max-pause-ms");
-    command.add_option("--retention", backup_.retention_seconds, "How far back a restore can go")
+    command
+        .add_option("--retention", backup_.retention_seconds,
+                    "How far back a restore can go (default: as in the earlier run, or one day)")
         ->transform(normalize_decimal)
         ->check(CLI::Range(int64_t{1}, 366 * kMaxSeconds).description(""))
         ->type_name("SECONDS")
-        ->capture_default_str()
         ->needs(follow);
   }
 

@@ -71,6 +71,7 @@ void execute_backup_begin(ServerContext& context, ReplyWriter& reply) {
   BackupCopier::Options options{
       .id = (node.statistics.run_id + context.session.id.value) & INT64_MAX,
       .follows_writes = follows_writes,
+      .is_continuous = is_continuous,
       .max_backlog_bytes = node.settings.replication.max_backlog_bytes};
   if (follows_writes) {
     options.max_chunk_bytes =

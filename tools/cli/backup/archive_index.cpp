@@ -120,16 +120,24 @@ std::string describe_gap(const ArchiveIndex& index, TimeRange gap) {
 
 std::vector<ClusterEvent> list_cluster_events(const ArchiveIndex& index) {
   // Two streams of a shard can have the same event.
-  std::set<std::tuple<UnixTime, ShardId, ArchiveEventKind, std::string_view>> shard_events;
+  std::set<std::tuple<UnixTime, ShardId, ArchiveEventKind, std::string_view, bool>> shard_events;
   for (const ArchivedStream& stream : index.streams) {
     for (const StreamEvent& event : stream.events) {
-      shard_events.emplace(event.time, stream.shard_id, event.kind, event.name);
+      shard_events.emplace(event.time, stream.shard_id, event.kind, event.name,
+                           event.mark_count == 0);
     }
   }
   std::vector<ClusterEvent> events;
   std::map<std::pair<ArchiveEventKind, std::string_view>, std::vector<size_t>> indexes_by_name;
-  for (const auto& [time, shard_id, kind, name] : shard_events) {
+  std::set<std::string_view> earlier_import_names;
+  for (const auto& [time, shard_id, kind, name, precedes_stream] : shard_events) {
     std::vector<size_t>& indexes = indexes_by_name[{kind, name}];
+    if (precedes_stream && indexes.empty()) {
+      earlier_import_names.insert(name);
+    }
+    if (precedes_stream || earlier_import_names.contains(name)) {
+      continue;
+    }
     if (kind == ArchiveEventKind::kFlush) {
       std::erase_if(indexes,
                     [&](size_t other) { return time - events[other].time > kMaxFlushSpread; });

@@ -34,7 +34,8 @@ struct StreamEvent {
   ArchiveEventKind kind = ArchiveEventKind::kFlush;
   std::string name;  // Of an import. The jobs of one `slotkv import` have the same.
   UnixTime time;
-  uint64_t mark_count = 0;  // The marks of the stream that precede the event.
+  // The marks of the stream that precede the event. Zero for the last import before the stream.
+  uint64_t mark_count = 0;
 
   bool is_valid() const { return kind <= ArchiveEventKind::kImport; }
 };
@@ -59,6 +60,7 @@ struct ArchivedShard {
 
 struct ArchiveIndex {
   ClusterId cluster_id;
+  Milliseconds retention = std::chrono::days(1);
   std::vector<ArchivedShard> shards;
   std::vector<ArchivedStream> streams;
 };
@@ -83,7 +85,7 @@ Status write_archive_index(FileSystem& directory, const ArchiveIndex& index);
 std::vector<TimeRange> list_restorable_ranges(const ArchiveIndex& index);
 // Names the shards for which `gap` is not restorable.
 std::string describe_gap(const ArchiveIndex& index, TimeRange gap);
-// Ascending by time.
+// Ascending by time. Omits an import that began before the streams.
 std::vector<ClusterEvent> list_cluster_events(const ArchiveIndex& index);
 
 }  // namespace slotkv::cli

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <optional>
 #include <string>
 
 namespace slotkv::cli {
@@ -10,7 +11,7 @@ struct BackupOptions {
   size_t parallel_shard_count = 4;
   int64_t max_pause_ms = 1000;
   bool follows_writes = false;
-  int64_t retention_seconds = 86'400;
+  std::optional<int64_t> retention_seconds;  // By default that of the earlier run.
 };
 
 }  // namespace slotkv::cli

@@ -10,7 +10,6 @@
 #include "cli/backup/stream_recorder.h"
 #include "cli/console.h"
 #include "client/stop_signal.h"
-#include "runtime/socket/tcp_socket.h"
 #include "util/retry_backoff.h"
 
 namespace slotkv::cli {
@@ -23,9 +22,6 @@ constexpr Duration kStopTimeout = 2s;
 // These bound the writes that a restore replays, and the share of the copies in the archive.
 constexpr uint64_t kMaxStreamBytesPerCopyByte = 5;
 constexpr uint64_t kMinRenewedStreamBytes = 256 * kMiB;
-// If a shard was removed after its stream had failed, other shards may have writes that depend on
-// unrecorded ones until this long after the follower has learned of that.
-constexpr Milliseconds kUndrainedRemovalMargin = 1s;
 
 // Fetches the map on a thread, so that a silent node does not delay the index.
 class MapPoller {
@@ -90,10 +86,11 @@ class ClusterFollower {
 
  private:
   struct FollowedShard {
-    std::list<StreamRecorder> recorders;   // Oldest first.
-    bool is_copying = false;               // The last of them has not copied all keys yet.
-    bool needs_renewal = false;            // Of the last of them.
-    std::optional<UnixTime> drained_time;  // The latest time with Progress::is_drained.
+    std::list<StreamRecorder> recorders;        // Oldest first.
+    bool is_copying = false;                    // The last of them has not copied all keys yet.
+    bool needs_renewal = false;                 // Of the last of them.
+    std::optional<UnixTime> drained_time;       // The latest time with Progress::is_drained.
+    std::optional<MonotonicTime> removal_time;  // When the map has first shown that.
     RetryBackoff backoff{100ms, 1s};
     std::string last_error;
   };
@@ -177,6 +174,8 @@ class ClusterFollower {
     } else {
       index_.streams.push_back(progress.stream);
     }
+    latest_catch_up_ =
+        std::max(latest_catch_up_, {progress.catch_up_time, progress.stream.times.end});
     if (progress.is_drained) {
       shard.drained_time = std::max(shard.drained_time, std::optional(progress.stream.times.end));
     }
@@ -187,7 +186,7 @@ class ClusterFollower {
 
   bool is_due_for_renewal(const StreamRecorder::Progress& progress) const {
     const ArchivedStream& stream = progress.stream;
-    return stream.times.end - stream.times.start > options_.retention_seconds * 1000ms / 2 ||
+    return stream.times.end - stream.times.start > index_.retention / 2 ||
            stream.file_bytes >
                std::max(kMaxStreamBytesPerCopyByte * progress.copy_bytes, kMinRenewedStreamBytes);
   }
@@ -201,28 +200,31 @@ class ClusterFollower {
     }
   }
 
-  // Returns the latest time in the streams of `shard_id`, or of all shards.
-  UnixTime find_last_time(std::optional<ShardId> shard_id) const {
+  UnixTime find_last_time(ShardId shard_id) const {
     UnixTime time;
     for (const ArchivedStream& stream : index_.streams) {
-      if (shard_id.value_or(stream.shard_id) == stream.shard_id) {
+      if (stream.shard_id == shard_id) {
         time = std::max(time, stream.times.end);
       }
     }
     return time;
   }
 
+  // A shard whose stream has failed before it was drained stays required until a shard time that is
+  // known to follow its removal.
   void release_removed_shards(const ClusterMap& map) {
     for (auto& [shard_id, required_times] : index_.shards) {
       if (required_times.end != kOpenEndTime || !map.is_shard_removed(shard_id)) {
         continue;
       }
-      if (FollowedShard& shard = shards_[shard_id]; !shard.recorders.empty()) {
+      FollowedShard& shard = shards_[shard_id];
+      shard.removal_time = shard.removal_time.value_or(read_monotonic_clock());
+      if (!shard.recorders.empty()) {
         std::ranges::for_each(shard.recorders, &StreamRecorder::request_stop);
       } else if (shard.drained_time == find_last_time(shard_id)) {
         required_times.end = *shard.drained_time;
-      } else {
-        required_times.end = find_last_time(std::nullopt) + kUndrainedRemovalMargin;
+      } else if (latest_catch_up_.first > *shard.removal_time) {
+        required_times.end = latest_catch_up_.second + kShardClockMargin;
       }
     }
   }
@@ -232,8 +234,7 @@ class ClusterFollower {
     if (ranges_.empty()) {
       return;
     }
-    const UnixTime oldest_time =
-        ranges_.back().end - options_.retention_seconds * 1s - kShardClockMargin;
+    const UnixTime oldest_time = ranges_.back().end - index_.retention - kShardClockMargin;
     std::erase_if(index_.streams, [&](const ArchivedStream& stream) {
       const bool is_expired = stream.times.end < oldest_time && !is_recording(stream);
       if (is_expired) {
@@ -290,6 +291,7 @@ class ClusterFollower {
   ArchiveIndex index_;
   std::vector<TimeRange> ranges_;
   std::map<ShardId, FollowedShard> shards_;
+  std::pair<MonotonicTime, UnixTime> latest_catch_up_;  // Of any stream, with its end at that read.
 };
 
 // Also deletes the files of the copies that an earlier run has not finished.
@@ -322,7 +324,9 @@ Status follow_cluster(ClusterClient& cluster, FileSystem& directory, const Backu
   SLOTKV_ASSIGN_OR_RETURN(
       ArchiveIndex index,
       open_archive_index(directory, options.output_directory, cluster.get_map().get_cluster_id()));
-  raise_descriptor_limit();
+  if (options.retention_seconds) {
+    index.retention = *options.retention_seconds * 1s;
+  }
   client::install_stop_signal_handler();
   client::ConnectionOptions connection_options = cluster.get_connections().get_options();
   connection_options.reply_timeout = kStreamReplyTimeout;

@@ -71,6 +71,7 @@ Status StreamRecorder::record_stream(const std::stop_token& stop_token) {
     SLOTKV_RETURN_IF_ERROR(record_chunk(**file, chunk));
     is_last_read = stop_token.stop_requested();
     wait_for_next_chunk(chunk);
+    read_start_time_ = read_monotonic_clock();
     SLOTKV_ASSIGN_OR_RETURN(chunk, read_stream_chunk(connection));
   }
   return record_chunk(**file, chunk);
@@ -87,7 +88,10 @@ Status StreamRecorder::record_chunk(File& file, const StreamChunk& chunk) {
     }
   }
   if (mark_count_ > 0) {
-    stream.times.end = std::max(stream.times.end, chunk.snapshot_time.value_or(UnixTime::min()));
+    if (chunk.snapshot_time) {
+      stream.times.end = std::max(stream.times.end, *chunk.snapshot_time);
+      progress_.catch_up_time = read_start_time_;
+    }
     publish_progress();
   }
   return {};
@@ -103,17 +107,19 @@ Status StreamRecorder::handle_effect(const Effect& effect, std::string_view byte
   if (effect.kind == EffectKind::kSetSlotStatus && effect.status.owner) {
     progress_.slot_owner_ids.insert(effect.status.owner);
   }
-  if (mark_count_ > 0) {
-    detect_event(effect);
-  }
+  detect_event(effect);
   return {};
 }
 
 void StreamRecorder::detect_event(const Effect& effect) {
-  if (effect.kind == EffectKind::kDeleteAllKeys) {
+  if (effect.kind == EffectKind::kDeleteAllKeys && mark_count_ > 0) {
     unmarked_events_.push_back({ArchiveEventKind::kFlush});
   } else if (effect.kind == EffectKind::kSetRecord && effect.name.starts_with(kEndedImportPrefix)) {
     if (const auto job = decode_value<EndedImport>(effect.value); job && job->is_committed) {
+      if (mark_count_ == 0) {  // The copy has the records in the order of their jobs.
+        import_names_.clear();
+        unmarked_events_.clear();
+      }
       if (const auto [name, is_new] = import_names_.insert(get_import_name(job->id)); is_new) {
         unmarked_events_.push_back({ArchiveEventKind::kImport, *name});
       }

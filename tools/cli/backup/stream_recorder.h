@@ -23,6 +23,7 @@ class StreamRecorder {
     std::set<ShardId> slot_owner_ids;
     // At stream.times.end, the shard has no slot and no outcome of a transaction.
     bool is_drained = false;
+    MonotonicTime catch_up_time;  // The start of the last read that has caught up.
     Status status;
     bool has_file_error = false;  // The cause of a failure is local, so a retry is futile.
   };
@@ -57,6 +58,7 @@ class StreamRecorder {
   ByteBuffer unmarked_control_effects_;
   std::vector<StreamEvent> unmarked_events_;
   std::set<std::string> import_names_;
+  MonotonicTime read_start_time_;
 
   mutable std::mutex mutex_;
   Progress published_progress_;  // Guarded by `mutex_`.
