@@ -1,4 +1,4 @@
-"""Measures what `slotkv backup --follow` costs a cluster under the on-sale load, and how far it lags.
+"""Measures what `slotkv backup --follow` costs a cluster under the on-sale load, and its lag.
 
 It takes the options of benchmarks.density, and alternates runs with and without a follower.
 """

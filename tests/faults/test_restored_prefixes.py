@@ -16,7 +16,7 @@ from harness.cluster import Cluster
 from harness.imports import run_import
 from harness.proxy import Proxy
 from harness.restored_prefixes import State, Write, find_violations, read_state
-from harness.transfers import start_migration, wait_for_migrations
+from harness.transfers import migrate_slots
 
 KEYS = [make_key(slot) for slot in range(0, 16384, 400)]
 MOVING_SLOTS = range(2000)
@@ -51,9 +51,7 @@ def test_restored_states_are_prefixes_under_faults(
                     acknowledged_names.add(name)
 
     def move_slots() -> None:
-        source, destination = next(directions)
-        start_migration(source, destination, MOVING_SLOTS)
-        wait_for_migrations(source, destination)
+        migrate_slots(*next(directions), MOVING_SLOTS)
 
     def restart_follower() -> None:
         follower.kill()

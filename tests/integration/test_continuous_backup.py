@@ -86,9 +86,9 @@ def test_restore_ends_just_before_a_listed_event(
     for key in keys:
         cluster.execute("SET", key, "imported")
     run_program("slotkv", "backup", "--seed", cluster.get_seed().address, "--dir", tmp_path / "old")
-    for key, shard in zip(keys, cluster.shards, strict=True):
-        with shard.wait_for_primary().connect() as client:
-            client.execute("SET", key, "sold")
+    for key in keys:
+        cluster.execute("SET", key, "sold")
+    follower.wait_until_current()
     run_import(cluster, tmp_path / "old", "--replace")
     follower.wait_until_current()
     with cluster.shards[0].wait_for_primary().connect() as client:

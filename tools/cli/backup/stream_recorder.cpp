@@ -116,7 +116,11 @@ void StreamRecorder::detect_event(const Effect& effect) {
     unmarked_events_.push_back({ArchiveEventKind::kFlush});
   } else if (effect.kind == EffectKind::kSetRecord && effect.name.starts_with(kEndedImportPrefix)) {
     if (const auto job = decode_value<EndedImport>(effect.value); job && job->is_committed) {
-      if (mark_count_ == 0) {  // The copy has the records in the order of their jobs.
+      if (mark_count_ == 0) {  // Of the imports in the copy, only the last may still be running.
+        if (job->number < last_import_number_) {
+          return;
+        }
+        last_import_number_ = job->number;
         import_names_.clear();
         unmarked_events_.clear();
       }

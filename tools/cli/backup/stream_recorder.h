@@ -7,7 +7,7 @@
 #include "cli/backup/archive_index.h"
 #include "cli/backup/effect_splitter.h"
 #include "cli/backup/stream_chunk.h"
-#include "storage/keyspace.h"
+#include "transfer/job_records.h"
 
 namespace slotkv::cli {
 
@@ -58,6 +58,7 @@ class StreamRecorder {
   ByteBuffer unmarked_control_effects_;
   std::vector<StreamEvent> unmarked_events_;
   std::set<std::string> import_names_;
+  JobNumber last_import_number_;  // Before the first mark.
   MonotonicTime read_start_time_;
 
   mutable std::mutex mutex_;
