@@ -117,6 +117,7 @@ code of its time, and the [manual](../docs/README.md) describes the present prod
 - [Fencing the source of a cut-over](import-fence.md)
 - [Fencing every node before the first commit](import-cutover.md)
 - [One cut over all shards](backup-cut.md)
+- [Continuous backup without pauses](continuous-backup.md)
 
 ## Proxy
 

@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 
 #include "cli/backup/cluster_cut.h"
+#include "storage/transaction_records.h"
 #include "transfer/job_table.h"
 
 namespace slotkv::cli {
@@ -144,6 +145,7 @@ TEST_F(CausalCutTest, SlotInAHandoffComesFromTheRetainedKeys) {
 
   EXPECT_EQ(cut[kFirstId].staged_slots.at(kMovedSlot), get_retained_id(JobNumber{1}));
   states_.erase(kSecondId);
+  cut.erase(kSecondId);
   EXPECT_FALSE(assign_cut_slots(states_, {}, cut, absent_shard_ids));
 }
 
