@@ -276,8 +276,18 @@ bool Keyspace::reclaim_expired_keys(UnixTime now, size_t max_key_count, const Sl
       std::min(new_field_deadline_count_, kMaxStepEffectBytes / kBytesPerField);
   new_field_deadline_count_ -= extra_field_count;
   recent_write_count_ = 0;
+  // The decider of a lock's holder may have committed before the deadline.
+  const auto remove_locked_entries = [this](std::vector<const Entry*>& entries,
+                                            size_t first_index) {
+    const auto removed =
+        std::ranges::remove_if(std::span(entries).subspan(first_index),
+                               [this](const Entry* entry) { return is_locked(*entry); });
+    entries.resize(entries.size() - removed.size());
+    return removed.size();
+  };
   std::vector<const Entry*> hashes;
   size_t slot_count = 0;
+  size_t locked_count = 0;
   reclaimed_entries_.clear();
   for (std::optional<Slot> slot = summaries.find_next_slot(0, is_reclaimable);
        slot && reclaimed_entries_.size() < max_key_count &&
@@ -286,16 +296,29 @@ bool Keyspace::reclaim_expired_keys(UnixTime now, size_t max_key_count, const Sl
     if (slots != nullptr && !slots->contains(*slot)) {
       continue;
     }
-    state_.tables.find_served_table(*slot)->collect_marked_entries(max_key_count,
-                                                                   reclaimed_entries_);
-    state_.tables.collect_due_hashes(now, *slot, (max_key_count + 1) / 2 + extra_field_count,
-                                     hashes);
-    ++slot_count;
+    const size_t old_locked_count = locked_count;
+    const size_t old_size = reclaimed_entries_.size();
+    // Each repetition at least doubles the allowance for locked entries.
+    for (size_t allowance = 0;;) {
+      state_.tables.find_served_table(*slot)->collect_marked_entries(max_key_count + allowance,
+                                                                     reclaimed_entries_);
+      const bool is_truncated = reclaimed_entries_.size() == max_key_count + allowance;
+      const size_t removed_count = remove_locked_entries(reclaimed_entries_, old_size);
+      if (!is_truncated || removed_count <= allowance) {
+        locked_count += removed_count;
+        break;
+      }
+      reclaimed_entries_.resize(old_size);
+      allowance = 2 * removed_count;
+    }
+    for (size_t removed_count = 1; removed_count > 0; locked_count += removed_count) {
+      const size_t old_hash_count = hashes.size();
+      state_.tables.collect_due_hashes(now, *slot, (max_key_count + 1) / 2 + extra_field_count,
+                                       hashes);
+      removed_count = remove_locked_entries(hashes, old_hash_count);
+    }
+    slot_count += locked_count == old_locked_count ? 1 : 0;
   }
-  // The decider of a lock's holder may have committed before the deadline.
-  const auto has_lock = [this](const Entry* entry) { return is_locked(*entry); };
-  std::erase_if(reclaimed_entries_, has_lock);
-  std::erase_if(hashes, has_lock);
   const size_t max_effect_bytes = open_effects_.size() + kMaxStepEffectBytes;
   for (const Entry* entry : reclaimed_entries_) {
     if (open_effects_.size() >= max_effect_bytes) {
@@ -307,6 +330,10 @@ bool Keyspace::reclaim_expired_keys(UnixTime now, size_t max_key_count, const Sl
   if (!hashes.empty()) {
     reclaim_expired_fields(hashes, now, max_key_count + extra_field_count);
     has_unmarked_keys = !state_.tables.mark_expired_keys(now, max_key_count + hashes.size());
+  }
+  // Each step visits the locked keys again, so many of those are no reason for an early one.
+  if (locked_count >= max_key_count && reclaimed_entries_.size() < max_key_count) [[unlikely]] {
+    return has_unmarked_keys;
   }
   return has_unmarked_keys || is_reclaimable(summaries.get_total());
 }

@@ -1,3 +1,5 @@
+#include <gtest/gtest-spi.h>
+
 #include "simulation/recording_subscriber.h"
 #include "storage/effects/slot_copier.h"
 #include "transaction/broken_transactions.h"
@@ -306,6 +308,25 @@ TEST_F(PartMemoryTest, UnappliedOutcomesCountTowardTheParticipantsMemory) {
               StartsWith("-OOM"));
   EXPECT_EQ(decide_transaction(1, {seat_vote}, {{"SET", seat, value}}), "[OK]");
   EXPECT_THAT(decide_transaction(2, {cart_vote}, {{"SET", cart, value}}), StartsWith("-OOM"));
+}
+
+// See docs/known-issues.md.
+TEST_F(PartMemoryTest, DecidersShareTheParticipantsFreeMemory) {
+  set_participant_serving_bytes(2 * kMiB);
+  const std::string value(3 * kMiB, 'x');
+  const std::string seat_vote = export_key(1, seat);
+  PartHeader header = make_header(2);
+  header.decider_id = third_shard.id;
+  header.exports = {{cart, /*is_writable=*/true}};
+  BlockingClient participant_circuit = open_circuit(participant);
+  const std::string cart_vote = run_part(participant_circuit, header).vote;
+  ASSERT_EQ(decide_transaction(1, {seat_vote}, {{"SET", seat, value}}), "[OK]");
+
+  header = make_header(2, PartKind::kDecide);
+  header.votes = {cart_vote};
+  BlockingClient decider_circuit = open_circuit(*Cluster::find_primary(third_shard));
+  const std::string reply = run_part(decider_circuit, header, {{"SET", cart, value}}).text;
+  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(reply, StartsWith("-OOM")), "[OK]");
 }
 
 class PartRecoveryTest : public PartTest {

@@ -283,6 +283,32 @@ TEST_F(PartLockTest, HoldThatWasSoldInTimeIsNotReclaimed) {
   EXPECT_EQ(client.run_command({"HGET", cart, "a"}), "1");
 }
 
+TEST_F(PartLockTest, LockedExpiredKeysDelayTheReclamationOfNoOtherKey) {
+  constexpr size_t kLockedSlotCount = 600;
+  constexpr size_t kLockedKeyCount = 6000;
+  constexpr size_t kFirstSlot = 8000;
+  // The first slot alone exceeds a step of the ExpiryReclaimer, and so does the number of slots.
+  Command locking_command = {"EXISTS"};
+  std::vector<Command> writes;
+  for (size_t index = 0; index < kLockedKeyCount; ++index) {
+    const size_t slot_index = kFirstSlot + (index < kLockedSlotCount ? index : 0);
+    locking_command.push_back(make_key(slot_index, std::to_string(index)));
+    writes.push_back({"SET", locking_command.back(), "held", "PX", "2000"});
+  }
+  for (size_t index = 0; index < 200; ++index) {
+    const size_t slot_index = kFirstSlot + index % 2 * kLockedSlotCount;
+    writes.push_back(
+        {"SET", make_key(slot_index, format_text("free{}", index)), "x", "PX", "2500"});
+  }
+  std::ranges::for_each(writes, [&](const Command& write) { client.send_command(write); });
+  for (size_t index = 0; index < writes.size(); ++index) {
+    ASSERT_EQ(client.receive_text(), "OK");
+  }
+  prepare_commands(1, {locking_command});
+  world.run_for(4s);
+  EXPECT_EQ(participant.get_services().keyspace.get_served_counters().key_count, kLockedKeyCount);
+}
+
 TEST_F(PartLockTest, ValidationFailsAfterAWriteOrBesideAWriteLock) {
   BlockingClient circuit = open_circuit(participant);
   const auto validate_around = [&](const std::function<void()>& interfere) {
