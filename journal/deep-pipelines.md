@@ -33,6 +33,12 @@ client's circuit, and a delayed one also delayed every later checkout of that de
 | One hot counter | 139,000, 93, 1,098 | 171,000, 8.1, 33 |
 | None | 136,000, 557, 1,475 | 170,000, 9.2, 61 |
 
+With 120 shards and 17,000 checkouts/s, the transaction table took 5.8% of the servers' profile, much of it in searches of the `std::map` of its peers.
+With a hash index beside that map it takes about 3.3%.
+
+At 12 shards and 150,000 operations/s the pipelines are shallow. The proxy takes 7% less CPU time there, and p99 did not change beyond the noise (10.8 and 15.5 ms against
+10.0 and 22). Without listings or without cross-shard reads it was 0 to 1.5 ms lower in three of four runs, so dependencies explain little of it.
+
 ## What failed
 
 - **Single-shard traffic gained nothing.** The first four changes even cost it 11% more user time, since they enlarged each request. The fifth restored the old
@@ -46,4 +52,6 @@ client's circuit, and a delayed one also delayed every later checkout of that de
 
 - A request waits for all requests through its predecessor, not only for those with its keys. Without a hot counter, each `SCAN` or `RANDOMKEY` in a checkout
   conflicts with every remote part on its shard, and a deep pipeline of 36 shards then advanced by only about 25,000 requests/s. Exact dependencies were not built.
+- A new proxy selects the decider of two hot counters by hash until it has seen four listings, and conflicts with the other proxies meanwhile. Selecting again
+  at a retry would make each such request exclusive. Following the first listing would let a single one cause thousands of conflicts. Neither was built.
 - A hot counter's primary took about 6.5 µs per decision beyond the other servers' load, which is a third of a core at 50,000 checkouts/s.

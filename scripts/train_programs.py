@@ -32,6 +32,7 @@ def train_programs() -> None:
         command = [programs / "slotkv-bench", "onsale", "--seed", cluster.seed, *ONSALE_FLAGS]
         run_program(*command, *TRANSFER_FLAGS)
         run_program(*command, *TRANSFER_FLAGS, "--proxy", proxy.address)
+        run_program(*command, "--cross-shard", "--hot-keys=1", "--proxy", proxy.address)
         run_program(*command, "--profile=pooled", "--connections=16", "--proxy", proxy.address)
         os.kill(proxy.process_id, signal.SIGTERM)  # After SIGKILL it would write no profile.
         os.waitid(os.P_PID, proxy.process_id, os.WEXITED | os.WNOWAIT)

@@ -41,8 +41,16 @@ const TransactionTable::Prepare* TransactionTable::find_prepare(TransactionId id
 
 const TransactionTable::Peer& TransactionTable::get_peer(ShardId shard_id) const {
   static const Peer kEmptyPeer;
-  const auto peer = peers_.find(shard_id);
-  return peer == peers_.end() ? kEmptyPeer : peer->second;
+  const auto peer = peer_index_.find(shard_id);
+  return peer == peer_index_.end() ? kEmptyPeer : *peer->second;
+}
+
+TransactionTable::Peer& TransactionTable::find_or_add_peer(ShardId shard_id) {
+  Peer*& peer = peer_index_[shard_id];
+  if (peer == nullptr) [[unlikely]] {
+    peer = &peers_[shard_id];
+  }
+  return *peer;
 }
 
 bool TransactionTable::apply_change(std::string_view encoded_change) {
@@ -92,7 +100,7 @@ bool TransactionTable::apply_record(PrepareRemoval removal) {
 void TransactionTable::link_prepare(const std::shared_ptr<Prepare>& prepare) {
   prepares_.emplace(prepare->record.id, prepare);
   insert_in_order(ordered_prepares_, *prepare);
-  insert_in_order(peers_[prepare->record.decider_id].prepares, *prepare);
+  insert_in_order(find_or_add_peer(prepare->record.decider_id).prepares, *prepare);
   reserved_bytes_ += measure_prepare(*prepare);
   for (size_t index = 0; index < prepare->keys.size(); ++index) {
     auto& holders = locks_[prepare->keys[index].get_hash()];
@@ -112,7 +120,7 @@ std::shared_ptr<TransactionTable::Prepare> TransactionTable::unlink_prepare(Tran
   std::shared_ptr<Prepare> prepare = std::move(position->second);
   prepares_.erase(position);
   ordered_prepares_.erase(ordered_prepares_.iterator_to(*prepare));
-  auto& peer_prepares = peers_[prepare->record.decider_id].prepares;
+  auto& peer_prepares = find_or_add_peer(prepare->record.decider_id).prepares;
   peer_prepares.erase(peer_prepares.iterator_to(*prepare));
   reserved_bytes_ -= measure_prepare(*prepare);
   for (const SlotKey& key : prepare->keys) {
@@ -133,7 +141,7 @@ void TransactionTable::count_outcome(const Outcome& outcome, int change) {
 }
 
 bool TransactionTable::apply_record(OutboxAppend append) {
-  Peer& peer = peers_[append.participant_id];
+  Peer& peer = find_or_add_peer(append.participant_id);
   if (append.outcome.sequence <= peer.get_last_sequence()) {
     return false;
   }
@@ -147,7 +155,7 @@ bool TransactionTable::apply_record(OutboxAppend append) {
 }
 
 bool TransactionTable::apply_record(OutboxTrim trim) {
-  Peer& peer = peers_[trim.participant_id];
+  Peer& peer = find_or_add_peer(trim.participant_id);
   if (trim.sequence <= peer.trimmed_sequence) {
     return false;
   }
@@ -169,7 +177,7 @@ bool TransactionTable::apply_record(OutboxTrim trim) {
 }
 
 bool TransactionTable::apply_record(InboxAdvance advance) {
-  Peer& peer = peers_[advance.decider_id];
+  Peer& peer = find_or_add_peer(advance.decider_id);
   undo_log_.record_action(
       [&peer, sequence = std::exchange(peer.applied_sequence, advance.sequence)] {
         peer.applied_sequence = sequence;
@@ -200,6 +208,7 @@ void TransactionTable::encode_state(ByteBuffer& effects) const {
 
 void TransactionTable::clear() {
   ordered_prepares_.clear();
+  peer_index_.clear();
   peers_.clear();
   prepares_.clear();
   locks_.clear();

@@ -117,6 +117,7 @@ class TransactionTable {
   bool apply_record(OutboxAppend append);
   bool apply_record(OutboxTrim trim);
   bool apply_record(InboxAdvance advance);
+  Peer& find_or_add_peer(ShardId shard_id);
   bool add_prepare(std::string_view encoded_record);
   void link_prepare(const std::shared_ptr<Prepare>& prepare);
   std::shared_ptr<Prepare> unlink_prepare(TransactionId id);
@@ -127,6 +128,8 @@ class TransactionTable {
   boost::unordered_flat_map<TransactionId, std::shared_ptr<Prepare>> prepares_;
   PrepareList<&Prepare::table_hook> ordered_prepares_;
   std::map<ShardId, Peer> peers_;
+  // A search of `peers_` takes a cache miss at each level.
+  boost::unordered_flat_map<ShardId, Peer*> peer_index_;
   // By the key's 64-bit hash, whose seed is secret.
   boost::unordered_flat_map<uint64_t, boost::container::small_vector<LockHolder, 1>> locks_;
   uint64_t reserved_bytes_ = 0;
