@@ -5,6 +5,7 @@
 #include "cli/backup/stream_file.h"
 #include "cli/console.h"
 #include "cli/subcommands/subcommands.h"
+#include "util/byte_size.h"
 
 namespace slotkv::cli {
 namespace {
