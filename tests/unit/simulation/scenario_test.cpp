@@ -57,8 +57,6 @@ TEST(ScenarioTest, SharedServerSeedsReplayExactlyAndShareTheirWork) {
       }
       total += result.coverage.servers;
     }
-    fmt::print("{} shared={} tick={} unv={} dam={}\n", get_feature_name(features[0]),
-               total.shared_commit_count, total.tick_wait_count, total.unverified_load_count,
     return total;
   };
   using enum Feature;
