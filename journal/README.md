@@ -14,6 +14,7 @@ code of its time, and the [manual](../docs/README.md) describes the present prod
 - [Pacing batches](batch-pacing.md)
 - [A tick that follows the commit time](adaptive-tick.md)
 - [The cost of a tick](tick-cost.md)
+- [Sends and wake-ups in a tick](sends-per-tick.md)
 - [Closed loops on a node's own log and links](closed-loops.md)
 - [One scheduler, and waiters that cost nothing](work-scheduler.md)
 - [Why F1 missed 50,000 checkouts/s, and fairness toward slow requests](slow-request-fairness.md)

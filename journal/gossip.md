@@ -69,6 +69,21 @@ alternating runs). That includes a second change: every primary used to write th
 2 s while anything moved. At 120 one-core machines and about 33 handoffs per second, the two changes made no
 measurable difference to throughput.
 
+## Nodes that share a server
+
+A server with 20 nodes sent 2,100 messages a second while slots moved, each to another server than the last. Its nodes now merge each other's slot assignments in
+memory, and share the burst and the rate of four nodes. Each still forwards every assignment to all its neighbors in turn, so the ring's coverage is unchanged.
+At 1,000 handoffs per second, 360 nodes and six seeds:
+
+| | Pushes per server and second | Converged after |
+|---|---|---|
+| Each node by itself | 2,000 | 148 to 167 ms |
+| **Servers of 20 nodes** | 400 | 37 to 50 ms |
+| The same, with six nodes that have a server of their own | 400 | 96 to 139 ms |
+
+The rate of two nodes was not tried: by calculation, a single node would then miss 250 ms in 8% of the cases. Delaying the sends on each link was not built either,
+because it slows every hop, and gains nothing once a server has more peers than messages.
+
 ## Many clients request the map
 
 A fragmented `CLUSTER SLOTS` reply has 4 MB. Caching it had removed the encoding, but not the copy and the

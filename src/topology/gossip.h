@@ -29,6 +29,7 @@ inline constexpr Duration kGossipDigestInterval = 500ms;
 // The rate of handoffs grows with the cluster. A node that has used up its burst therefore pushes
 // to two neighbors per interval, in turn, so that its message rate is independent of N. A change of
 // a shard record always goes to all neighbors, since the former primary may be unable to redirect.
+// The nodes of a GossipGroup share that burst, and take turns.
 class Gossip {
  public:
   Gossip(ClusterMap& map, PeerSender& peers, uint64_t random_seed)
