@@ -75,17 +75,32 @@ isolated. Over the six orders, 12 of 36 shards then waited for that zone, where 
 |---|---|
 | Do not suspend a voter that the other replica still hears | Needs a new message field, and does not cover a dead host followed by the loss of a zone |
 | Accept only a witness outside the zones of both required voters | Never waits for a zone where 0.3.0 serves. But three zones would have no suspension beside a lost zone, which is when a reboot is likeliest to be the second fault |
-| Prefer that, then the replica's zone, then the primary's (chosen) | No shard waited in three runs of the six orders. A suspension beside a lost zone takes up to 200 ms longer |
+| Prefer that, then the replica's zone, then the primary's | No shard waited in three runs of the six orders. A suspension beside a lost zone takes up to 200 ms longer |
 
-What remains is a zone that is down, the loss of the witness's zone, and the return of the first zone without a reboot. Restarting zone by zone without waiting is that sequence.
-It stopped 18 of 36 shards, and is a regression from 0.3.0 with an expected-failure test. One witness cannot fix it: with the witness in A's zone, that zone acts as one host
-of the three-host argument above.
+What remained was a zone that is down, the loss of the witness's zone, and the return of the first zone without a reboot. Restarting zone by zone without waiting is that sequence.
+It stopped 18 of 36 shards, which 0.3.0 did not. One witness cannot fix it: with the witness in A's zone, that zone acts as one host of the three-host argument above.
 
-Two witnesses, one in the zone of each required voter, look safe. A quorum with the suspended voter would need a record on *either* witness, and vouching for a rebooted
-member would need *both* to confirm that they have no record and will take none. Any two quorums are still majorities, and a vouching member excludes every quorum that lacked it.
-It costs no case: a rebooted host leaves both witnesses running, and a lost zone leaves one. It changes the membership record, the arbiter and the restart rule, so
-`models/restart.pml` must check it first. **It is neither modelled nor built.** It does not help three hosts, which have no process outside the shard's hosts, nor the crash of
-both processes beside a lost zone, whose obstacle is `recover --fenced` (below).
+### Two witnesses
+
+If no candidate outside the zones of A and B answers, the suspension gets one witness in each. Both are write-once registers, and they do not know each other.
+A voter that *either* has named may form a quorum with C. A voter that *both* have named may vouch for a rebooted node. Any two quorums are still majorities, and a unanimous
+decision excludes every quorum without that voter. Different decisions leave the plain majorities of 0.3.0, until the primary renews the suspension.
+
+| While zone C is down | 0.3.0 | One witness | Two (chosen) |
+|---|---|---|---|
+| A host of zone A or B resets | Its shards wait | All resume | All resume |
+| Zone A or B fails, and C returns without a reboot | All resume | Half | All resume |
+| Zone A or B fails, and C returns after a reboot; or zone A or B reboots | All wait | Half | All wait |
+
+The first sketch claimed that this costs no case, but the last row is one. By the three-host argument, no shard can have both of the last two rows. We chose the one that 0.3.0 has,
+since a cluster with half of its shards is down for most clients either way. A zone with a single host has no candidate. Its shards then have one witness, because the reset of a host is the likelier
+fault, and wait for that witness's zone as before.
+
+The map can list the nodes of a zone as down for a moment after its return, which is just when the next zone's voters are suspended. So a primary with one witness in a
+required voter's zone keeps asking, and renews the suspension once a better selection has answered.
+
+Spin verifies suspending and lifting with two witnesses in 17.2 and 15.7 million states, which takes two minutes each. `make models` uses one log entry instead of two, and 1.1 and 1.0 million states.
+It finds two leaders in a term if one witness's decision suffices for vouching, or if the decisions may differ. The simulator now uses two zones with `reset-beside-dead-peer`.
 
 ## Waits that stay
 
@@ -97,7 +112,15 @@ both processes beside a lost zone, whose obstacle is `recover --fenced` (below).
 | Ask the suspension's witness | That the command has reached it, although the survivor does not know of it |
 | Ask other shards, which the slot plan informs | That the nodes stay stopped until the plan commits, because they could resume between the discard and the plan |
 | Fence in other shards first, as `recreate` does | The same, whenever most shards have no primary, which is the usual reason for a recovery. It also fails when all shards of two hosts crash |
-| Inherit the confirmation through the marker, if the process starts within the 900 ms for which a forced recovery waits | That the nodes stay stopped during the command. It would cover supervised restarts, and is the best candidate. It is not built |
+| Inherit the confirmation through the marker, if the process starts within the 900 ms for which a forced recovery waits | That the nodes stay stopped during the command. It would cover supervised restarts |
+
+No variant of the last option keeps today's promise. Take two histories in which A and B crash together and restart after a time *d*. In the first, zone C is dead. In the second it is
+cut off, and an operator there sees both processes end and runs `recover --fenced` at once, with a true assertion. No message crosses the partition, so A, B, their markers and every
+witness have the same states in both, and a rule that resumes in the first also resumes in the second (`BUG_INHERITS_CONFIRMATION` in `models/discard.pml`). A limit on *d* does not help:
+the new processes run before C's 900 ms are over, but C cannot hear them. A lease that is renewed through C would have expired in the first history.
+
+The two would thus have to be stopped *after* they have resumed, when C's recovery takes effect. That needs every restarted shard to keep a lease from the other shards for as long as a member is
+silent, and the slot plan to outwait it. Such a shard would stop whenever the others do, and safety would depend on clocks. So the wait stays.
 
 One `cluster recover` without `--fenced` ends the wait and loses nothing.
 
@@ -124,18 +147,18 @@ See [failover-in-200-ms.md](failover-in-200-ms.md).
 ## Details as of 0.4.0: suspension
 
 Once one of three voters has been silent for 450 ms and the other two serve, the primary commits its *suspension* as a membership
-change. The entry names a *witness*: one process of the cluster, a member or a spare, on a host that the shard's voters do not use.
-The primary prefers a zone that has neither of the other two voters, then the serving replica's zone, and last its own. It asks the next
-zone after 200 ms without an answer.
+change. The entry names *witnesses*: processes of the cluster, members or spares, on hosts that the shard's voters do not use.
+The primary asks three candidates in the zone of each other voter, and three outside both. It takes one from outside, or else after 200 ms one from each zone that has answered.
 
 | State | Every quorum includes | A rebooted node needs an answer from |
 |---|---|---|
 | No suspension | Any two voters | Both other voters |
 | Suspended | Both other voters | Both other voters, or one that then becomes the survivor |
-| The witness has named a *survivor* | The survivor | The survivor |
+| Some witnesses have named a *survivor* | The survivor, or a later one of another witness | Both other voters |
+| All have named the same one | The survivor | The survivor |
 | Suspended without a witness | Both other voters | Those two |
 
 A voter asks to be the survivor when the other one is silent or cannot write, and a member probes it or the suspended one answers.
-The witness names the first that asks. It keeps that only in memory, so a later process of it names none. The primary lifts the
-suspension when its voter answers. While both others serve, it also replaces a suspension that has a survivor, or whose witness has
+Each witness names the first that asks. It keeps that only in memory, so a later process of it names none. The primary lifts the
+suspension when its voter answers. While both others serve, it also replaces a suspension that has a survivor, or a witness that has
 restarted or missed a second of polls. None of this costs anything per write, and it needs format version 4.

@@ -14,6 +14,7 @@
 // check fails: -DBUG_OTHER_SHARD_SUFFICES
 // check fails: -DBUG_ONE_WITNESS_SUFFICES
 // check fails: -DBUG_DISCARDS_ONE_RUNNING_MEMBER
+// check fails: -DBUG_INHERITS_CONFIRMATION
 // check fails: -DBUG_RECREATES_BEFORE_FENCE
 // check fails: -DBUG_EMPTY_NODE_TRUSTS_UNCONFIRMED_MEMBERS
 //
@@ -32,6 +33,9 @@ byte confirmed_mask = ALL_NODES;
 byte restarted_mask;
 byte discarded_mask;
 byte empty_mask;
+#ifdef BUG_INHERITS_CONFIRMATION
+byte marker_mask;  // The nodes whose last process was confirmed.
+#endif
 bool was_disk_lost;
 bool was_shard_stopped;
 byte fence_mask;  // The nodes of the other shard that have applied the fence.
@@ -92,6 +96,9 @@ byte self, peer;
 
 inline stop_process() {
   running_mask = running_mask & ~BIT(self);
+#ifdef BUG_INHERITS_CONFIRMATION
+  marker_mask = marker_mask & ~BIT(self) | confirmed_mask & BIT(self);
+#endif
   confirmed_mask = confirmed_mask & ~BIT(self);
   member_masks[self] = 0;
   witness_masks[self] = 0;
@@ -99,6 +106,9 @@ inline stop_process() {
 }
 
 inline start_process() {
+#ifdef BUG_INHERITS_CONFIRMATION
+  confirmed_mask = confirmed_mask | marker_mask & BIT(self);
+#endif
   running_mask = running_mask | BIT(self);
   restarted_mask = restarted_mask | BIT(self)
 }

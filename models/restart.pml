@@ -18,7 +18,8 @@
 // acknowledgements carry its new address epoch. Without it, it needs every voter, as in format 3.
 //
 // SUSPEND_VOTER and LIFT_SUSPENSION begin and end a suspension of node 2. With HAS_WITNESS,
-// a write-once register may name one other voter as the survivor at any time (suspension.h).
+// a write-once register may name one other voter as the survivor at any time (membership.h).
+// TWO_WITNESSES adds an independent second one. Its checks also pass without MAX_INDEX=1, in minutes.
 //
 // check passes: -DREMOVE_VOTER
 // check passes: -DADD_THEN_REMOVE_VOTER
@@ -58,12 +59,17 @@
 // check fails: -DSUSPEND_VOTER -DHAS_WITNESS -DBUG_WITNESS_FORGETS
 // check fails: -DLIFT_SUSPENSION -DBUG_COUNTS_OLD_ACKNOWLEDGEMENT
 // check fails: -DLIFT_SUSPENSION -DBUG_IGNORES_PENDING_CHANGE
+// check passes: -DSUSPEND_VOTER -DTWO_WITNESSES -DMAX_INDEX=1
+// check passes: -DLIFT_SUSPENSION -DTWO_WITNESSES -DMAX_INDEX=1
+// check fails: -DSUSPEND_VOTER -DTWO_WITNESSES -DMAX_INDEX=1 -DBUG_SKIPS_WITH_ONE_WITNESS
+// check fails: -DSUSPEND_VOTER -DTWO_WITNESSES -DMAX_INDEX=1 -DBUG_SKIPS_WITH_DIFFERENT_SURVIVORS
 //
 // These show that the rule is not vacuous: the named node can skip a voter.
 // check fails: -DFIVE_VOTERS -DREACH_SKIP_BY=2
 // check fails: -DSUSPEND_VOTER -DREACH_SKIP_BY=1
 // check fails: -DSUSPEND_VOTER -DHAS_WITNESS -DREACH_SKIP_BY=1
 // check fails: -DSUSPEND_VOTER -DHAS_WITNESS -DREACH_SKIP_BY=2
+// check fails: -DSUSPEND_VOTER -DTWO_WITNESSES -DMAX_INDEX=1 -DREACH_SKIP_BY=1
 
 // VOTERS is the bit mask of the voters after `change_count` membership entries.
 #if defined(REMOVE_VOTER)
@@ -115,6 +121,9 @@
 #endif
 #endif
 
+#ifdef TWO_WITNESSES
+#define HAS_WITNESS
+#endif
 #ifndef CANDIDATES
 #define CANDIDATES 31
 #endif
@@ -148,17 +157,23 @@
 #define MAX(left, right) (((left) > (right) -> (left) : (right)))
 #define IS_MAJORITY(node_mask, voters) (2 * COUNT((node_mask) & (voters)) > COUNT(voters))
 
-// The voters that every quorum includes during a suspension. A leader may use the survivor as soon as
-// the witness has named it. A recovering node must allow for either survivor until then.
+// The voters that every quorum includes during a suspension. A leader needs a voter until
+// either witness has named the other one. A recovering node relies on a voter only once both
+// witnesses have named it.
+#define NAMED_VOTERS (survivor_masks[0] | survivor_masks[1])
 #ifdef BUG_COUNTS_SUSPENDED_VOTER
 #define REQUIRED_VOTERS 0
 #else
-#define REQUIRED_VOTERS ((survivor_mask != 0 -> survivor_mask : 3))
+#define REQUIRED_VOTERS ((NAMED_VOTERS == 3 -> 0 : (NAMED_VOTERS != 0 -> NAMED_VOTERS : 3)))
 #endif
 #if !defined(HAS_WITNESS) || defined(BUG_SKIPS_WITHOUT_WITNESS)
 #define PROVEN_REQUIRED_VOTERS 3
+#elif defined(BUG_SKIPS_WITH_ONE_WITNESS)
+#define PROVEN_REQUIRED_VOTERS REQUIRED_VOTERS
+#elif defined(BUG_SKIPS_WITH_DIFFERENT_SURVIVORS)
+#define PROVEN_REQUIRED_VOTERS survivor_masks[1]
 #else
-#define PROVEN_REQUIRED_VOTERS survivor_mask
+#define PROVEN_REQUIRED_VOTERS (survivor_masks[0] & survivor_masks[1])
 #endif
 #define IS_QUORUM(node_mask, change_count, required_mask) \
   (IS_MAJORITY(node_mask, VOTERS(change_count)) && \
@@ -224,7 +239,8 @@ byte copied_id = NOBODY;
 byte recovering_id = NOBODY;
 bool has_restarted;
 Recovery recovery;
-byte survivor_mask;  // The witness's register.
+// The witnesses' registers. By symmetry, the first is written first. A single witness writes both.
+byte survivor_masks[2];
 #ifdef SKIPS_VOTERS
 byte restarted_id = NOBODY;
 byte epoch_mask;  // The nodes that know the new address epoch of restarted_id.
@@ -618,9 +634,12 @@ inline take_local_step() {
   :: STEP(HAS_UNCOMMITTED_ENTRY(self), advance_commit())
   :: STEP(!has_restarted && copied_id == NOBODY, copied_id = self; copy_disk(DISK_COPY, self))
 #ifdef BUG_WITNESS_FORGETS
-  :: STEP(self != 2, survivor_mask = BIT(self))
+  :: STEP(self != 2, survivor_masks[0] = BIT(self); survivor_masks[1] = BIT(self))
+#elif defined(TWO_WITNESSES)
+  :: STEP(self != 2 && survivor_masks[1] == 0, survivor_masks[survivor_masks[0] != 0] = BIT(self))
 #elif defined(HAS_WITNESS)
-  :: STEP(self != 2 && survivor_mask == 0, survivor_mask = BIT(self))
+  :: STEP(self != 2 && survivor_masks[0] == 0,
+          survivor_masks[0] = BIT(self); survivor_masks[1] = BIT(self))
 #endif
   :: STEP(copied_id == self, restart_node())
   :: STEP(IS_PROBING(self), compute_floor())

@@ -42,15 +42,52 @@ void SuspensionArbiter::record_reply(const Endpoint& sender,
     return;
   }
   if (!query.witness_incarnation) {
-    answering_candidate_ = SuspensionWitness{sender, reply.sender_incarnation};
-    next_run_time_ = MonotonicTime::min();
-  } else if (query.witness_incarnation == reply.sender_incarnation) {
-    unanswered_count_ = 0;
-    log_.set_survivor(
-        {{Term{query.suspension_term}, LogIndex{query.suspension_index}}, reply.survivor_id});
-  } else {
-    unanswered_count_ = kMaxUnansweredCount;
+    return record_candidate({sender, reply.sender_incarnation});
   }
+  const Suspension* suspension = log_.find_suspension();
+  if (suspension == nullptr) {
+    return;
+  }
+  const std::vector<SuspensionWitness>& witnesses = suspension->witnesses;
+  const size_t index =
+      std::ranges::find(witnesses, SuspensionWitness{sender, query.witness_incarnation}) -
+      witnesses.begin();
+  if (index == witnesses.size()) {
+    return;
+  }
+  unanswered_counts_.resize(witnesses.size());
+  unanswered_counts_[index] =
+      query.witness_incarnation == reply.sender_incarnation ? 0 : kMaxUnansweredCount;
+  SurvivorDecisions decisions{{Term{query.suspension_term}, LogIndex{query.suspension_index}},
+                              std::vector<NodeId>(witnesses.size())};
+  decisions.survivor_ids[index] = reply.survivor_id;
+  log_.merge_survivor_decisions(decisions);
+}
+
+void SuspensionArbiter::record_candidate(const SuspensionWitness& candidate) {
+  for (const auto& [rank, endpoints] : search_.groups) {
+    if (std::ranges::count(endpoints, candidate.endpoint) > 0) {
+      search_.first_responders.try_emplace(rank, candidate);
+      next_run_time_ = MonotonicTime::min();
+    }
+  }
+}
+
+bool SuspensionArbiter::WitnessSearch::is_complete() const {
+  return first_responders.contains(ZoneRank::kNone) ||
+         (!groups.empty() && first_responders.size() == groups.size());
+}
+
+// A witness is needed after the loss of a required voter, so one must outlast that voter's zone.
+std::vector<SuspensionWitness> SuspensionArbiter::WitnessSearch::select_witnesses() const {
+  std::vector<SuspensionWitness> witnesses;
+  for (const auto& [rank, witness] : first_responders) {
+    witnesses.push_back(witness);
+    if (rank == ZoneRank::kNone) {
+      break;
+    }
+  }
+  return witnesses;
 }
 
 void SuspensionArbiter::handle_message(const Endpoint& sender, const GossipMessage::Body& body) {
@@ -61,8 +98,6 @@ void SuspensionArbiter::handle_message(const Endpoint& sender, const GossipMessa
   }
 }
 
-// A witness is needed after the loss of a required voter, so it should not be lost with that
-// voter's zone. The primary's zone comes last: the silence may be the start of its isolation.
 SuspensionArbiter::CandidateGroups SuspensionArbiter::group_candidates() const {
   CandidateGroups groups;
   const ShardRecord* own_shard = map_.find_shard(log_.get_shard_id());
@@ -95,50 +130,79 @@ SuspensionArbiter::CandidateGroups SuspensionArbiter::group_candidates() const {
   return groups;
 }
 
-// Each round asks the next rank, because groups appear and disappear with the gossip. The map does
-// not show that a spare or a whole shard is down.
-void SuspensionArbiter::find_witness(MonotonicTime now) {
-  const CandidateGroups groups = group_candidates();
-  if (!settings_.needs_suspension_witness &&
-      (groups.empty() || search_.round_count >= kMaxUnansweredCount)) {
-    return log_.suspend_voter(std::nullopt);
-  }
-  next_run_time_ = now + kPollInterval;
-  if (groups.empty()) {
-    return;
-  }
-  auto group = groups.upper_bound(search_.last_rank);
-  if (group == groups.end()) {
-    group = groups.begin();
-    ++search_.cycle_count;
-  }
-  const auto& [rank, candidates] = *group;
-  search_.last_rank = rank;
-  ++search_.round_count;
-  const uint64_t first_index =
-      log_.get_shard_id().value + search_.cycle_count * kCandidatesPerQuery;
-  for (size_t offset = 0; offset < std::min(candidates.size(), kCandidatesPerQuery); ++offset) {
-    send_body(candidates[(first_index + offset) % candidates.size()],
-              GossipMessage::SurvivorQuery{.shard_id = log_.get_shard_id()});
+// Each search asks other candidates, because the map does not show that a spare or a whole shard is
+// down.
+void SuspensionArbiter::start_search(CandidateGroups groups, MonotonicTime now) {
+  search_ = {.groups = std::move(groups), .end_time = now + kPollInterval};
+  const uint64_t first_index = log_.get_shard_id().value + search_count_++ * kCandidatesPerQuery;
+  for (const auto& [rank, candidates] : search_.groups) {
+    for (size_t offset = 0; offset < std::min(candidates.size(), kCandidatesPerQuery); ++offset) {
+      send_body(candidates[(first_index + offset) % candidates.size()],
+                GossipMessage::SurvivorQuery{.shard_id = log_.get_shard_id()});
+    }
   }
 }
 
-// A primary also polls, to learn of another member's proposal and of the witness's loss.
-void SuspensionArbiter::query_witness(const Suspension& suspension,
-                                      const SuspensionWitness& witness, MonotonicTime now) {
-  const NodeId proposed_id = log_.select_survivor();
-  if (log_.get_serving_role() == ServingRole::kPrimary && now >= next_poll_time_) {
-    next_poll_time_ = now + kPollInterval;
-    if (unanswered_count_ == kMaxUnansweredCount) {
-      log_.renew_suspension();
-    }
-    unanswered_count_ = std::min(unanswered_count_ + 1, kMaxUnansweredCount);
-  } else if (!proposed_id) {
+void SuspensionArbiter::suspend_voter(MonotonicTime now) {
+  if (now < search_.end_time && !search_.is_complete()) {
     return;
   }
-  send_body(witness.endpoint, GossipMessage::SurvivorQuery{
-                                  log_.get_shard_id(), suspension.id.term.value,
-                                  suspension.id.index.value, witness.incarnation, proposed_id});
+  std::vector<SuspensionWitness> witnesses = search_.select_witnesses();
+  if (witnesses.empty()) {
+    CandidateGroups groups = group_candidates();
+    if (settings_.needs_suspension_witness ||
+        (!groups.empty() && attempt_count_ < kMaxUnansweredCount)) {
+      attempt_count_ = std::min(attempt_count_ + 1, kMaxUnansweredCount);
+      return start_search(std::move(groups), now);
+    }
+  }
+  search_ = {};
+  attempt_count_ = 0;
+  unanswered_counts_.clear();
+  log_.suspend_voter(std::move(witnesses));
+}
+
+// Replaces a single witness in a required voter's zone once a better selection has replied. The
+// next suspension takes its witnesses from the same search.
+void SuspensionArbiter::improve_witnesses(const Suspension& suspension, MonotonicTime now) {
+  if (search_.first_responders.contains(ZoneRank::kNone) || search_.first_responders.size() > 1) {
+    log_.renew_suspension();
+  } else if (now >= next_improvement_time_) {
+    next_improvement_time_ = now + kPollInterval;
+    CandidateGroups groups = group_candidates();
+    const auto outside_group = groups.find(ZoneRank::kNone);
+    const bool is_outside =
+        outside_group != groups.end() &&
+        std::ranges::count(outside_group->second, suspension.witnesses.front().endpoint) > 0;
+    if (!is_outside && groups.size() > 1) {
+      start_search(std::move(groups), now);
+    }
+  }
+}
+
+// A primary also polls, to learn of another member's proposal and of a witness's loss.
+void SuspensionArbiter::query_witnesses(const Suspension& suspension, MonotonicTime now) {
+  const NodeId proposed_id = log_.select_survivor();
+  const bool is_polling =
+      log_.get_serving_role() == ServingRole::kPrimary && now >= next_poll_time_;
+  if (!is_polling && !proposed_id) {
+    return;
+  }
+  for (const SuspensionWitness& witness : suspension.witnesses) {
+    send_body(witness.endpoint, GossipMessage::SurvivorQuery{
+                                    log_.get_shard_id(), suspension.id.term.value,
+                                    suspension.id.index.value, witness.incarnation, proposed_id});
+  }
+  if (is_polling) {
+    next_poll_time_ = now + kPollInterval;
+    unanswered_counts_.resize(suspension.witnesses.size());
+    for (int& unanswered_count : unanswered_counts_) {
+      if (unanswered_count == kMaxUnansweredCount) {
+        log_.renew_suspension();
+      }
+      unanswered_count = std::min(unanswered_count + 1, kMaxUnansweredCount);
+    }
+  }
 }
 
 void SuspensionArbiter::run_timers() {
@@ -147,20 +211,22 @@ void SuspensionArbiter::run_timers() {
     return;
   }
   next_run_time_ = now + kRunInterval;
-  std::optional<SuspensionWitness> candidate = std::exchange(answering_candidate_, std::nullopt);
-  if (const Suspension* suspension = log_.find_suspension()) {
-    if (suspension->witness) {
-      query_witness(*suspension, *suspension->witness, now);
-    } else if (settings_.needs_suspension_witness) {
+  if (now >= search_.end_time + kPollInterval) {
+    search_ = {};  // Its responders may have failed since.
+  }
+  if (const Suspension* current = log_.find_suspension()) {
+    const Suspension suspension = *current;  // A renewal can replace the membership.
+    query_witnesses(suspension, now);
+    if (suspension.witnesses.size() == 1 && log_.get_serving_role() == ServingRole::kPrimary) {
+      improve_witnesses(suspension, now);
+    } else if (suspension.witnesses.empty() && settings_.needs_suspension_witness) {
       log_.renew_suspension();
     }
-  } else if (candidate) {
-    unanswered_count_ = 0;
-    log_.suspend_voter(std::move(candidate));
   } else if (log_.has_suspendable_voter()) {
-    return find_witness(now);
+    suspend_voter(now);
+  } else {
+    attempt_count_ = 0;
   }
-  search_ = {};
 }
 
 }  // namespace slotkv

@@ -11,9 +11,9 @@
 
 namespace slotkv {
 
-// Both sides of the exchange with the witness of a Suspension. A primary finds a witness on a host
-// that its shard does not use, and replaces one that is lost. A member asks it for a Survivor. As
-// the witness of another shard, this process names the first survivor that is proposed.
+// Both sides of the exchange with the witnesses of a Suspension. A primary finds them on hosts that
+// its shard does not use, and replaces them if one is lost. A member asks them for a survivor. As a
+// witness of another shard, this process names the first survivor that is proposed.
 class SuspensionArbiter {
  public:
   // `incarnation` must differ between processes.
@@ -29,18 +29,25 @@ class SuspensionArbiter {
   // The required voter that shares a candidate's zone, in order of preference.
   enum class ZoneRank : uint8_t { kNone, kReplica, kPrimary };
   using CandidateGroups = std::map<ZoneRank, std::vector<Endpoint>>;
+  // One round of queries to each group of candidates.
   struct WitnessSearch {
-    ZoneRank last_rank = ZoneRank::kPrimary;  // Of the group that the last round has asked.
-    size_t round_count = 0;
-    size_t cycle_count = 0;  // Of passes over all groups.
+    CandidateGroups groups;
+    std::map<ZoneRank, SuspensionWitness> first_responders;
+    MonotonicTime end_time = MonotonicTime::min();
+
+    // Whether no further reply can improve select_witnesses.
+    bool is_complete() const;
+    std::vector<SuspensionWitness> select_witnesses() const;
   };
 
   void answer_query(const Endpoint& sender, const GossipMessage::SurvivorQuery& query);
   void record_reply(const Endpoint& sender, const GossipMessage::SurvivorReply& reply);
+  void record_candidate(const SuspensionWitness& candidate);
   CandidateGroups group_candidates() const;
-  void find_witness(MonotonicTime now);
-  void query_witness(const Suspension& suspension, const SuspensionWitness& witness,
-                     MonotonicTime now);
+  void start_search(CandidateGroups groups, MonotonicTime now);
+  void suspend_voter(MonotonicTime now);
+  void improve_witnesses(const Suspension& suspension, MonotonicTime now);
+  void query_witnesses(const Suspension& suspension, MonotonicTime now);
   void send_body(const Endpoint& recipient, GossipMessage::Body body);
 
   const RepairSettings& settings_;
@@ -51,10 +58,12 @@ class SuspensionArbiter {
 
   // By shard and suspension. Only a second fault in a shard adds one.
   std::map<std::tuple<ShardId, uint64_t, uint64_t>, NodeId> survivor_ids_;
-  std::optional<SuspensionWitness> answering_candidate_;
   WitnessSearch search_;
-  int unanswered_count_ = 0;  // Queries since the witness last answered.
+  size_t search_count_ = 0;
+  int attempt_count_ = 0;               // The searches for the voter that is suspendable now.
+  std::vector<int> unanswered_counts_;  // By witness index: the polls since its last reply.
   MonotonicTime next_run_time_ = MonotonicTime::min();
+  MonotonicTime next_improvement_time_ = MonotonicTime::min();
   MonotonicTime next_poll_time_ = MonotonicTime::min();
 };
 

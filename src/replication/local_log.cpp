@@ -37,10 +37,9 @@ const Suspension* LocalLog::find_suspension() const {
   return suspension ? &*suspension : nullptr;
 }
 
-void LocalLog::set_survivor(const Survivor& survivor) {
-  if (committed_membership_.has_survivor(survivor) ||
-      get_latest_membership().has_survivor(survivor)) {
-    survivor_ = survivor;
+void LocalLog::merge_survivor_decisions(const SurvivorDecisions& decisions) {
+  if (const Suspension* suspension = find_suspension()) {
+    survivor_decisions_.merge_decisions(*suspension, decisions);
   }
 }
 

@@ -42,9 +42,9 @@ class LocalLog {
   bool has_pending_membership() const { return pending_membership_.has_value(); }
   // Of the latest or the committed membership. They never have different ones.
   const Suspension* find_suspension() const;
-  const Survivor& get_survivor() const { return survivor_; }
-  // Ignores a decision for another suspension than find_suspension.
-  void set_survivor(const Survivor& survivor);
+  const SurvivorDecisions& get_survivor_decisions() const { return survivor_decisions_; }
+  // Ignores decisions for another suspension than find_suspension.
+  void merge_survivor_decisions(const SurvivorDecisions& decisions);
   // Searches the latest and the committed membership.
   const Member* find_member(NodeId id) const;
   // The members of both. A member is a voter if it is one in either.
@@ -119,7 +119,7 @@ class LocalLog {
   LogPosition self_committing_position_;
   Membership committed_membership_;
   std::optional<Membership> pending_membership_;
-  Survivor survivor_;
+  SurvivorDecisions survivor_decisions_;
   AddressTable addresses_;
   bool has_address_change_ = false;
   std::deque<LogIndex> proposals_;  // Unconfirmed, in increasing order.

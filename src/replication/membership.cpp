@@ -6,6 +6,31 @@
 
 namespace slotkv {
 
+size_t SurvivorDecisions::count_decisions(const Suspension& suspension, NodeId excluded_id) const {
+  const auto is_counted = [&](NodeId id) { return id && id != excluded_id; };
+  return suspension_id == suspension.id ? std::ranges::count_if(survivor_ids, is_counted) : 0;
+}
+
+bool SurvivorDecisions::is_unanimous(const Suspension& suspension) const {
+  return count_decisions(suspension) == suspension.witnesses.size() &&
+         (survivor_ids.empty() || count_decisions(suspension, survivor_ids.front()) == 0);
+}
+
+void SurvivorDecisions::merge_decisions(const Suspension& suspension,
+                                        const SurvivorDecisions& other) {
+  if (other.count_decisions(suspension) == 0) {
+    return;
+  }
+  if (suspension_id != suspension.id) {
+    *this = {.suspension_id = suspension.id};
+  }
+  survivor_ids.resize(suspension.witnesses.size());
+  for (size_t index = 0; index < std::min(survivor_ids.size(), other.survivor_ids.size());
+       ++index) {
+    survivor_ids[index] = survivor_ids[index] ? survivor_ids[index] : other.survivor_ids[index];
+  }
+}
+
 const Member* Membership::find_member(NodeId id) const {
   const auto member = std::ranges::find(members, id, &Member::id);
   return member == members.end() ? nullptr : &*member;

@@ -37,7 +37,7 @@ struct MemberReplacement {
   friend bool operator==(const MemberReplacement&, const MemberReplacement&) = default;
 };
 
-// A process outside the shard that names at most one Survivor for each Suspension.
+// A process outside the shard that names at most one survivor for each Suspension.
 struct SuspensionWitness {
   Endpoint endpoint;
   IncarnationId incarnation;  // Its decisions are only in memory, so no later process replaces it.
@@ -45,20 +45,28 @@ struct SuspensionWitness {
   friend bool operator==(const SuspensionWitness&, const SuspensionWitness&) = default;
 };
 
-// One of three voters is down. Every quorum includes both others, or else the Survivor. So either
-// can vouch for a rebooted member (journal/second-faults.md).
+// One of three voters is down, and every quorum includes both others. A voter that any witness has
+// named as the survivor may form a quorum with the suspended one. A voter that all witnesses have
+// named is in every quorum, so it can vouch for a rebooted member (journal/second-faults.md).
 struct Suspension {
   LogPosition id;  // Unique within the shard.
   NodeId voter_id;
-  std::optional<SuspensionWitness> witness;  // Without one, there is never a Survivor.
+  std::vector<SuspensionWitness> witnesses;  // Without any, there is never a survivor.
 
   friend bool operator==(const Suspension&, const Suspension&) = default;
 };
 
-// A witness's decision that one voter may form a quorum with the suspended one.
-struct Survivor {
+// The known decisions of one suspension's witnesses. It has none for any other `suspension`.
+struct SurvivorDecisions {
   LogPosition suspension_id;
-  NodeId voter_id;  // Zero if no decision is known.
+  std::vector<NodeId> survivor_ids;  // By witness index. Zero if no decision is known.
+
+  // The number of witnesses that have named a survivor other than `excluded_id`.
+  size_t count_decisions(const Suspension& suspension, NodeId excluded_id = {}) const;
+  // Whether every witness of `suspension` has named the same survivor.
+  bool is_unanimous(const Suspension& suspension) const;
+  // Adds the decisions that `other` has for `suspension`.
+  void merge_decisions(const Suspension& suspension, const SurvivorDecisions& other);
 };
 
 struct Membership {
@@ -76,10 +84,6 @@ struct Membership {
   // Whether `id` is a voter, or one of the two members of a replacement that is swapping.
   bool has_possible_leader(NodeId id) const;
   size_t count_voters() const;
-  // Whether `survivor` is the decision for this membership's suspension.
-  bool has_survivor(const Survivor& survivor) const {
-    return suspension && survivor.voter_id && survivor.suspension_id == suspension->id;
-  }
   bool is_valid() const;
   friend bool operator==(const Membership&, const Membership&) = default;
 };

@@ -132,7 +132,7 @@ struct ProbeReply {
   bool is_unconfirmed = false;  // A forced recovery may have discarded the sender.
   bool is_former_address_fenced = false;  // See MembershipEvidence.
   static constexpr size_t kVersion3FieldCount = 13;
-  Survivor survivor;
+  SurvivorDecisions survivor_decisions;
 };
 
 // From a recovering node that has no leader, to a peer that reaches its floor.

@@ -31,16 +31,15 @@ auto compute_majority_value(const Membership& membership, const GetValue& get_va
 
 // The same for a majority that includes the voters which a suspension requires.
 template <typename GetValue>
-auto compute_membership_value(const Membership& membership, const Survivor& survivor,
+auto compute_membership_value(const Membership& membership, const SurvivorDecisions& decisions,
                               const GetValue& get_value) {
   auto value = compute_majority_value(membership, get_value);
   if (!membership.suspension) [[likely]] {
     return value;
   }
   for (const Member& member : membership.members) {
-    if (membership.has_survivor(survivor)
-            ? member.id == survivor.voter_id
-            : member.is_voter && member.id != membership.suspension->voter_id) {
+    if (member.is_voter && member.id != membership.suspension->voter_id &&
+        decisions.count_decisions(*membership.suspension, /*excluded_id=*/member.id) == 0) {
       value = std::min(value, get_value(member.id));
     }
   }
@@ -51,7 +50,7 @@ auto compute_membership_value(const Membership& membership, const Survivor& surv
 template <typename GetValue>
 auto compute_quorum_value(const LocalLog& log, const GetValue& get_value) {
   const auto compute_value = [&](const Membership& membership) {
-    return compute_membership_value(membership, log.get_survivor(), get_value);
+    return compute_membership_value(membership, log.get_survivor_decisions(), get_value);
   };
   const auto value = compute_value(log.get_committed_membership());
   return log.has_pending_membership() ? std::min(value, compute_value(log.get_latest_membership()))

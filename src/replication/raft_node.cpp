@@ -519,8 +519,10 @@ std::string RaftNode::describe_unavailability() const {
 
 NodeId RaftNode::select_survivor() const {
   const Suspension* suspension = log_.find_suspension();
-  if (suspension == nullptr || log_.get_survivor().suspension_id == suspension->id || recovery_ ||
-      is_inactive() || follower_.find_leader() != nullptr || !election_.is_eligible()) {
+  if (suspension == nullptr ||
+      log_.get_survivor_decisions().count_decisions(*suspension) == suspension->witnesses.size() ||
+      recovery_ || is_inactive() || follower_.find_leader() != nullptr ||
+      !election_.is_eligible()) {
     return {};
   }
   const bool is_probed = clock_.get_time() < probe_expiry_time_;

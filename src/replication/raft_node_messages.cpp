@@ -241,7 +241,7 @@ void RaftNode::handle_body(const Delivery& delivery, const ProbeRequest& request
 
 void RaftNode::handle_body(const Delivery& delivery, const ProbeReply& reply) {
   record_committed_membership(reply.committed_membership.position);
-  log_.set_survivor(reply.survivor);
+  log_.merge_survivor_decisions(reply.survivor_decisions);
   if (recovery_) {
     for (const Member& member : reply.latest_membership.members) {
       if (member.id != get_node_id()) {

@@ -37,7 +37,7 @@ ProbeReply make_probe_reply(const LocalLog& log, const MembershipEvidence& evide
           .has_moved = recovery != nullptr && recovery->get_state().has_moved,
           .is_unconfirmed = !evidence.is_confirmed,
           .is_former_address_fenced = evidence.is_former_address_fenced,
-          .survivor = log.get_survivor()};
+          .survivor_decisions = log.get_survivor_decisions()};
 }
 
 LogRecovery::LogRecovery(const ReplicationConfig& config, const ObserverClock& clock, LocalLog& log,

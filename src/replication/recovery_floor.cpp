@@ -117,11 +117,15 @@ Status check_membership_current(std::span<const RecoveryReport> reports, const V
   return {};
 }
 
-Survivor find_survivor(std::span<const RecoveryReport> reports, const Membership& membership) {
-  const auto report = std::ranges::find_if(reports, [&](const RecoveryReport& candidate) {
-    return membership.has_survivor(candidate.reply.survivor);
-  });
-  return report != reports.end() ? report->reply.survivor : Survivor{};
+SurvivorDecisions collect_decisions(std::span<const RecoveryReport> reports,
+                                    const Membership& membership) {
+  SurvivorDecisions decisions;
+  for (const RecoveryReport& report : reports) {
+    if (membership.suspension) {
+      decisions.merge_decisions(*membership.suspension, report.reply.survivor_decisions);
+    }
+  }
+  return decisions;
 }
 
 // Whether every quorum includes another voter that has reported. That voter holds what the quorum
@@ -134,11 +138,10 @@ bool do_reporters_block_quorums(std::span<const RecoveryReport> reports) {
            !kSilentVotersFeature.is_enabled(report->reply.latest_membership.format_version);
   };
   const auto may_have_silent_quorum = [&](const Membership* membership) {
-    const Survivor survivor = find_survivor(reports, *membership);
-    const bool is_undecided =
-        membership->suspension && membership->suspension->witness && !survivor.voter_id;
-    return is_undecided ? compute_majority_value(*membership, is_silent)
-                        : compute_membership_value(*membership, survivor, is_silent);
+    const SurvivorDecisions decisions = collect_decisions(reports, *membership);
+    return membership->suspension && decisions.is_unanimous(*membership->suspension)
+               ? compute_membership_value(*membership, decisions, is_silent)
+               : compute_majority_value(*membership, is_silent);
   };
   return !reports.front().reply.has_moved &&
          std::ranges::none_of(list_possible_memberships(reports), may_have_silent_quorum);
@@ -170,7 +173,7 @@ bool has_quorum_of_logs(std::span<const RecoveryReport> reports) {
     return report != reports.end() && report->reply.last.index != LogIndex{};
   };
   return std::ranges::all_of(list_possible_memberships(reports), [&](const Membership* membership) {
-    return compute_membership_value(*membership, find_survivor(reports, *membership), has_log);
+    return compute_membership_value(*membership, collect_decisions(reports, *membership), has_log);
   });
 }
 

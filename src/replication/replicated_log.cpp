@@ -285,9 +285,9 @@ bool ReplicatedLog::has_suspendable_voter() const {
   return leader != nullptr && find_suspendable_voter(*leader, node_->get_log());
 }
 
-void ReplicatedLog::suspend_voter(std::optional<SuspensionWitness> witness) {
+void ReplicatedLog::suspend_voter(std::vector<SuspensionWitness> witnesses) {
   if (RaftLeader* leader = node_->find_leader()) {
-    request_suspension(*leader, node_->get_log(), std::move(witness));
+    request_suspension(*leader, node_->get_log(), std::move(witnesses));
   }
 }
 
@@ -303,8 +303,8 @@ const Suspension* ReplicatedLog::find_suspension() const {
 
 NodeId ReplicatedLog::select_survivor() const { return node_->select_survivor(); }
 
-void ReplicatedLog::set_survivor(const Survivor& survivor) {
-  node_->get_log().set_survivor(survivor);
+void ReplicatedLog::merge_survivor_decisions(const SurvivorDecisions& decisions) {
+  node_->get_log().merge_survivor_decisions(decisions);
 }
 
 void ReplicatedLog::request_clean_stop() { node_->request_clean_stop(); }

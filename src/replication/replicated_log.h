@@ -175,12 +175,12 @@ class ReplicatedLog : public StoredStateLoader {
   // Suspension (membership.h, suspension.h). The two changes do nothing unless this node leads.
 
   bool has_suspendable_voter() const;
-  void suspend_voter(std::optional<SuspensionWitness> witness);
+  void suspend_voter(std::vector<SuspensionWitness> witnesses);
   void renew_suspension();
   const Suspension* find_suspension() const;
-  // The voter that this node needs the witness to name, or zero.
+  // The voter that this node needs the witnesses to name, or zero.
   NodeId select_survivor() const;
-  void set_survivor(const Survivor& survivor);
+  void merge_survivor_decisions(const SurvivorDecisions& decisions);
 
   // Requests of a kUnconfigured node.
 

@@ -62,12 +62,16 @@ NodeId find_suspendable_voter(const RaftLeader& leader, const LocalLog& log) {
 }
 
 void request_suspension(RaftLeader& leader, const LocalLog& log,
-                        std::optional<SuspensionWitness> witness) {
+                        std::vector<SuspensionWitness> witnesses) {
   if (const NodeId id = find_suspendable_voter(leader, log)) {
-    log_info("suspending the silent voter {}: witness={}",
+    std::string endpoints;
+    for (const SuspensionWitness& witness : witnesses) {
+      endpoints += (endpoints.empty() ? "" : ",") + format_endpoint(witness.endpoint);
+    }
+    log_info("suspending the silent voter {}: witnesses={}",
              format_endpoint(log.find_member(id)->address.get_client_endpoint()),
-             witness ? format_endpoint(witness->endpoint) : "none");
-    set_suspension(leader, Suspension{log.get_last(), id, std::move(witness)});
+             endpoints.empty() ? "none" : endpoints);
+    set_suspension(leader, Suspension{log.get_last(), id, std::move(witnesses)});
   }
 }
 
@@ -86,7 +90,7 @@ void advance_suspension(RaftLeader& leader, const LocalLog& log) {
   }
   if (can_acknowledge(leader, log, membership.suspension->voter_id)) {
     set_suspension(leader, std::nullopt);
-  } else if (membership.has_survivor(log.get_survivor())) {
+  } else if (log.get_survivor_decisions().count_decisions(*membership.suspension) > 0) {
     renew_suspension(leader, log);
   }
 }

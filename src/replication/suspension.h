@@ -1,9 +1,9 @@
 #pragma once
 
 // When a leader suspends a voter and lifts that. Safety depends on none of these choices, only on
-// quorum.h and on the witness naming one survivor at most.
+// quorum.h and on each witness naming one survivor at most.
 
-#include <optional>
+#include <vector>
 
 #include "replication/leader.h"
 
@@ -14,7 +14,7 @@ namespace slotkv {
 NodeId find_suspendable_voter(const RaftLeader& leader, const LocalLog& log);
 // Does nothing if find_suspendable_voter returns zero.
 void request_suspension(RaftLeader& leader, const LocalLog& log,
-                        std::optional<SuspensionWitness> witness);
+                        std::vector<SuspensionWitness> witnesses);
 // Lifts the suspension if both voters that it requires serve, so that another can follow.
 void renew_suspension(RaftLeader& leader, const LocalLog& log);
 // Lifts the suspension once its voter answers, and renews one that has a survivor.

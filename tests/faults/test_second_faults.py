@@ -1,7 +1,9 @@
 """A host or a zone is down, and something else fails. Each node is one host of three zones."""
 
+import re
 import time
 from collections.abc import Callable, Iterable
+from functools import partial
 
 import pytest
 
@@ -86,6 +88,32 @@ def test_shard_resumes_when_one_of_two_lost_hosts_returns_with_an_old_disk(
     wait_for_write(shard)
     shard.wait_until_readable()
     absent.start()
+    load.finish()
+
+
+def test_shards_serve_when_a_zone_returns_after_the_next_has_stopped(cluster, start_load):
+    load = start_load(cluster, transfers=False)
+    first_nodes = list_zone_nodes(cluster, "c")
+    for node in first_nodes:
+        node.kill()
+
+    def has_two_witnesses(shard: Shard) -> bool:
+        log = shard.wait_for_primary().read_log()
+        witness_lists = re.findall(r"witnesses=(\S+)", log)
+        return bool(witness_lists) and "," in witness_lists[-1]
+
+    for shard in cluster.shards:
+        wait_until(partial(has_two_witnesses, shard), f"{shard} has two witnesses")
+        wait_for_write(shard)
+    second_nodes = list_zone_nodes(cluster, "a")
+    for node in second_nodes:
+        node.kill()
+
+    start_nodes(first_nodes)
+
+    for shard in cluster.shards:
+        wait_for_write(shard)
+    start_nodes(second_nodes)
     load.finish()
 
 

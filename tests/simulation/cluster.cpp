@@ -35,6 +35,9 @@ Cluster::Cluster(const ClusterOptions& options)
       if (host != nullptr) {
         machine.get_startup_settings().profile.host_id = std::to_string(host_index);
       }
+      if (options.has_two_zones) {
+        machine.get_startup_settings().profile.zone = format_text("zone{}", count % 2);
+      }
       if (host != nullptr && machine.get_format_version() == kLatestFormatVersion) {
         machine.select_server(&host->get_shared_servers().front());
       }

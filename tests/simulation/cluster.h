@@ -19,6 +19,9 @@ struct ClusterOptions {
   size_t shared_host_count = 0;
   // Whether the empty machines share one more host.
   bool shares_last_host = false;
+  // Whether the machines of each shard alternate between two zones, so that a suspension can need
+  // two witnesses.
+  bool has_two_zones = false;
   uint64_t max_log_percent = LogOptions().max_log_percent;  // Of the shared servers.
 };
 

@@ -83,6 +83,9 @@ ClusterOptions draw_cluster_options(Random& random, const FeatureSet& features) 
   }
   settings.repair.needs_suspension_witness =
       features.contains(Feature::kSingleFault) || !features.contains(Feature::kResetBesideDeadPeer);
+  options.has_two_zones = features.contains(Feature::kResetBesideDeadPeer) &&
+                          !features.contains(Feature::kRepair) &&
+                          !features.contains(Feature::kSharedServers);
   if (features.contains(Feature::kUpgrade)) {
     settings.replication.initial_format_version = kMinPeerFormatVersion;
   }

@@ -1,7 +1,5 @@
 // A member is down, and another one of its shard resets.
 
-#include <gtest/gtest-spi.h>
-
 #include "unit/node/shard_fixture.h"
 
 namespace slotkv::simulation {
@@ -64,11 +62,39 @@ class SecondFaultsTest : public ShardTest {
       }
     }
   }
+  std::vector<Machine*> list_witnesses() {
+    std::vector<Machine*> machines;
+    if (const Suspension* suspension = primary.get_services().log.find_suspension()) {
+      for (const SuspensionWitness& witness : suspension->witnesses) {
+        machines.push_back(&cluster.get_machine_at(witness.endpoint.host));
+      }
+    }
+    return machines;
+  }
+  // Returns null unless there is exactly one.
   Machine* find_witness() {
-    const Suspension* suspension = primary.get_services().log.find_suspension();
-    return suspension != nullptr && suspension->witness
-               ? &cluster.get_machine_at(suspension->witness->endpoint.host)
-               : nullptr;
+    const std::vector<Machine*> machines = list_witnesses();
+    return machines.size() == 1 ? machines.front() : nullptr;
+  }
+  std::vector<Machine*> list_zone_machines(const Machine& machine) {
+    std::vector<Machine*> machines;
+    for (const Shard& zone_shard : cluster.get_shards()) {
+      machines.push_back(zone_shard.machines[get_zone_index(machine)]);
+    }
+    return machines;
+  }
+  void isolate_zone(const Machine& machine) {
+    for (Machine* zone_machine : list_zone_machines(machine)) {
+      network.isolate_machine(*zone_machine);
+    }
+  }
+  // Expects one witness in the zone of `first`, and one in that of `second`.
+  void expect_witness_zones(const Machine& first, const Machine& second) {
+    std::multiset<size_t> zone_indexes;
+    for (const Machine* witness : list_witnesses()) {
+      zone_indexes.insert(get_zone_index(*witness));
+    }
+    EXPECT_EQ(zone_indexes, (std::multiset{get_zone_index(first), get_zone_index(second)}));
   }
 };
 
@@ -151,26 +177,68 @@ TEST_F(SecondFaultsTest, WitnessIsInTheZoneOfTheSuspendedVoter) {
   }
 }
 
-// An expected failure: see docs/known-issues.md.
-TEST_F(SecondFaultsTest, ShardServesAfterAZoneReturnsWhileTheZoneOfTheWitnessIsDown) {
+TEST_F(SecondFaultsTest, ShardServesAfterAZoneReturnsWhileEitherOtherZoneIsDown) {
   assign_zones();
-  const auto isolate_zone = [&](size_t zone_index) {
-    for (const Shard& zone_shard : cluster.get_shards()) {
-      network.isolate_machine(*zone_shard.machines[zone_index]);
-    }
-  };
-  isolate_zone(get_zone_index(other_replica));
-  world.run_for(3s);
-  ASSERT_NE(find_witness(), nullptr);
-  const size_t witness_zone_index = get_zone_index(*find_witness());
-  network.restore_all_links();
-  isolate_zone(witness_zone_index);
-  world.run_for(3s);
+  write_value("sold");
+  for (const Machine* second : {&replica, &primary}) {
+    ASSERT_EQ(Cluster::find_primary(shard), &primary);
+    isolate_zone(other_replica);
+    world.run_for(3s);
+    expect_witness_zones(primary, replica);
+    network.restore_all_links();
+    isolate_zone(*second);
+    world.run_for(2s);
 
-  const bool has_primary = Cluster::find_primary(shard) != nullptr;
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(has_primary), "has_primary");
+    Machine* successor = Cluster::find_primary(shard);
+    ASSERT_NE(successor, nullptr);
+    EXPECT_EQ(cluster.connect_to(*successor).run_command({"GET", key}), "sold");
+    network.restore_all_links();
+    world.run_for(3s);
+  }
+}
+
+TEST_F(SecondFaultsTest, ShardServesWhileZonesRestartInTurnWithoutAPause) {
+  assign_zones();
+  write_value("sold");
+  const std::array machines{&other_replica, &replica, &primary};
+  std::ranges::for_each(list_zone_machines(*machines[0]), &Machine::kill_process);
+  for (size_t step = 0; step < 6; ++step) {
+    SCOPED_TRACE(step);
+    world.run_for(1s);
+    Machine& returning = *machines[step % 3];
+    std::ranges::for_each(list_zone_machines(*machines[(step + 1) % 3]), &Machine::kill_process);
+    for (Machine* machine : list_zone_machines(returning)) {
+      if (machine != &returning) {
+        machine->start_process();
+      }
+    }
+    ASSERT_NO_FATAL_FAILURE(expect_service_after_start(returning, "sold"));
+  }
+}
+
+TEST_F(SecondFaultsTest, MembersResetInTurnBesideALostZone) {
+  assign_zones();
+  isolate_zone(other_replica);
+  for (Machine* machine : {&replica, &primary}) {
+    world.run_for(2s);
+    ASSERT_NO_FATAL_FAILURE(reset_and_expect_service(*machine));
+  }
+}
+
+TEST_F(SecondFaultsTest, PrimaryAddsASecondWitnessOnceItsZoneReplies) {
+  assign_zones();
+  isolate_zone(other_replica);
+  network.isolate_machine(*list_zone_machines(replica).back());
+  world.run_for(2s);
+  ASSERT_NE(find_witness(), nullptr);
   network.restore_all_links();
-  EXPECT_TRUE(world.run_until([&] { return Cluster::find_primary(shard) != nullptr; }, 3s));
+  isolate_zone(other_replica);
+  world.run_for(2s);
+  expect_witness_zones(primary, replica);
+
+  const LogPosition suspension_id = primary.get_services().log.find_suspension()->id;
+  world.run_for(5s);
+  EXPECT_EQ(primary.get_services().log.find_suspension()->id, suspension_id);
 }
 
 TEST_F(SecondFaultsTest, ShardServesAfterThePrimarysZoneLosesItsLinksOneAfterTheOther) {
@@ -180,8 +248,7 @@ TEST_F(SecondFaultsTest, ShardServesAfterThePrimarysZoneLosesItsLinksOneAfterThe
        {std::pair(&replica, &other_replica), {&other_replica, &replica}}) {
     cut_links_between_zones(primary, *first);
     world.run_for(1s);
-    ASSERT_NE(find_witness(), nullptr);
-    EXPECT_EQ(get_zone_index(*find_witness()), get_zone_index(*second));
+    expect_witness_zones(primary, *second);
     cut_links_between_zones(primary, *second);
     world.run_for(2s);
     Machine* successor = Cluster::find_primary(shard);

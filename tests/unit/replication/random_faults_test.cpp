@@ -34,7 +34,7 @@ TestShardOptions draw_options(uint64_t seed) {
 class RandomFaultRun {
  public:
   explicit RandomFaultRun(uint64_t seed)
-      : shard_(draw_options(seed)), random_(shard_.get_random()), witness_(seed % 3 != 0) {
+      : shard_(draw_options(seed)), random_(shard_.get_random()), witness_(seed % 3) {
     disk_copies_.resize(shard_.get_nodes().size());
     // Each run enables only some kinds of fault, so that rare ones are not drowned out.
     for (const Fault fault : kFaults) {
@@ -54,7 +54,8 @@ class RandomFaultRun {
         damaged_node_ = nullptr;
       }
       send_request(draw_node());
-      witness_.serve_node(shard_.get_node(step % shard_.get_nodes().size()));
+      const size_t node_count = shard_.get_nodes().size();
+      witness_.serve_node(shard_.get_node(step % node_count), step / node_count % 2);
       if (!enabled_faults_.empty() && random_.draw_boolean(fault_probability)) {
         const Fault fault = enabled_faults_[random_.draw_below(enabled_faults_.size())];
         (this->*fault)(draw_node());

@@ -13,7 +13,7 @@ constexpr Duration kMaxResumeDelay = 2s;
 // `other_replica` has lost power and is suspended.
 class SuspensionTest : public ShardFixture {
  protected:
-  explicit SuspensionTest(bool has_witness = true) : witness(has_witness) {
+  explicit SuspensionTest(size_t witness_count = 1) : witness(witness_count) {
     other_replica.lose_power();
     EXPECT_TRUE(run_until([&] { return is_suspension_committed(replica); }, 1s));
     old_disk = replica.get_disk();
@@ -32,7 +32,9 @@ class SuspensionTest : public ShardFixture {
         return true;
       }
       for (TestNode& node : shard.get_nodes()) {
-        witness.serve_node(node);
+        for (const size_t witness_index : get_reachable_witnesses(node)) {
+          witness.serve_node(node, witness_index);
+        }
       }
     }
     return false;
@@ -54,6 +56,8 @@ class SuspensionTest : public ShardFixture {
   }
 
   TestWitness witness;
+  std::function<std::vector<size_t>(const TestNode&)> get_reachable_witnesses =
+      [](const TestNode&) { return std::vector<size_t>{0}; };
   MemoryFileSystem old_disk{0};
   Registers committed;
 };
@@ -150,9 +154,51 @@ TEST_F(SuspensionTest, ReplacementOfTheSuspendedVoterEndsTheSuspension) {
   EXPECT_FALSE(is_suspension_committed(replica));
 }
 
+// The nodes reach only the first witness, unless a test changes that.
+class TwoWitnessesTest : public SuspensionTest {
+ protected:
+  TwoWitnessesTest() : SuspensionTest(/*witness_count=*/2) {}
+
+  void reach_both_witnesses() {
+    get_reachable_witnesses = [](const TestNode&) { return std::vector<size_t>{0, 1}; };
+  }
+};
+
+TEST_F(TwoWitnessesTest, ResetNodeNeedsBothWitnesses) {
+  reboot_node(replica);
+  EXPECT_FALSE(run_until([&] { return replica.is_serving(); }, 5s));
+  reach_both_witnesses();
+  EXPECT_TRUE(resumes_service(primary, replica));
+}
+
+// Each witness names another survivor, and `primary` has none of the later writes.
+TEST_F(TwoWitnessesTest, SurvivorOfOneWitnessVouchesForNobody) {
+  other_replica.start_process();
+  ASSERT_TRUE(wait_until_converged());
+  other_replica.kill_process();
+  ASSERT_TRUE(run_until([&] { return is_suspension_committed(replica); }, 1s));
+  old_disk = replica.get_disk();
+  shard.isolate_node(primary);
+  other_replica.start_process();
+  primary.pause_process(3s);
+  ASSERT_TRUE(resumes_service(replica, other_replica));
+  other_replica.lose_power();
+  replica.lose_power();
+  replica.restore_disk(old_disk);
+  replica.start_process();
+  shard.heal_links();
+
+  get_reachable_witnesses = [](const TestNode&) { return std::vector<size_t>{1}; };
+  EXPECT_FALSE(run_until([&] { return replica.is_serving(); }, 5s));
+  reach_both_witnesses();
+  EXPECT_FALSE(run_until([&] { return replica.is_serving(); }, 5s));
+  other_replica.start_process();
+  EXPECT_TRUE(resumes_service(replica, other_replica));
+}
+
 class UnwitnessedSuspensionTest : public SuspensionTest {
  protected:
-  UnwitnessedSuspensionTest() : SuspensionTest(/*has_witness=*/false) {}
+  UnwitnessedSuspensionTest() : SuspensionTest(/*witness_count=*/0) {}
 };
 
 TEST_F(UnwitnessedSuspensionTest, EachRemainingVoterCanReset) {

@@ -6,33 +6,35 @@
 
 namespace slotkv {
 
-// Takes the part of a SuspensionArbiter and of the witness that it reaches.
+// Takes the part of a SuspensionArbiter and of the witnesses that it reaches.
 class TestWitness {
  public:
-  // Without `is_present`, suspensions have no witness.
-  explicit TestWitness(bool is_present) : is_present_(is_present) {}
+  // Each suspension has `witness_count` witnesses.
+  explicit TestWitness(size_t witness_count) : witness_count_(witness_count) {}
 
   // Runs one iteration of `node`, in which it suspends a voter or asks for a survivor if it needs
-  // to.
-  void serve_node(TestNode& node) {
+  // to. It reaches only the witness at `witness_index`.
+  void serve_node(TestNode& node, size_t witness_index = 0) {
     if (!node.is_running() || node.is_paused()) {
       return;
     }
-    node.run_iteration([this](ReplicatedLog& log) {
-      log.suspend_voter(is_present_ ? std::optional(SuspensionWitness{{"witness", 1}, {1}})
-                                    : std::nullopt);
+    node.run_iteration([&](ReplicatedLog& log) {
+      log.suspend_voter(std::vector(witness_count_, SuspensionWitness{{"witness", 1}, {1}}));
       const Suspension* suspension = log.find_suspension();
-      if (suspension != nullptr && suspension->witness) {
-        NodeId& survivor_id = survivor_ids_[suspension->id];
+      if (suspension != nullptr && witness_index < witness_count_) {
+        NodeId& survivor_id = survivor_ids_[{suspension->id, witness_index}];
         survivor_id = survivor_id ? survivor_id : log.select_survivor();
-        log.set_survivor({suspension->id, survivor_id});
+        SurvivorDecisions decisions{suspension->id, std::vector<NodeId>(witness_count_)};
+        decisions.survivor_ids[witness_index] = survivor_id;
+        log.merge_survivor_decisions(decisions);
       }
     });
   }
 
  private:
-  bool is_present_;
-  std::map<LogPosition, NodeId> survivor_ids_;  // By suspension.
+  size_t witness_count_;
+  // By suspension and witness index.
+  std::map<std::pair<LogPosition, size_t>, NodeId> survivor_ids_;
 };
 
 }  // namespace slotkv
