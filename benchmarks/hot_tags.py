@@ -10,6 +10,7 @@ import os
 import subprocess
 import tempfile
 import time
+from collections import Counter
 from pathlib import Path
 
 from benchmarks.clusters import (
@@ -52,9 +53,14 @@ def describe_placement(directory: Path, member_ports: list[list[int]]) -> str | 
         }
     except FileNotFoundError:
         return None
-    hot_servers = {servers.get(port) for ports in member_ports for port in ports} - {None}
-    shard_count = len({ports[0] for ports in member_ports})
-    return f"the tags are on {shard_count} shards, whose members are on {len(hot_servers)} servers"
+    member_counts = Counter(servers.get(port) for port in set().union(*member_ports))
+    primary_ports = {ports[0] for ports in member_ports}
+    isolated_count = sum(member_counts[servers.get(port)] == 1 for port in primary_ports)
+    return (
+        f"the tags are on {len(primary_ports)} shards, whose members are on"
+        f" {len(member_counts.keys() - {None})} servers; {isolated_count} primaries share theirs"
+        " with no other member"
+    )
 
 
 def measure_separation(options: argparse.Namespace) -> None:

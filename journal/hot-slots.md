@@ -49,4 +49,8 @@ Replicas missed the threshold of 15%, since the writes that they apply are not s
 Two more runs of the last version moved nothing, while the machine was at its busiest. We suspect steal time, which was 9% in the next run: CPU time omits it, so a loop that
 never sleeps can stay below 90%. Wall time would see that, but would also move slots on an oversubscribed machine, where it gains nothing.
 
+On twelve cores that nothing else used, six later runs had the tags on three shards after 4.6 to 5.3 s, and all nine members on different servers after 11.7 to 16.6 s.
+Three of these also timed the primaries: each shared its server with no other hot member after 10.0, 10.5 and 10.8 s, so the target of 10 s is narrowly missed. No operation failed,
+the longest stall was 404 ms, and throughput rose from about 1.2 to 2.2 million operations/s or more. An agent moves one node at a time, in about 0.9 s, and each has three to move.
+
 The migrations took 2 to 2.6 s for 6 to 10 MB each, probably because transfers yield on an overloaded loop. Exempting these is untried.
