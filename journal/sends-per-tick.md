@@ -93,3 +93,6 @@ a send takes 23.5 instead of 14.6 µs, because nearly each wakes its client, and
 
 Through proxies, no user function has 3% of the samples. Those that we annotated wait on the first use of a page or line in the tick, often in a prefetch instruction.
 Zeroing the fresh memory of imports takes another 5% on this VM.
+
+A further server costs about 290 µs per tick, from one profile each of 20 shards and seven proxies on three and on six servers: 107 in sends, 71 in receives and polls, 36 in the log thread,
+and only 26 in the loop's user code. With one send for each proxy and two for each peer, only fewer servers lower that.
