@@ -22,7 +22,7 @@ The streams already hold every dependency between shards:
 
 | Effect | Needs on the other shard |
 |---|---|
-| A commit in an outbox | The prepare |
+| An outcome in an outbox | The prepare, unless it was released |
 | The application of an outcome | That outcome |
 | The deletion of an outcome | Its application |
 | The activation of a slot | The handoff |
@@ -32,6 +32,10 @@ The restore starts each shard 5 s before the chosen time, and applies a batch on
 can advance. The effects of the starting states are checked at the end, so a wrong clock causes an error and no partial transaction.
 The exception is a dependency on a shard that has had a forced recovery, which may have lost it. Pending commits and
 unfinished handoffs are then resolved as in an ordinary backup.
+
+At first only commits needed their prepare. An independent tester (a model) then restored orders without the holds that they had read
+or watched, because a participant that only reads gets the outcome of an abort. If no batch has the prepare of such an outcome, it was
+released earlier or follows the chosen time. The restore assumes the latter during the last 260 ms.
 
 A mark follows every batch, and not every 100 ms. Coarser marks join a request and the reply to it into a cycle, so that leaving out
 one interval would leave out all earlier ones under steady cross-shard traffic.

@@ -33,14 +33,14 @@ class CausalCutTest : public testing::Test {
     keyspace.seal_batch();
   }
 
-  void add_transaction() {
+  void add_transaction(bool is_commit = true) {
     const TransactionId id{5};
     const OutcomeSequence sequence{1};
     add_batch(kFirstId, [&](Keyspace& keyspace, JobTable&) {
       keyspace.change_transactions({PrepareRecord{.id = id, .decider_id = kSecondId}});
     });
     add_batch(kSecondId, [&](Keyspace& keyspace, JobTable&) {
-      keyspace.change_transactions({OutboxAppend{kFirstId, {sequence, id, /*is_commit=*/true}}});
+      keyspace.change_transactions({OutboxAppend{kFirstId, {sequence, id, is_commit}}});
     });
     add_batch(kFirstId, [&](Keyspace& keyspace, JobTable&) {
       keyspace.change_transactions({PrepareRemoval{id}});
@@ -89,7 +89,7 @@ class CausalCutTest : public testing::Test {
   Status compute_cut(size_t end_index, bool is_other_fixed = false) {
     for (const ShardId shard_id : {kFirstId, kSecondId}) {
       states_[shard_id] = std::make_unique<Keyspace>(/*hash_seed=*/0);
-      timelines_[shard_id] = {.has_recovered = has_recovered_};
+      timelines_[shard_id] = {.has_recovered = has_recovered_, .end_time = end_time_};
       SLOTKV_RETURN_IF_ERROR(states_[shard_id]->apply_effects(
           shard_id == kFirstId ? initial_effects_ : second_initial_effects_));
     }
@@ -121,6 +121,7 @@ class CausalCutTest : public testing::Test {
   std::string second_initial_effects_;
   std::vector<std::pair<ShardId, std::string>> history_;
   bool has_recovered_ = false;
+  UnixTime end_time_;  // By default the time of all batches.
   std::map<ShardId, ShardTimeline> timelines_;
   ControlStates states_;
 };
@@ -128,6 +129,30 @@ class CausalCutTest : public testing::Test {
 TEST_F(CausalCutTest, EachStepOfATransactionNeedsTheOneBefore) {
   add_transaction();
   check_all_cuts();
+}
+
+TEST_F(CausalCutTest, DecisionNeedsThePrepareOfAParticipantThatHasOnlyRead) {
+  add_transaction(/*is_commit=*/false);
+  check_all_cuts();
+}
+
+TEST_F(CausalCutTest, ReleasedPrepareDoesNotBlockItsOutcome) {
+  const TransactionId id{5};
+  add_batch(kFirstId, [&](Keyspace& keyspace, JobTable&) {
+    keyspace.change_transactions({PrepareRecord{.id = id, .decider_id = kSecondId}});
+    keyspace.change_transactions({PrepareRemoval{id}});
+  });
+  add_batch(kSecondId, [&](Keyspace& keyspace, JobTable&) {
+    keyspace.change_transactions({OutboxAppend{kFirstId, {OutcomeSequence{1}, id}}});
+  });
+  add_batch(kFirstId, [](Keyspace&, JobTable&) {});
+
+  ASSERT_TRUE(compute_cut(/*end_index=*/2));
+  EXPECT_EQ(timelines_[kSecondId].offset, 2);
+
+  end_time_ += 1s;  // A prepare that no batch has must then precede the batches.
+  ASSERT_TRUE(compute_cut(/*end_index=*/0));
+  EXPECT_EQ(timelines_[kSecondId].offset, 2);
 }
 
 TEST_F(CausalCutTest, EachStepOfAHandoffNeedsTheOneBefore) {

@@ -92,6 +92,7 @@ class StreamLoader {
 
   Status load_stream(StreamFileReader& reader, const TaskGroup& tasks) {
     timeline_.has_recovered = source_.stream.has_recovered;
+    timeline_.end_time = source_.max_mark_count == UINT64_MAX ? time_ : time_ - kShardClockMargin;
     EffectSplitter splitter;
     while (!is_finished_ && !reader.is_at_end()) {
       SLOTKV_RETURN_IF_ERROR(tasks.check_cancellation());

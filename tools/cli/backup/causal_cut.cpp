@@ -1,5 +1,6 @@
 #include "cli/backup/causal_cut.h"
 
+#include "cli/backup/archive_index.h"
 #include "cli/cluster/node_state.h"
 #include "storage/transaction_table.h"
 #include "transfer/job_table.h"
@@ -17,6 +18,9 @@ class CausalReplay {
     for (const auto& [shard_id, state] : states_) {
       jobs_.try_emplace(shard_id, *state);
       reload_jobs(shard_id);
+      for (const StreamBatch& batch : timelines_.at(shard_id).batches) {
+        record_prepares(shard_id, batch, /*is_applied=*/false);
+      }
     }
   }
 
@@ -24,11 +28,13 @@ class CausalReplay {
     for (bool has_advanced = true; std::exchange(has_advanced, false);) {
       for (auto& [shard_id, timeline] : timelines_) {
         for (auto& batches = timeline.batches;
-             !batches.empty() && list_blockers(shard_id, batches.front().control_effects).empty();
+             !batches.empty() &&
+             list_blockers(shard_id, batches.front().control_effects, batches.front().time).empty();
              batches.pop_front()) {
           SLOTKV_RETURN_IF_ERROR(
               states_.at(shard_id)->apply_effects(batches.front().control_effects));
           reload_jobs(shard_id);
+          record_prepares(shard_id, batches.front(), /*is_applied=*/true);
           timeline.offset = batches.front().end_offset;
           has_advanced = true;
         }
@@ -42,7 +48,7 @@ class CausalReplay {
     for (const auto& [shard_id, state] : states_) {
       ByteBuffer effects;
       state->get_transactions().encode_state(effects);
-      std::set<ShardId> blocker_ids = list_blockers(shard_id, effects.get_view());
+      std::set<ShardId> blocker_ids = list_blockers(shard_id, effects.get_view(), UnixTime::min());
       add_slot_blockers(*state, blocker_ids);
       for (const ShardId blocker_id : blocker_ids) {
         if (!timelines_.at(blocker_id).has_recovered) {
@@ -61,6 +67,17 @@ class CausalReplay {
     for (const std::string& name : states_.at(shard_id)->take_changed_records()) {
       jobs_.at(shard_id).reload_record(name);
     }
+  }
+
+  void record_prepares(ShardId shard_id, const StreamBatch& batch, bool is_applied) {
+    visit_effects(batch.control_effects, [&](const Effect& effect) {
+      const auto change = effect.kind == EffectKind::kChangeTransactions
+                              ? decode_value<TransactionChange>(effect.value)
+                              : std::nullopt;
+      if (const auto* prepare = change ? std::get_if<PrepareRecord>(&change->record) : nullptr) {
+        is_prepare_applied_[{shard_id, prepare->id}] = is_applied;
+      }
+    });
   }
 
   // A shard must not own a slot that `state` has at a later epoch, or be about to activate it.
@@ -85,20 +102,24 @@ class CausalReplay {
     }
   }
 
-  std::set<ShardId> list_blockers(ShardId shard_id, std::string_view effects) const {
+  std::set<ShardId> list_blockers(ShardId shard_id, std::string_view effects, UnixTime time) const {
     std::set<ShardId> blocker_ids;
     visit_effects(effects, [&](const Effect& effect) {
-      if (const ShardId blocker_id = find_blocker(shard_id, effect)) {
+      if (const ShardId blocker_id = find_blocker(shard_id, effect, time)) {
         blocker_ids.insert(blocker_id);
       }
     });
     return blocker_ids;
   }
 
-  ShardId find_blocker(ShardId shard_id, const Effect& effect) const {
+  ShardId find_blocker(ShardId shard_id, const Effect& effect, UnixTime time) const {
     const JobTable& jobs = jobs_.at(shard_id);
     if (effect.kind == EffectKind::kChangeTransactions) {
       const auto change = decode_value<TransactionChange>(effect.value);
+      if (const auto* append = change ? std::get_if<OutboxAppend>(&change->record) : nullptr;
+          append != nullptr && !needs_prepare(*append, time)) {
+        return {};
+      }
       return change ? std::visit([&](const auto& record) { return find_blocker(shard_id, record); },
                                  change->record)
                     : ShardId{};
@@ -134,10 +155,23 @@ class CausalReplay {
                                                                                    : peer_id;
   }
 
-  // A commit follows its prepare.
+  // A committed transaction gives a participant that has only read the same outcome as an abort.
+  // Unlike that of a commit, the prepare of such an outcome may have been released before `time`.
+  bool needs_prepare(const OutboxAppend& append, UnixTime time) const {
+    const auto timeline = timelines_.find(append.participant_id);
+    if (append.outcome.is_commit || timeline == timelines_.end()) {
+      return true;
+    }
+    const auto prepare = is_prepare_applied_.find({append.participant_id, append.outcome.id});
+    return prepare != is_prepare_applied_.end()
+               ? !prepare->second
+               : time + kShardClockMargin > timeline->second.end_time;
+  }
+
+  // An outcome follows its prepare.
   ShardId find_blocker(ShardId decider_id, const OutboxAppend& append) const {
     return find_table_blocker(append.participant_id, [&](const TransactionTable& participant) {
-      return !append.outcome.is_commit || participant.find_prepare(append.outcome.id) != nullptr ||
+      return participant.find_prepare(append.outcome.id) != nullptr ||
              participant.get_peer(decider_id).applied_sequence >= append.outcome.sequence;
     });
   }
@@ -165,6 +199,8 @@ class CausalReplay {
   std::map<ShardId, ShardTimeline>& timelines_;
   ControlStates& states_;
   std::map<ShardId, JobTable> jobs_;
+  // Has the prepares in the batches, by participant.
+  std::map<std::pair<ShardId, TransactionId>, bool> is_prepare_applied_;
 };
 
 }  // namespace

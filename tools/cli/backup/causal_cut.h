@@ -20,6 +20,7 @@ struct ShardTimeline {
   bool has_recovered = false;       // A forced recovery may have lost what other shards depend on.
   uint64_t offset = 0;              // The end of the prefix.
   std::deque<StreamBatch> batches;  // Those that may follow it.
+  UnixTime end_time;                // The shard has no further batch before this time.
 };
 
 // `states` are the control states at the offsets of `timelines`. Advances both as far as the
