@@ -39,10 +39,14 @@ With a hash index beside that map it takes about 3.3%.
 At 12 shards and 150,000 operations/s the pipelines are shallow. The proxy takes 7% less CPU time there, and p99 did not change beyond the noise (10.8 and 15.5 ms against
 10.0 and 22). Without listings or without cross-shard reads it was 0 to 1.5 ms lower in three of four runs, so dependencies explain little of it.
 
+With the cache disabled for held requests, 60 of 60 simulator seeds with a proxy and cross-shard requests gave identical counts of all operations and faults.
+
 ## What failed
 
 - **Single-shard traffic gained nothing.** The first four changes even cost it 11% more user time, since they enlarged each request. The fifth restored the old
   cost. That profile is flat: no function has over 4% of it.
+- Huge pages for the proxy's heap (`thp:always`) saved 4% of the user time with single-shard checkouts and 8% with cross-shard ones, but 0% and 5% in total. Their
+  effect on resident memory was not measured, so they are off. A thread cache of 2,048 objects per size cost 6 to 8% more user time.
 - A faster loop runs more iterations. With 40% less user time, an unsaturated proxy spent 55% more time in the kernel, and only 9% less in total. So CPU time per
   operation understates the headroom.
 - The kernel has 43% of the single-shard profile: 23% in sends, and 10% in the acknowledgements that TCP sends from `recv` when two segments have arrived since the

@@ -13,6 +13,7 @@ struct PendingRequest;
 // have the same result.
 struct CachedDispatch {
   enum class Kind : uint8_t {
+    kUnknown,
     // These reserve no shard.
     kAnswered,
     kSent,
@@ -27,8 +28,10 @@ struct CachedDispatch {
     kAwaitsAttempt,      // Idle while RequestPipeline::is_attempt_held.
     kAwaitsParts,
     kAwaitsDecider,  // It has all votes, and is held while its shard is reserved but not delayed.
-    kUnknown,
   };
+
+  bool is_sent() const { return kind == Kind::kSent || kind == Kind::kDeciding; }
+  bool reserves_shard() const { return kind >= Kind::kAwaitsShard; }
 
   PendingRequest* request = nullptr;
   uint64_t map_version = 0;

@@ -244,6 +244,7 @@ class RequestPipeline {
   // Replaces dispatch_request and reserve_shards for the request with `number`, unless `cached` is
   // outdated.
   bool renew_reservation(const CachedDispatch& cached, uint64_t number);
+  bool is_still_held(const CachedDispatch& cached, uint64_t number);
   CachedDispatch::Kind classify_dispatch(const PendingRequest& request) const;
   // `shard` is null unless the write is sent.
   void record_unanswered_write(ShardLinks* shard);

@@ -84,43 +84,50 @@ void RequestPipeline::clear_reservations() {
   running_part_count_ = 0;
 }
 
-[[gnu::always_inline]] inline bool RequestPipeline::renew_reservation(const CachedDispatch& cached,
-                                                                      uint64_t number) {
-  using enum CachedDispatch::Kind;
-  const DispatchKind kind = cached.kind;
-  if (kind == kAnswered) {
-    return true;
-  }
-  if (proxy_.routes.get_route_version(cached.shard_index) > cached.map_version) [[unlikely]] {
+[[gnu::always_inline]] inline bool RequestPipeline::is_still_held(const CachedDispatch& cached,
+                                                                  uint64_t number) {
+  // Each of these can make a held request block instead.
+  if (exclusive_request_ != nullptr || unanswered_watch_ != nullptr ||
+      (has_publishing_script_ && cached.has_script)) {
     return false;
   }
-  if (kind > kDeciding) {
-    // Each of the latter can make a held request block.
-    if (kind == kUnknown || exclusive_request_ != nullptr || unanswered_watch_ != nullptr ||
-        (has_publishing_script_ && cached.has_script)) {
+  const ShardState& state = get_state(cached.shard_index);
+  if (cached.kind == DispatchKind::kAwaitsShard) [[likely]] {
+    return state.reservation_number == reservation_number_;
+  }
+  switch (cached.kind) {
+    case DispatchKind::kAwaitsParts:
+    case DispatchKind::kReadAwaitsParts:
+      return true;
+    case DispatchKind::kAwaitsPredecessor:
+    case DispatchKind::kReadAwaitsPredecessor:
+      return dispatch_cache_.get_first_unanswered_number() + cached.predecessor_distance <= number;
+    case DispatchKind::kAwaitsAttempt:
+      return is_attempt_held(state);
+    case DispatchKind::kReadAwaitsAttempt:
+      return is_at_part_limit();
+    case DispatchKind::kAwaitsDecider:
+      return state.reservation_number == reservation_number_ &&
+             state.delay_reservation_number != reservation_number_;
+    default:
       return false;
-    }
-    ShardState& state = get_state(cached.shard_index);
-    const bool is_shard_reserved = state.reservation_number == reservation_number_;
-    if (kind == kAwaitsShard) {
-      has_writes_on_several_shards_ |= is_shard_reserved && cached.may_write;
-      return is_shard_reserved;
-    }
-    const bool is_held =
-        kind == kAwaitsPredecessor || kind == kReadAwaitsPredecessor
-            ? dispatch_cache_.get_first_unanswered_number() + cached.predecessor_distance <= number
-        : kind == kAwaitsAttempt     ? is_attempt_held(state)
-        : kind == kReadAwaitsAttempt ? is_at_part_limit()
-        : kind == kAwaitsDecider
-            ? is_shard_reserved && state.delay_reservation_number != reservation_number_
-            : true;
-    if (!is_held) {
-      return false;
-    }
-    if (kind > kAwaitsShard) {
-      state.reservation_number = reservation_number_;
-    }
-    if (kind == kAwaitsPredecessor || kind == kAwaitsAttempt) {
+  }
+}
+
+[[gnu::always_inline]] inline bool RequestPipeline::renew_reservation(const CachedDispatch& cached,
+                                                                      uint64_t number) {
+  const DispatchKind kind = cached.kind;
+  if (kind == DispatchKind::kAnswered) {
+    return true;
+  }
+  if (proxy_.routes.get_route_version(cached.shard_index) > cached.map_version ||
+      (!cached.is_sent() && !is_still_held(cached, number))) {
+    return false;
+  }
+  if (cached.reserves_shard()) {
+    ShardState& state = shards_[cached.shard_index];
+    state.reservation_number = reservation_number_;
+    if (kind == DispatchKind::kAwaitsPredecessor || kind == DispatchKind::kAwaitsAttempt) {
       state.delay_reservation_number = reservation_number_;
     }
   }
