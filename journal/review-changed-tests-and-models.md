@@ -201,3 +201,6 @@ The author of these changes (a model) also wrote the fixes, so they await an ind
 | `SharedServerSeedsReplayExactlyAndShareTheirWork` | 100 shared commits and one tick, without faults | 3,000 and 1,500 with and without faults, and loads after power losses and empty logs |
 | `LaggingSurvivorTest` | Undecodable messages, and outcomes that consumed random numbers | Outcomes pass by their prefix, and all else must decode. A seeded bug shows that the test can fail |
 | The seeded bug `expiry-ignores-read-lock` | It was dropped | The workload pauses a proxy between prepare and decision, while a hold expires and a second proxy reads |
+
+All 68 seeded bugs are detected. One pattern had come to match twice. The script now links one faulty object file into the existing build, which took
+8 minutes on six shared cores with at most 200 seeds for each bug. Two bugs needed more, and now name their features: they fail at seeds 17 and 469.

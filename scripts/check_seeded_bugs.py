@@ -81,6 +81,7 @@ SEEDED_BUGS = (
         "src/replication/recovery.cpp",
         "log_.get_entries().get_position(writer.get_durable_index()) >= *floor_",
         "true",
+        "old-disk,empty-disk,recent-copy,kill-process,pause-process,isolate-node",
     ),
     SeededBug(
         "vote-for-shorter-log",
@@ -191,6 +192,7 @@ SEEDED_BUGS = (
         "src/storage/effects/structural_mutation.cpp",
         "state.watches.signal_slot(slot, nullptr);",
         "",
+        "flush",
     ),
     SeededBug(
         "waiter-survives-migration",
