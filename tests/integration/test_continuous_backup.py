@@ -238,6 +238,28 @@ def test_follower_follows_added_and_removed_shards(
     assert restore_values(target, follower) == {moved_key: "removed", other_key: "sold"}
 
 
+def test_slot_that_a_recovery_has_lost_does_not_prevent_a_restore_of_the_others(
+    start_cluster: StartCluster, start_follower: StartFollower
+) -> None:
+    cluster, target = start_cluster(2), start_cluster(1)
+    first, second = cluster.shards
+    cluster.execute("SET", make_key(1), "sold")
+    second.wait_until_replicated()
+    survivor = second.get_replicas()[0]
+    survivor.kill()
+    migrate_slots(first, second, [0])
+    for node in second.nodes:
+        if node is not survivor:
+            node.kill()
+    survivor.start()
+    run_program("slotkv", "shard", "recover", "--fenced", "--node", survivor.address, check=False)
+    follower = start_follower(cluster)
+    follower.wait_until_current()
+
+    assert "no shard has slots 0" in run_failing_import(target, follower.directory)
+    assert restore_values(target, follower, "--slots", "1-16383") == {make_key(1): "sold"}
+
+
 def test_directory_belongs_to_one_follower_and_one_cluster(
     start_cluster: StartCluster, start_follower: StartFollower
 ) -> None:

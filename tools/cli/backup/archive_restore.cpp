@@ -161,7 +161,7 @@ class ArchiveRestorer {
     });
   }
 
-  Result<ClusterCut> compute_cut() {
+  Result<ClusterCut> compute_cut(const SlotSet& required_slots) {
     SLOTKV_RETURN_IF_ERROR(advance_to_causal_cut(timelines_, states_));
     ClusterCut cut;
     for (const auto& [shard_id, timeline] : timelines_) {
@@ -173,8 +173,8 @@ class ArchiveRestorer {
     }
     // The index shows that an absent shard was removed, or had not had a slot yet.
     std::set<ShardId> absent_shard_ids;
-    SLOTKV_RETURN_IF_ERROR(
-        assign_cut_slots(states_, list_missing_deciders(states_), cut, absent_shard_ids));
+    SLOTKV_RETURN_IF_ERROR(assign_cut_slots(states_, list_missing_deciders(states_), cut,
+                                            absent_shard_ids, required_slots));
     return cut;
   }
 
@@ -224,11 +224,12 @@ Result<RestorePoint> select_restore_point(const ArchiveIndex& index,
 
 Result<BackupManifest> write_restored_files(const std::filesystem::path& archive_directory,
                                             const RestorePoint& point,
+                                            const SlotSet& required_slots,
                                             const std::string& output_directory) {
   SLOTKV_ASSIGN_OR_RETURN(const auto directory, open_posix_file_system(output_directory));
   ArchiveRestorer restorer(point);
   SLOTKV_RETURN_IF_ERROR(restorer.load_streams(archive_directory, output_directory));
-  SLOTKV_ASSIGN_OR_RETURN(const ClusterCut cut, restorer.compute_cut());
+  SLOTKV_ASSIGN_OR_RETURN(const ClusterCut cut, restorer.compute_cut(required_slots));
   return restorer.write_files(cut, *directory);
 }
 

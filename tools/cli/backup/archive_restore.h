@@ -24,9 +24,10 @@ Result<RestorePoint> select_restore_point(const ArchiveIndex& index,
                                           std::optional<UnixTime> until_time,
                                           std::optional<UnixTime> event_time);
 
-// `output_directory` also holds temporary files.
+// Fails if no shard has one of `required_slots`. `output_directory` also holds temporary files.
 Result<BackupManifest> write_restored_files(const std::filesystem::path& archive_directory,
                                             const RestorePoint& point,
+                                            const SlotSet& required_slots,
                                             const std::string& output_directory);
 
 }  // namespace slotkv::cli

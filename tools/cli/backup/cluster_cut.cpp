@@ -155,7 +155,8 @@ Result<ClusterCut> take_cluster_cut(ShardCopies& copies, Milliseconds max_pause)
 }
 
 Status assign_cut_slots(const ControlStates& states, const std::set<ShardId>& removed_shard_ids,
-                        ClusterCut& cut, std::set<ShardId>& required_shard_ids) {
+                        ClusterCut& cut, std::set<ShardId>& required_shard_ids,
+                        const SlotSet& required_slots) {
   std::vector<SlotLocation> locations(kSlotCount);
   const auto catalog = std::make_shared<ScriptCatalog>();
   for (const auto& [shard_id, state] : states) {
@@ -180,8 +181,10 @@ Status assign_cut_slots(const ControlStates& states, const std::set<ShardId>& re
     // Only the target's own state shows that it has not activated the slot and changed its keys.
     const auto copy = location.handoff_copies.find({location.owner, location.epoch});
     if (copy == location.handoff_copies.end() || !states.contains(location.owner)) {
-      missing_slots.insert_slot(slot);
-      required_shard_ids.insert(location.owner);
+      if (required_slots.contains(slot)) {
+        missing_slots.insert_slot(slot);
+        required_shard_ids.insert(location.owner);
+      }
       continue;
     }
     const auto& [holder_id, staging_id] = copy->second;

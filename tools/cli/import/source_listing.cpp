@@ -163,8 +163,9 @@ Result<SourceListing> open_archive(const ImportOptions& options) {
   }
   client::install_stop_signal_handler();
   const auto open_restored_files = [&]() -> Result<SourceListing> {
-    SLOTKV_ASSIGN_OR_RETURN(BackupManifest manifest,
-                            write_restored_files(options.sources.front(), point, directory));
+    SLOTKV_ASSIGN_OR_RETURN(
+        BackupManifest manifest,
+        write_restored_files(options.sources.front(), point, options.slots, directory));
     SourceListing listing{{}, std::move(manifest.slot_groups), point.description, true};
     for (const std::string& name : manifest.file_names) {
       FileSource& source = listing.sources.emplace_back(FileSource{.path = Path(directory) / name});
