@@ -26,3 +26,9 @@ because that wider step could hide a shard that should decide by itself.
 Seed 640013833 failed on b0ac15b, as on b204d86. All three voters and a learner had moved. The manual gives `rejoin-seed` to every moved node, but the
 simulated operator gave it only to the voters, which ask for it. The shard then waited for the learner, which knew no present address.
 The operator now repeats the same command on a recovering learner whose address in the primary's membership is outdated, and the seed passes.
+
+## A loss that was reported twice
+
+A node got an old disk, stored that it was damaged, and crashed during its snapshot. Its server exported its entries, and the next load
+counted as damaged again, which the durability check took for a second loss. The node's state is the same either way, so the check now accepts that while
+the acknowledged hard state records the damage. It still compares the entries. The cause was read from the log of an uncommitted build, and the seed was not rerun.
