@@ -41,6 +41,18 @@ At 12 shards and 150,000 operations/s the pipelines are shallow. The proxy takes
 
 With the cache disabled for held requests, 60 of 60 simulator seeds with a proxy and cross-shard requests gave identical counts of all operations and faults.
 
+## Slow commits
+
+On an idle machine with a real disk, where a commit took 10 ms, 120 shards then served 1.25 million operations/s with idle time on all cores. A stand-in with
+`--batch-interval-us 8000` and 120 shards showed why: two reads of one recent order share keys, and the second waited for *all* requests through the first. So a
+connection advanced by only 200 to 400 requests in two rounds. A request now waits for a cross-shard request alone, if that does not share its lock. After any other use
+it still waits for the whole prefix, because an answered single-shard read can be repeated.
+
+| 204,000 operations/s offered to each proxy | Before | After |
+|---|---|---|
+| One hot counter | 95,000 | 175,000 |
+| None | 93,000 | 139,000 |
+
 ## What failed
 
 - **Single-shard traffic gained nothing.** The first four changes even cost it 11% more user time, since they enlarged each request. The fifth restored the old
@@ -54,8 +66,8 @@ With the cache disabled for held requests, 60 of 60 simulator seeds with a proxy
 
 ## What remains
 
-- A request waits for all requests through its predecessor, not only for those with its keys. Without a hot counter, each `SCAN` or `RANDOMKEY` in a checkout
-  conflicts with every remote part on its shard, and a deep pipeline of 36 shards then advanced by only about 25,000 requests/s. Exact dependencies were not built.
+- Without a hot counter, each `SCAN` or `RANDOMKEY` in a checkout conflicts with every remote part on its shard, and waits for the whole prefix. A request whose
+  participant changes through a migration becomes exclusive, which drains its pipeline.
 - A new proxy selects the decider of two hot counters by hash until it has seen four listings, and conflicts with the other proxies meanwhile. Selecting again
   at a retry would make each such request exclusive. Following the first listing would let a single one cause thousands of conflicts. Neither was built.
 - A hot counter's primary took about 6.5 µs per decision beyond the other servers' load, which is a third of a core at 50,000 checkouts/s.

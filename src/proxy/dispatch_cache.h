@@ -24,7 +24,7 @@ struct CachedDispatch {
     kReadAwaitsAttempt,
     // These reserve `shard_index`.
     kAwaitsShard,        // Held while that is reserved.
-    kAwaitsPredecessor,  // Held while its predecessor or an earlier request is unanswered.
+    kAwaitsPredecessor,  // Held while its Predecessors are unanswered.
     kAwaitsAttempt,      // Idle while RequestPipeline::is_attempt_held.
     kAwaitsParts,
     kAwaitsDecider,  // It has all votes, and is held while its shard is reserved but not delayed.
@@ -39,6 +39,7 @@ struct CachedDispatch {
   uint16_t running_part_count = 0;
   uint16_t predecessor_distance = 0;  // The difference of the two PendingRequest::number.
   Kind kind = Kind::kUnknown;
+  bool awaits_prefix : 1 = false;  // Otherwise the distance is that of Predecessors::single.
   bool may_write : 1 = false;
   bool has_script : 1 = false;
 };
@@ -62,6 +63,10 @@ class DispatchCache {
   }
   const PendingRequest& get_first_unanswered() const {
     return *entries_[get_first_unanswered_number() - first_number_].request;
+  }
+  bool is_answered(uint64_t number) const {
+    return number < first_number_ ||
+           entries_[number - first_number_].kind == CachedDispatch::Kind::kAnswered;
   }
   void append_entry(PendingRequest& request) { entries_.emplace_back().request = &request; }
   // Takes amortized constant time.

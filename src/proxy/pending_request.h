@@ -115,7 +115,7 @@ struct PendingRequest {
   ShardCircuit* circuit = nullptr;  // While it is sent.
   ShardLinks* shard = nullptr;      // Where it is sent, or has or may have run.
   uint64_t number = 0;              // Increases in the client's order.
-  uint64_t predecessor_number = 0;  // See KeyOrder.
+  Predecessors predecessors;        // See KeyOrder.
   uint64_t circuit_number = 0;      // Of the last ShardCircuit on which it was sent.
   State state = State::kWaiting;
   bool is_refused = false;  // In its present circuit.

@@ -195,8 +195,7 @@ class RequestPipeline {
   // Returns whether it has given `request` a CrossShardRequest.
   bool convert_to_cross_shard(PendingRequest& request);
   void order_by_keys(PendingRequest& request, const KeyHashes* key_hashes);
-  // Returns the number of the request's predecessor, or zero.
-  uint64_t record_key_uses(const PendingRequest& request, const KeyHashes* key_hashes);
+  Predecessors record_key_uses(const PendingRequest& request, const KeyHashes* key_hashes);
   bool is_ready_to_decide(const PendingRequest& request);
   // These two return false if the request blocks.
   std::optional<bool> dispatch_split_request(PendingRequest& request);

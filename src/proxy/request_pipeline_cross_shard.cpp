@@ -94,24 +94,24 @@ void RequestPipeline::order_by_keys(PendingRequest& request, const KeyHashes* ke
     }
   }
   key_order_->remove_answered_uses(first_unanswered_number, request.number);
-  request.predecessor_number = record_key_uses(request, key_hashes);
+  request.predecessors = record_key_uses(request, key_hashes);
 }
 
-uint64_t RequestPipeline::record_key_uses(const PendingRequest& request,
-                                          const KeyHashes* key_hashes) {
+Predecessors RequestPipeline::record_key_uses(const PendingRequest& request,
+                                              const KeyHashes* key_hashes) {
   KeyOrder& order = *key_order_;
   if (request.is_exclusive || request.capture != nullptr) {
-    return 0;
+    return {};
   }
   if (const CrossShardRequest* coordinator = request.cross_shard.get()) {
     return coordinator->get_layout().record_uses(order, request.number,
                                                  !coordinator->may_skip_locks());
   }
-  uint64_t predecessor = 0;
+  Predecessors predecessors;
   bool reaches_unnamed_keys = request.route.reaches_unnamed_keys() || request.watch;
   if (key_hashes != nullptr && key_hashes->is_complete()) {
     for (const uint64_t hash : key_hashes->get_hashes()) {
-      predecessor = std::max(predecessor, order.add_circuit_use(request.number, hash));
+      predecessors.merge(order.add_circuit_use(request.number, hash));
     }
   } else {
     const RequestList& requests = parse_queued_commands(request, request.preceding_reply_count > 0);
@@ -119,7 +119,7 @@ uint64_t RequestPipeline::record_key_uses(const PendingRequest& request,
       return order.add_unrecorded_request(request.number);
     }
     for (const SlotKey& key : requests.get_all_keys()) {
-      predecessor = std::max(predecessor, order.add_circuit_use(request.number, key.get_hash()));
+      predecessors.merge(order.add_circuit_use(request.number, key.get_hash()));
     }
     for (size_t index = 0; index < requests.size(); ++index) {
       reaches_unnamed_keys |= has_key_pattern(requests.get_request(index));
@@ -127,10 +127,10 @@ uint64_t RequestPipeline::record_key_uses(const PendingRequest& request,
   }
   if (request.route.slot && reaches_unnamed_keys) {
     if (const ShardLinks* shard = proxy_.routes.find_owner(*request.route.slot)) {
-      predecessor = std::max(predecessor, order.add_whole_shard_use(request.number, shard->index));
+      predecessors.merge(order.add_whole_shard_use(request.number, shard->index));
     }
   }
-  return predecessor;
+  return predecessors;
 }
 
 bool RequestPipeline::is_ready_to_decide(const PendingRequest& request) {

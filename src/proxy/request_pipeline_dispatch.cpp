@@ -78,12 +78,16 @@ bool RequestPipeline::dispatch_to_shard(PendingRequest& request, ShardLinks& sha
       return *is_unblocked;
     }
   }
-  if (request.predecessor_number != 0 &&
-      dispatch_cache_.get_first_unanswered_number() > request.predecessor_number) [[unlikely]] {
-    request.predecessor_number = 0;
+  if (Predecessors& predecessors = request.predecessors; !predecessors.is_empty()) [[unlikely]] {
+    if (dispatch_cache_.get_first_unanswered_number() > predecessors.prefix_end) {
+      predecessors.prefix_end = 0;
+    }
+    if (dispatch_cache_.is_answered(predecessors.single)) {
+      predecessors.single = 0;
+    }
   }
   const bool awaits_parts = request.cross_shard && !is_ready_to_decide(request);
-  if ((is_reserved(shard) && !awaits_parts) || request.predecessor_number != 0) [[unlikely]] {
+  if ((is_reserved(shard) && !awaits_parts) || !request.predecessors.is_empty()) [[unlikely]] {
     return request.lets_others_pass();  // It is held.
   }
   if (const PendingRequest* later = find_overtaking_request(request, shard)) [[unlikely]] {

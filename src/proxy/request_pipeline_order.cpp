@@ -17,6 +17,11 @@ bool must_precede(const RequestRoute& request, const RequestRoute& later) {
                             : request.may_write && later.may_write && !later.reads_keys;
 }
 
+uint64_t measure_predecessor_distance(const PendingRequest& request) {
+  const auto [prefix_end, single] = request.predecessors;
+  return request.number - (prefix_end != 0 ? prefix_end : single);
+}
+
 }  // namespace
 
 // The invariant. It depends on where requests have run, and not on where the map expected them.
@@ -101,7 +106,9 @@ void RequestPipeline::clear_reservations() {
       return true;
     case DispatchKind::kAwaitsPredecessor:
     case DispatchKind::kReadAwaitsPredecessor:
-      return dispatch_cache_.get_first_unanswered_number() + cached.predecessor_distance <= number;
+      number -= cached.predecessor_distance;
+      return cached.awaits_prefix ? dispatch_cache_.get_first_unanswered_number() <= number
+                                  : !dispatch_cache_.is_answered(number);
     case DispatchKind::kAwaitsAttempt:
       return is_attempt_held(state);
     case DispatchKind::kReadAwaitsAttempt:
@@ -164,7 +171,7 @@ void RequestPipeline::reserve_shards(PendingRequest& request) {
   const auto reserve_shard = [&](const ShardLinks* shard) {
     if (shard != nullptr && shard != request.shard && !request.bypasses_circuits()) [[unlikely]] {
       get_state(*shard).reservation_number = reservation_number_;
-      if (request.predecessor_number != 0) {
+      if (!request.predecessors.is_empty()) {
         get_state(*shard).delay_reservation_number = reservation_number_;
       }
     }
@@ -192,8 +199,9 @@ void RequestPipeline::reserve_shards(PendingRequest& request) {
       .map_version = routes.get_version(),
       .shard_index = owner->index,
       .running_part_count = static_cast<uint16_t>(running_part_count_ - old_part_count),
-      .predecessor_distance = static_cast<uint16_t>(request.number - request.predecessor_number),
+      .predecessor_distance = static_cast<uint16_t>(measure_predecessor_distance(request)),
       .kind = classify_dispatch(request),
+      .awaits_prefix = request.predecessors.prefix_end != 0,
       .may_write = request.route.may_write,
       .has_script = request.route.has_script};
 }
@@ -207,10 +215,10 @@ DispatchKind RequestPipeline::classify_dispatch(const PendingRequest& request) c
     return DispatchKind::kUnknown;
   }
   const bool is_read = request.bypasses_circuits();
-  if (request.predecessor_number != 0) {
-    return request.number - request.predecessor_number > UINT16_MAX ? DispatchKind::kUnknown
-           : is_read ? DispatchKind::kReadAwaitsPredecessor
-                     : DispatchKind::kAwaitsPredecessor;
+  if (!request.predecessors.is_empty()) {
+    return measure_predecessor_distance(request) > UINT16_MAX ? DispatchKind::kUnknown
+           : is_read                                          ? DispatchKind::kReadAwaitsPredecessor
+                                                              : DispatchKind::kAwaitsPredecessor;
   }
   if (!request.cross_shard) {
     return DispatchKind::kAwaitsShard;

@@ -63,7 +63,7 @@ bool CrossShardRequest::check_replies() {
       fail_request(encode_error(error->message));
     } else {  // The memory is free once the earlier replies have left.
       end_attempt();
-      request_.predecessor_number = request_.number - 1;
+      request_.predecessors.prefix_end = request_.number - 1;
     }
     return false;
   }

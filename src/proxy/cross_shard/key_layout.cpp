@@ -149,18 +149,20 @@ TransactionPlan KeyLayout::create_plan(const RequestList& requests) const {
   return {requests, {placements.data(), placements.size()}, decider_index};
 }
 
-uint64_t KeyLayout::record_uses(KeyOrder& order, uint64_t number, bool uses_circuit) const {
-  uint64_t predecessor = reaches_whole_shard ? order.add_whole_shard_use(number, decider_index) : 0;
+Predecessors KeyLayout::record_uses(KeyOrder& order, uint64_t number, bool uses_circuit) const {
+  Predecessors predecessors;
+  if (reaches_whole_shard) {
+    predecessors = order.add_whole_shard_use(number, decider_index);
+  }
   for (const Key& key : keys) {
     if (uses_circuit && key.placement.shard_index == decider_index) {
-      predecessor = std::max(predecessor, order.add_circuit_use(number, key.hash));
+      predecessors.merge(order.add_circuit_use(number, key.hash));
     } else {
-      predecessor =
-          std::max({predecessor, order.add_remote_part(number, key.placement.shard_index),
-                    order.add_remote_use(number, key.hash, key.is_shared ? decider_index : 0)});
+      predecessors.merge(order.add_remote_part(number, key.placement.shard_index));
+      predecessors.merge(order.add_remote_use(number, key.hash, key.is_shared ? decider_index : 0));
     }
   }
-  return predecessor;
+  return predecessors;
 }
 
 }  // namespace slotkv

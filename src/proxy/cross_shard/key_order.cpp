@@ -5,34 +5,44 @@
 
 namespace slotkv {
 
-uint64_t KeyOrder::add_circuit_use(uint64_t number, uint64_t key_hash) {
+Predecessors KeyOrder::add_circuit_use(uint64_t number, uint64_t key_hash) {
   Uses& uses = get_uses(key_hash);
   uses.last_number = number;
   uses.sharing_decider = 0;
-  return uses.last_remote_number == number ? 0 : uses.last_remote_number;
+  if (uses.last_remote_number == number) {
+    return {};
+  }
+  return uses.is_last_remote_single ? Predecessors{.single = uses.last_remote_number}
+                                    : Predecessors{uses.last_remote_number};
 }
 
-uint64_t KeyOrder::add_remote_use(uint64_t number, uint64_t key_hash, uint16_t sharing_decider) {
+Predecessors KeyOrder::add_remote_use(uint64_t number, uint64_t key_hash,
+                                      uint16_t sharing_decider) {
   Uses& uses = get_uses(key_hash);
   if (uses.last_number == number) {
-    return 0;
+    return {};
   }
+  const bool follows_single_use = sharing_decider == 0 && uses.is_last_remote_single &&
+                                  uses.last_remote_number == uses.last_number;
+  uses.is_last_remote_single = sharing_decider == 0;
   if (sharing_decider == 0 || sharing_decider != uses.sharing_decider) {
     uses.sharing_predecessor = uses.last_number;
     uses.sharing_decider = sharing_decider;
   }
   last_remote_number_ = uses.last_number = uses.last_remote_number = number;
-  return std::max(uses.sharing_predecessor, last_unrecorded_number_);
+  return follows_single_use
+             ? Predecessors{last_unrecorded_number_, uses.sharing_predecessor}
+             : Predecessors{std::max(uses.sharing_predecessor, last_unrecorded_number_)};
 }
 
-uint64_t KeyOrder::add_whole_shard_use(uint64_t number, uint16_t shard_index) {
+Predecessors KeyOrder::add_whole_shard_use(uint64_t number, uint16_t shard_index) {
   return add_circuit_use(number, shard_index);
 }
 
-uint64_t KeyOrder::add_remote_part(uint64_t number, uint16_t shard_index) {
+Predecessors KeyOrder::add_remote_part(uint64_t number, uint16_t shard_index) {
   Uses& uses = get_uses(shard_index);
   uses.last_remote_number = number;
-  return uses.last_number == number ? 0 : uses.last_number;
+  return {uses.last_number == number ? 0 : uses.last_number};
 }
 
 KeyOrder::Uses& KeyOrder::get_uses(uint64_t key_hash) {

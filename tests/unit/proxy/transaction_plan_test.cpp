@@ -123,14 +123,35 @@ TEST(HotKeySketchTest, ProxiesSelectTheSameDeciderIfOnlyOneGetsListings) {
 TEST(KeyOrderTest, OnlyRemoteUsesWait) {
   constexpr uint64_t kKeyHash = 1234567;
   KeyOrder order;
-  EXPECT_EQ(order.add_circuit_use(1, kKeyHash), 0);
-  EXPECT_EQ(order.add_circuit_use(2, kKeyHash), 0);
-  EXPECT_EQ(order.add_remote_use(3, kKeyHash, /*sharing_decider=*/1), 2);
-  EXPECT_EQ(order.add_remote_use(4, kKeyHash, /*sharing_decider=*/1), 2);
-  EXPECT_EQ(order.add_remote_use(5, kKeyHash, /*sharing_decider=*/2), 4);
-  EXPECT_EQ(order.add_circuit_use(6, kKeyHash), 5);
-  EXPECT_EQ(order.add_remote_use(7, kKeyHash, /*sharing_decider=*/2), 6);
-  EXPECT_EQ(order.add_remote_use(8, kKeyHash + 1), 0);
+  EXPECT_EQ(order.add_circuit_use(1, kKeyHash).get_last_number(), 0);
+  EXPECT_EQ(order.add_circuit_use(2, kKeyHash).get_last_number(), 0);
+  EXPECT_EQ(order.add_remote_use(3, kKeyHash, /*sharing_decider=*/1).get_last_number(), 2);
+  EXPECT_EQ(order.add_remote_use(4, kKeyHash, /*sharing_decider=*/1).get_last_number(), 2);
+  EXPECT_EQ(order.add_remote_use(5, kKeyHash, /*sharing_decider=*/2).get_last_number(), 4);
+  EXPECT_EQ(order.add_circuit_use(6, kKeyHash).get_last_number(), 5);
+  EXPECT_EQ(order.add_remote_use(7, kKeyHash, /*sharing_decider=*/2).get_last_number(), 6);
+  EXPECT_EQ(order.add_remote_use(8, kKeyHash + 1).get_last_number(), 0);
+}
+
+TEST(KeyOrderTest, OnlyAnUnsharedRemoteUseIsAwaitedAlone) {
+  constexpr uint64_t kKeyHash = 1234567;
+  using testing::FieldsAre;
+  KeyOrder order;
+  order.add_circuit_use(1, kKeyHash);
+  EXPECT_THAT(order.add_remote_use(2, kKeyHash), FieldsAre(1, 0));
+  EXPECT_THAT(order.add_remote_use(3, kKeyHash), FieldsAre(0, 2));
+  EXPECT_THAT(order.add_circuit_use(4, kKeyHash), FieldsAre(0, 3));
+  EXPECT_THAT(order.add_remote_use(5, kKeyHash), FieldsAre(4, 0));
+  EXPECT_THAT(order.add_remote_use(6, kKeyHash, /*sharing_decider=*/1), FieldsAre(5, 0));
+  EXPECT_THAT(order.add_circuit_use(7, kKeyHash), FieldsAre(6, 0));
+  order.add_remote_part(8, /*shard_index=*/1);
+  EXPECT_THAT(order.add_whole_shard_use(9, /*shard_index=*/1), FieldsAre(8, 0));
+
+  Predecessors predecessors{.prefix_end = 1, .single = 3};
+  predecessors.merge({.single = 3});
+  EXPECT_THAT(predecessors, FieldsAre(1, 3));
+  predecessors.merge({.single = 5});
+  EXPECT_THAT(predecessors, FieldsAre(3, 5));
 }
 
 TEST(KeyOrderTest, RemovalKeepsEachUnansweredUse) {
@@ -145,7 +166,8 @@ TEST(KeyOrderTest, RemovalKeepsEachUnansweredUse) {
     order.remove_answered_uses(first_unanswered_number, number);
     const uint64_t key_hash = random.draw_below(1000);
     const uint64_t expected_predecessor = std::exchange(last_numbers[key_hash], number);
-    ASSERT_EQ(std::max(order.add_remote_use(number, key_hash), first_unanswered_number - 1),
+    ASSERT_EQ(std::max(order.add_remote_use(number, key_hash).get_last_number(),
+                       first_unanswered_number - 1),
               std::max(expected_predecessor, first_unanswered_number - 1));
   }
 }
