@@ -77,6 +77,9 @@ class ServerProcess:
                 stdout=log_file,
                 stderr=log_file,
                 env=os.environ | self.environment,
+                # Linux's autogroups divide the CPU time by session, and `slotkv local start` gives
+                # each process its own. In pytest's session, a restarted node would be a slow host.
+                start_new_session=True,
             )
         self.pid = self._child.pid
         self._pidfd = os.pidfd_open(self.pid)

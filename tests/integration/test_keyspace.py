@@ -179,7 +179,8 @@ def test_node_paused_while_receiving_does_not_run_later_requests_at_an_old_time(
 
 
 def test_message_delay_does_not_postpone_expiry(start_cluster):
-    cluster = start_cluster(fault_injection=True)
+    # The delay is near slow-host-threshold-ms, so it could move the primary.
+    cluster = start_cluster(1, {"evict-slow-hosts": "no"}, fault_injection=True)
     [shard] = cluster.shards
     primary = shard.wait_for_primary()
     client = primary.connect()
