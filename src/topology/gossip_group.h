@@ -28,12 +28,13 @@ class GossipGroup {
   const std::vector<Gossip*>& get_members() const { return members_; }
 
   // Returns whether the burst covers `message_count` messages. Otherwise it is used up.
+  // While a reserved turn is pending, the turns use the whole rate.
   bool try_spend_burst(size_t message_count, MonotonicTime now) {
     const MonotonicTime refill_time =
         std::max(burst_refill_time_, now) +
         get_turn_interval() * static_cast<int64_t>(message_count) / kGossipMessagesPerInterval;
     burst_refill_time_ = std::min(refill_time, now + kGossipBurstPeriod);
-    return burst_refill_time_ == refill_time;
+    return burst_refill_time_ == refill_time && now >= next_turn_time_;
   }
   // Returns the time at which the caller may send kGossipMessagesPerInterval messages.
   MonotonicTime reserve_turn(MonotonicTime now) {
