@@ -99,6 +99,9 @@ fault, and wait for that witness's zone as before.
 The map can list the nodes of a zone as down for a moment after its return, which is just when the next zone's voters are suspended. So a primary with one witness in a
 required voter's zone keeps asking, and renews the suspension once a better selection has answered.
 
+On six agents in three zones with 36 shards and no data, we killed each zone just before starting the previous one, four times in a row and 0.5 or 2 s apart. All shards answered within 0.5 s of each start.
+With SIGTERM instead, all shards waited from the second step on, in 0.3.0 too: a node that stops in order beside a dead voter needs its stop witness, which the next step stops. The fault model lists that wait.
+
 Spin verifies suspending and lifting with two witnesses in 17.2 and 15.7 million states, which takes two minutes each. `make models` uses one log entry instead of two, and 1.1 and 1.0 million states.
 It finds two leaders in a term if one witness's decision suffices for vouching, or if the decisions may differ. The simulator now uses two zones with `reset-beside-dead-peer`.
 
