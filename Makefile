@@ -3,7 +3,8 @@
 JOBS ?= $(shell nproc)
 # One test runs up to nine servers and their clients.
 TEST_JOBS ?= $(shell echo $$(( ($(JOBS) + 2) / 3 )))
-PYTEST = /usr/bin/python3 -m pytest -n $(TEST_JOBS) $(PYTEST_FLAGS)
+# loadgroup assigns one test at a time. The default gives long runs of fault tests to a few workers.
+PYTEST = /usr/bin/python3 -m pytest -n $(TEST_JOBS) --dist loadgroup $(PYTEST_FLAGS)
 FUZZ_SECONDS ?= 60
 SOAK_MINUTES ?= 60
 OPTIMIZED_PROGRAMS = slotkv-server slotkv-proxy
