@@ -176,7 +176,6 @@ def main() -> None:
     parser.set_defaults(systems=["slotkv-fsync"])
     options = parser.parse_args()
     assign_cores(options, NODES_PER_SHARD)
-    options.output_directory.mkdir(parents=True, exist_ok=True)
     _, descriptor_limit = resource.getrlimit(resource.RLIMIT_NOFILE)
     resource.setrlimit(resource.RLIMIT_NOFILE, (descriptor_limit, descriptor_limit))
     for case in options.cases:

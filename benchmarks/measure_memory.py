@@ -95,7 +95,6 @@ def main() -> None:
     if not 1 <= options.slot_count <= SLOT_COUNT:
         parser.error(f"--slot-count {options.slot_count} is not between 1 and {SLOT_COUNT}")
     assign_cores(options, NODES_PER_SHARD)
-    options.output_directory.mkdir(parents=True, exist_ok=True)
     for system in select_systems(options) * options.runs:
         for name, make_commands in DATASETS.items():
             sizes_by_count = measure_bytes_per_key(options, system, make_commands)

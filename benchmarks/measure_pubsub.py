@@ -99,7 +99,6 @@ def main() -> None:
     )
     options = parser.parse_args()
     assign_cores(options, 3)
-    options.output_directory.mkdir(parents=True, exist_ok=True)
     for run_index in range(options.runs):
         for system in rotate_systems(select_systems(options), run_index):
             with run_pinned_cluster(options, system) as cluster:

@@ -28,7 +28,7 @@ from benchmarks.options import (
     assign_cores,
     parse_cores,
     run_pinned_cluster,
-    select_systems,
+    select_slotkv_systems,
 )
 from benchmarks.proxies import run_proxies
 from benchmarks.systems import System
@@ -173,10 +173,7 @@ def main() -> None:
     add("--generator-flags", type=shlex.split, default=[], help="such as =--accept-shedding=false")
     options = parser.parse_args()
     assign_cores(options, options.shards * NODES_PER_SHARD)
-    options.output_directory.mkdir(parents=True, exist_ok=True)
-    systems = select_systems(options)
-    if any(system.peer for system in systems):
-        parser.error("--systems must select only builds of slotkv")
+    systems = select_slotkv_systems(options)
     for _ in range(options.runs):
         for system in systems:
             measure_opening(options, system)

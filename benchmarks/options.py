@@ -92,6 +92,14 @@ def select_systems(options: argparse.Namespace) -> list[System]:
     return [item for item in systems if any(fnmatch(item.name, glob) for glob in options.systems)]
 
 
+def select_slotkv_systems(options: argparse.Namespace) -> list[System]:
+    """Like select_systems, for a benchmark that cannot measure Valkey or Redis."""
+    systems = select_systems(options)
+    if any(system.peer for system in systems):
+        raise BenchmarkError("--systems must select only builds of slotkv")
+    return systems
+
+
 def rotate_systems(systems: list[System], run_index: int) -> list[System]:
     """Starts each run with another system, because the first one takes the cold page faults."""
     offset = run_index % len(systems)
@@ -107,6 +115,7 @@ def run_pinned_cluster(
         # Like a peer, slotkv gets a process for each core.
         system = replace(system, server_count=max(1, len(options.server_cores) // NODES_PER_SHARD))
     ports = find_free_ports(options.base_port, shard_count)
+    options.output_directory.mkdir(parents=True, exist_ok=True)
     with (
         tempfile.TemporaryDirectory(dir=options.output_directory) as directory,
         system.run_cluster(Path(directory).absolute(), ports) as cluster,

@@ -18,7 +18,12 @@ from benchmarks.clusters import (
     run_program,
     run_script,
 )
-from benchmarks.options import add_system_options, assign_cores, run_pinned_cluster, select_systems
+from benchmarks.options import (
+    add_system_options,
+    assign_cores,
+    run_pinned_cluster,
+    select_slotkv_systems,
+)
 from benchmarks.systems import System
 from checker.resp import Client
 
@@ -107,10 +112,7 @@ def main() -> None:
     parser.add_argument("--duration", type=int, default=8, help="seconds of each measurement")
     options = parser.parse_args()
     assign_cores(options, NODES_PER_SHARD)
-    options.output_directory.mkdir(parents=True, exist_ok=True)
-    systems = select_systems(options)
-    if any(system.peer for system in systems):
-        parser.error("--systems must select only builds of slotkv")
+    systems = select_slotkv_systems(options)
     for _ in range(options.runs):
         for profile in CONNECTION_COUNTS:
             for system in systems:
