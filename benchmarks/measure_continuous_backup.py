@@ -3,13 +3,17 @@
 It takes the options of benchmarks.density, and alternates runs with and without a follower.
 """
 
+import argparse
 import json
 import os
 import subprocess
 import tempfile
 import time
 from collections import defaultdict
-from concurrent.futures import ThreadPoolExecutor
+from collections.abc import Callable, Iterator
+from concurrent.futures import Future, ThreadPoolExecutor
+from contextlib import contextmanager
+from functools import partial
 from pathlib import Path
 
 from benchmarks import density
@@ -42,11 +46,13 @@ def start_follower(cluster: LocalCluster, archive: Path) -> subprocess.Popen[byt
     return follower
 
 
-def main() -> None:
-    options = density.parse_options()
+@contextmanager
+def run_loaded_cluster(
+    options: argparse.Namespace,
+) -> Iterator[tuple[Path, LocalCluster, Callable[[int], Future[density.Figures]]]]:
+    """Yields a temporary directory, the preloaded cluster, and a function that starts a run."""
     options.output_directory.mkdir(parents=True, exist_ok=True)
     system, profile = select_systems(options)[0], options.profiles[0]
-    results: defaultdict[str, list[density.Figures]] = defaultdict(list)
     os.sched_setaffinity(0, options.server_cores)
     with (
         tempfile.TemporaryDirectory(dir=options.output_directory) as directory,
@@ -64,13 +70,19 @@ def main() -> None:
     ):
         os.sched_setaffinity(0, options.generator_cores)
         density.run_generator(options, cluster, "--preload-only")
+        measure_run = partial(density.measure_profile, options, system, cluster, proxies, profile)
+        yield Path(directory), cluster, lambda run_index: executor.submit(measure_run, run_index)
+
+
+def main() -> None:
+    options = density.parse_options()
+    results: defaultdict[str, list[density.Figures]] = defaultdict(list)
+    with run_loaded_cluster(options) as (directory, cluster, start_load):
         for run_index in range(2 * options.runs):
-            archive = Path(directory) / f"archive-{run_index}"
+            archive = directory / f"archive-{run_index}"
             follower = start_follower(cluster, archive) if run_index % 2 else None
             try:
-                load = executor.submit(
-                    density.measure_profile, options, system, cluster, proxies, profile, run_index
-                )
+                load = start_load(run_index)
                 ages_ms = [0]
                 while follower and not load.done():
                     ages_ms.append(read_age_ms(archive))
@@ -84,7 +96,7 @@ def main() -> None:
             results["follower" if follower else "no follower"].append(figures)
     print(f"| Profile | Backup | {' | '.join(figures)} |\n|{'---|' * (len(figures) + 2)}")
     for name, runs in results.items():
-        print(density.format_row(profile, name, runs))
+        print(density.format_row(options.profiles[0], name, runs))
 
 
 if __name__ == "__main__":

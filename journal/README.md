@@ -119,6 +119,7 @@ code of its time, and the [manual](../docs/README.md) describes the present prod
 - [Fencing every node before the first commit](import-cutover.md)
 - [One cut over all shards](backup-cut.md)
 - [Continuous backup without pauses](continuous-backup.md)
+- [A standby, and the way back to Redis](standby.md)
 
 ## Proxy
 

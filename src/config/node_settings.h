@@ -101,6 +101,7 @@ struct NodeSettings {
   Duration busy_timeout = 60s;
 
   KeyEventFlags keyspace_event_flags = 0;
+  bool is_read_only = false;  // See util/mirror_names.h.
 
   MemoryLimits memory;
   // While false, the import budget is a quarter of max_memory_bytes.

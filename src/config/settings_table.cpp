@@ -344,6 +344,8 @@ std::vector<SettingSpec> build_settings_table() {
       define_setting<IntegerCodec<size_t, 16, INT32_MAX>>("max-argument-count", kRuntime,
           FIELD(requests.max_argument_count), "Limit on the arguments of one request"),
 
+      define_setting<BooleanCodec>("read-only", kClusterOnly, FIELD(is_read_only),
+          "Refuse all writes except those of slotkv mirror"),
       define_setting<EventFlagsCodec>("notify-keyspace-events", kRuntime,
           FIELD(keyspace_event_flags),
           "The keyspace events that this node publishes, such as Ex for expiries (default: none)"),

@@ -4,6 +4,7 @@
 #include <bitset>
 
 #include "execution/memory_admission.h"
+#include "util/mirror_names.h"
 
 namespace slotkv {
 namespace {
@@ -227,6 +228,12 @@ bool needs_throttled_slot(const AdmissionState& state, const AdmissionRequiremen
 }
 
 Admission admit_write(const AdmissionState& state, const AdmissionRequirements& requirements) {
+  if (state.settings.is_read_only != requirements.is_from_mirror && requirements.changes_keys)
+      [[unlikely]] {
+    return refuse_request(requirements.is_from_mirror
+                              ? "ERR slotkv mirror writes only to a cluster with read-only=yes"
+                              : kReadOnlyClusterError);
+  }
   if (state.has_single_voter && !requirements.changes_membership) [[unlikely]] {
     return refuse_request("NOREPLICAS Not enough good replicas to write.");
   }

@@ -21,6 +21,8 @@ namespace slotkv {
 struct AdmissionRequirements {
   std::span<const SlotKey> keys;
   bool is_write = false;
+  bool changes_keys = false;
+  bool is_from_mirror = false;
   bool is_keyspace_wide = false;
   bool reads_all_keys = false;
   bool writes_all_slots = false;
@@ -38,6 +40,8 @@ struct AdmissionRequirements {
 
   void add_command(const CommandSpec& command) {
     is_write |= command.is_write();
+    changes_keys |= std::holds_alternative<WriteHandler>(command.handler) ||
+                    (command.is_write() && command.flags.is_keyspace_wide);
     is_transaction |= command.is_script();
     is_keyspace_wide |= command.flags.is_keyspace_wide;
     reads_all_keys |= command.flags.reads_all_keys;

@@ -7,6 +7,7 @@
 #include "protocol/link_frame.h"
 #include "storage/transaction_table.h"
 #include "transaction/part_protocol.h"
+#include "util/mirror_names.h"
 
 namespace slotkv {
 namespace {
@@ -357,6 +358,7 @@ ExecutionResult Executor::execute_unit(Unit& unit, Attempt& attempt) {
   if (node_.now.monotonic < node_.client_pause.end_time && is_paused(unit)) [[unlikely]] {
     return {WaitReason::kPause};
   }
+  unit.requirements.is_from_mirror = attempt.session.name.starts_with(kMirrorClientPrefix);
   if (const Admission admission =
           admit_request(admission_state_, unit.requirements, attempt.progress);
       !admission.is_granted()) [[unlikely]] {

@@ -1,7 +1,6 @@
 """Each state of a continuous backup is a prefix of the history, whatever has failed meanwhile."""
 
 import itertools
-import random
 from collections.abc import Callable
 from decimal import Decimal
 from pathlib import Path
@@ -15,7 +14,7 @@ from harness.clocks import ClockFault, NodeClocks
 from harness.cluster import Cluster
 from harness.imports import run_import
 from harness.proxy import Proxy
-from harness.restored_prefixes import State, Write, find_violations, read_state
+from harness.restored_prefixes import AppendWorkload, State, Write, find_violations, read_state
 from harness.transfers import migrate_slots
 
 KEYS = [make_key(slot) for slot in range(0, 16384, 400)]
@@ -38,17 +37,8 @@ def test_restored_states_are_prefixes_under_faults(
         second.wait_until_replicated()
     proxy = start_proxy(cluster)
     follower = start_follower(cluster)
-    numbers = itertools.count()
-    acknowledged_names = set()
+    workload = AppendWorkload(proxy, KEYS)
     directions = itertools.cycle([(first, second), (second, first)])
-
-    def run_transactions() -> None:
-        with proxy.connect() as client:
-            for name in map(str, itertools.islice(numbers, 20)):
-                keys = random.sample(KEYS, random.randint(1, 3))
-                commands = [["XADD", key, "*", "name", name] for key in keys]
-                if isinstance(client.execute_pipeline([["MULTI"], *commands, ["EXEC"]])[-1], list):
-                    acknowledged_names.add(name)
 
     def move_slots() -> None:
         migrate_slots(*next(directions), MOVING_SLOTS)
@@ -57,7 +47,7 @@ def test_restored_states_are_prefixes_under_faults(
         follower.kill()
         follower.start()
 
-    with repeat_in_background(run_transactions, run_transactions):
+    with repeat_in_background(workload.run_transactions, workload.run_transactions):
         with repeat_in_background(move_slots):
             follower.wait_until_current()
             for inject_fault in (restart_follower, third.wait_for_primary().restart):
@@ -70,8 +60,7 @@ def test_restored_states_are_prefixes_under_faults(
         follower.wait_until_current()
     follower.terminate()
 
-    history = read_state(cluster, KEYS)
-    assert acknowledged_names <= {write.transaction for key in KEYS for write in history[key]}
+    history = workload.read_history(cluster)
     ranges = follower.list_ranges()
     assert len(ranges) >= 4
     write_counts = set()

@@ -20,10 +20,13 @@ def read_wall_time() -> Decimal:
     return Decimal(time.time_ns() // 1_000_000) / 1000
 
 
-class Follower:
-    """A follower of `cluster` in the background. Times are Unix seconds."""
+class FeedConsumer:
+    """A subcommand that follows `cluster` in the background, and keeps its state in `directory`."""
 
-    def __init__(self, cluster: Cluster, directory: Path, *flags: object) -> None:
+    def __init__(
+        self, subcommand: list[str], cluster: Cluster, directory: Path, *flags: object
+    ) -> None:
+        self._subcommand = subcommand
         self.directory = directory
         self._cluster = cluster
         self.flags = flags
@@ -31,7 +34,7 @@ class Follower:
         self.start()
 
     def start(self) -> None:
-        command = [get_program("slotkv"), "backup", "--follow", "--dir", self.directory]
+        command = [get_program("slotkv"), *self._subcommand, "--dir", self.directory]
         command += ["--seed", self._cluster.get_seed().address, *self.flags]
         with self._output_path.open("ab") as output:
             self.process = subprocess.Popen(list(map(str, command)), stdout=output, stderr=output)
@@ -50,6 +53,13 @@ class Follower:
 
     def read_output(self) -> str:
         return self._output_path.read_text()
+
+
+class Follower(FeedConsumer):
+    """Times are Unix seconds."""
+
+    def __init__(self, cluster: Cluster, directory: Path, *flags: object) -> None:
+        super().__init__(["backup", "--follow"], cluster, directory, *flags)
 
     def run_status(self, *flags: object) -> subprocess.CompletedProcess[str]:
         return run_program("slotkv", "backup-status", "--dir", self.directory, *flags, check=False)

@@ -13,9 +13,11 @@ from checker.resp import Client
 from harness.archives import Follower
 from harness.cluster import Cluster, Shard
 from harness.imports import ImportRun
+from harness.mirrors import Mirror
 from harness.node import Node
 from harness.onsale import OnsaleRun
 from harness.ports import reserve_port_range
+from harness.programs import find_optional_program
 from harness.proxy import Proxy
 from harness.reference_servers import ReferenceServer
 from harness.waiters import send_blocking_commands
@@ -121,6 +123,25 @@ def start_follower(
         return follower
 
     return start
+
+
+@pytest.fixture
+def start_mirror(
+    cleanup: ExitStack, tmp_path_factory: pytest.TempPathFactory
+) -> Callable[..., Mirror]:
+    """Starts `slotkv mirror` from a cluster to a target, with further flags."""
+
+    def start(source: Cluster, target: Cluster | ReferenceServer, *flags: object) -> Mirror:
+        mirror = Mirror(source, target, tmp_path_factory.mktemp("mirror") / "state", *flags)
+        cleanup.callback(mirror.close)
+        return mirror
+
+    return start
+
+
+@pytest.fixture
+def promtool() -> Path:
+    return find_optional_program("prometheus", "promtool")
 
 
 @pytest.fixture

@@ -4,11 +4,14 @@ Each transaction appends its name to a few streams. The final streams then give 
 key, and their entry IDs give the shard time of each write.
 """
 
+import itertools
+import random
 from collections import defaultdict
 from collections.abc import Iterable, Mapping
 from typing import NamedTuple
 
 from harness.cluster import Cluster
+from harness.proxy import Proxy
 
 
 class Write(NamedTuple):
@@ -27,6 +30,29 @@ def read_state(cluster: Cluster, keys: Iterable[str]) -> State:
         ]
         for key in keys
     }
+
+
+class AppendWorkload:
+    def __init__(self, proxy: Proxy, keys: list[str]) -> None:
+        self._proxy = proxy
+        self._keys = keys
+        self._numbers = itertools.count()
+        self._acknowledged_names: set[str] = set()
+
+    def run_transactions(self) -> None:
+        with self._proxy.connect() as client:
+            for name in map(str, itertools.islice(self._numbers, 20)):
+                keys = random.sample(self._keys, random.randint(1, 3))
+                commands = [["XADD", key, "*", "name", name] for key in keys]
+                if isinstance(client.execute_pipeline([["MULTI"], *commands, ["EXEC"]])[-1], list):
+                    self._acknowledged_names.add(name)
+
+    def read_history(self, cluster: Cluster) -> State:
+        """Fails if `cluster` lacks an acknowledged transaction."""
+        history = read_state(cluster, self._keys)
+        names = {write.transaction for writes in history.values() for write in writes}
+        assert self._acknowledged_names <= names
+        return history
 
 
 def find_violations(history: State, restored: State, time_ms: int, max_skew_ms: int) -> list[str]:

@@ -6,7 +6,7 @@ from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
-from harness import REPOSITORY_ROOT, find_optional_program, make_key, run_program, wait_until
+from harness import REPOSITORY_ROOT, make_key, run_program, wait_until
 from harness.metrics import fetch_metrics, fetch_path, get_metrics_port
 from harness.operations import assert_healthy, get_status, run_operation
 from harness.transfers import run_setslot, set_slot_migrating
@@ -21,11 +21,6 @@ def start_monitored(start_cluster, reserve_ports):
         return start_cluster(shard_count, {"metrics-port": first_port}, **options)
 
     return start
-
-
-@pytest.fixture
-def promtool():
-    return find_optional_program("prometheus", "promtool")
 
 
 def test_alert_rules_pass_their_unit_tests(promtool):

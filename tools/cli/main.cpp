@@ -92,6 +92,8 @@ class CommandLine {
     define_unfence();
     define_backup();
     define_backup_status();
+    define_mirror();
+    define_promote();
     define_top();
     app_.footer(
         "Example: slotkv local start --dir /tmp/slotkv && slotkv cluster status --seed "
@@ -117,14 +119,20 @@ class CommandLine {
                                    const std::function<Status(Duration)>& action) {
     CLI::App& command = add_command(parent, name, help);
     client::add_credential_flags(command, credential_options_);
+    add_timeout_option(command, default_timeout);
+    return *command.callback([=, this] { status_ = action(get_timeout(default_timeout)); });
+  }
+
+  void add_timeout_option(CLI::App& command, Duration default_timeout) {
     command.add_option("--timeout", timeout_seconds_, "Longest wait without progress")
         ->transform(normalize_decimal)
         ->check(CLI::Range(int64_t{0}, kMaxSeconds).description(""))
         ->type_name("SECONDS")
         ->default_str(std::to_string(default_timeout / 1s));
-    return *command.callback([=, this] {
-      status_ = action(timeout_seconds_ ? *timeout_seconds_ * 1s : default_timeout);
-    });
+  }
+
+  Duration get_timeout(Duration default_timeout) const {
+    return timeout_seconds_ ? *timeout_seconds_ * 1s : default_timeout;
   }
 
   CLI::App& add_node_command(CLI::App& parent, const std::string& name, const std::string& help,
@@ -689,6 +697,39 @@ class CommandLine {
         [this] { status_ = run_backup_status(directory_, verifies_checksums_, is_json_); });
   }
 
+  void add_mirror_options(CLI::App& command) {
+    command.add_option("--to", mirror_.target_url, "HOST:PORT or the URL of a node of the target")
+        ->transform(expand_source_address)
+        ->type_name("TARGET")
+        ->required();
+    command.add_option("--dir", mirror_.directory, "The mirror's directory, at the target's site")
+        ->type_name("DIRECTORY")
+        ->required();
+    client::add_credential_flags(command, mirror_.target_credentials, "--to-",
+                                 "Authentication and TLS of the target");
+  }
+
+  void define_mirror() {
+    CLI::App& command =
+        add_seeded_command(app_, "mirror", "Keep a standby cluster, or Redis or Valkey, current",
+                           30s, [this](auto& cluster) { return run_mirror(cluster, mirror_); });
+    add_mirror_options(command);
+    command.add_flag("--replace", mirror_.replaces_keys,
+                     "Overwrite the target's keys, and delete those that the source lacks");
+  }
+
+  void define_promote() {
+    CLI::App& command =
+        add_command(app_, "promote", "End a mirror, and let its target accept writes");
+    add_mirror_options(command);
+    command.add_flag("--source-fenced", mirror_.is_source_fenced,
+                     "Confirm that the source is lost and accepts no writes. Loses recent writes");
+    add_timeout_option(command, kPromotionTimeout);
+    command.callback([this] { status_ = run_promote(mirror_, get_timeout(kPromotionTimeout)); });
+  }
+
+  static constexpr Duration kPromotionTimeout = 60s;
+
   CLI::App app_{"Operates slotkv clusters. An interrupted command finishes when it is run again.",
                 "slotkv"};
   Status status_;
@@ -704,6 +745,7 @@ class CommandLine {
   LocalStartOptions local_;
   ImportOptions import_;
   BackupOptions backup_;
+  MirrorOptions mirror_;
   TopOptions top_;
   ReplaceNodeOptions replacement_;
   MaintenanceOptions maintenance_;

@@ -8,6 +8,7 @@
 #include "transfer/import_jobs.h"
 #include "transfer/slot_imports.h"
 #include "transfer/transfer_manager.h"
+#include "util/mirror_names.h"
 #include "util/slot_filter.h"
 
 namespace slotkv {
@@ -88,6 +89,9 @@ Result<SlotRun> parse_run(std::string_view run_id, std::string_view state, std::
 
 // IMPORT BEGIN id SLOTSRANGE first last [first last ...] [REPLACE | NOCONFLICT]
 void execute_import_begin(ServerContext& context, ReplyWriter& reply) {
+  if (context.node.settings.is_read_only) {
+    return reply.write_error(kReadOnlyClusterError);
+  }
   Arguments remaining = context.arguments.subspan(3);
   const bool refuses_conflicts = equals_ignoring_case(remaining.back(), "noconflict");
   SLOTKV_ASSIGN_OR_REPLY(
@@ -131,6 +135,9 @@ void execute_import_apply(ServerContext& context, ReplyWriter& reply) {
 
 // IMPORT COMMIT id command_count [RUN run_id slots value [slots value ...]]
 void execute_import_commit(ServerContext& context, ReplyWriter& reply) {
+  if (context.node.settings.is_read_only) {
+    return reply.write_error(kReadOnlyClusterError);
+  }
   SLOTKV_ASSIGN_OR_REPLY(
       const uint64_t command_count,
       parse_count(context.arguments[3], 0, "ERR command_count must be a non-negative integer"),

@@ -3,22 +3,17 @@
 #include <fmt/ranges.h>
 
 #include <boost/icl/interval_set.hpp>
-#include <fstream>
 #include <set>
-#include <sstream>
 
-#include "cli/backup/backup_manifest.h"
+#include "cli/backup/checked_file.h"
 #include "cli/backup/restore_time.h"
 #include "cli/cluster/node_state.h"
-#include "util/crc32c.h"
-#include "util/file_descriptor.h"
-#include "util/serialization.h"
 
 namespace slotkv::cli {
 namespace {
 
 // The index is this, the u32 checksum of the rest, and an encoded ArchiveIndex.
-constexpr std::string_view kArchiveIndexMagic = "SLOTKVA1";
+constexpr CheckedFile kArchiveIndexFile{kArchiveIndexName, "SLOTKVA1"};
 constexpr std::string_view kStreamFilePrefix = "stream-";
 // One FLUSHALL reaches all shards within this time.
 constexpr Milliseconds kMaxFlushSpread = 1s;
@@ -63,32 +58,11 @@ bool is_stream_file_name(std::string_view name) {
 }
 
 Result<ArchiveIndex> read_archive_index(const std::filesystem::path& directory) {
-  const std::string path = directory / kArchiveIndexName;
-  std::ifstream file(path, std::ios::binary);
-  if (!file) {
-    return make_system_error(
-        format_text("{} is not a continuous backup: open {}", directory.string(), path));
-  }
-  const std::string bytes = (std::ostringstream() << file.rdbuf()).str();
-  constexpr size_t kHeaderBytes = kArchiveIndexMagic.size() + sizeof(uint32_t);
-  if (bytes.size() >= kHeaderBytes && bytes.starts_with(kArchiveIndexMagic)) {
-    const std::string_view body = std::string_view(bytes).substr(kHeaderBytes);
-    if (load_fixed<uint32_t>(&bytes[kArchiveIndexMagic.size()]) == compute_crc32c(body)) {
-      if (std::optional<ArchiveIndex> index = decode_value<ArchiveIndex>(body)) {
-        return *std::move(index);
-      }
-    }
-  }
-  return make_error("{} is corrupt, or from a later release", path);
+  return kArchiveIndexFile.read_value<ArchiveIndex>(directory, "a continuous backup");
 }
 
 Status write_archive_index(FileSystem& directory, const ArchiveIndex& index) {
-  const std::string body = encode_value(index);
-  ByteBuffer bytes;
-  bytes.append(kArchiveIndexMagic);
-  append_fixed(bytes, compute_crc32c(body));
-  bytes.append(body);
-  return replace_file_durably(directory, kArchiveIndexName, bytes.get_view());
+  return kArchiveIndexFile.write_value(directory, index);
 }
 
 std::vector<TimeRange> list_restorable_ranges(const ArchiveIndex& index) {

@@ -16,8 +16,11 @@ class CausalReplay {
   CausalReplay(std::map<ShardId, ShardTimeline>& timelines, ControlStates& states)
       : timelines_(timelines), states_(states) {
     for (const auto& [shard_id, state] : states_) {
-      jobs_.try_emplace(shard_id, *state);
-      reload_jobs(shard_id);
+      JobTable& jobs = jobs_.try_emplace(shard_id, *state).first->second;
+      state->take_changed_records();
+      for (const auto& [name, value] : state->get_records()) {
+        jobs.reload_record(name);
+      }
       for (const StreamBatch& batch : timelines_.at(shard_id).batches) {
         record_prepares(shard_id, batch, /*is_applied=*/false);
       }
@@ -82,12 +85,12 @@ class CausalReplay {
 
   // A shard must not own a slot that `state` has at a later epoch, or be about to activate it.
   void add_slot_blockers(const Keyspace& state, std::set<ShardId>& blocker_ids) const {
-    for (const auto& [other_id, other] : states_) {
-      for (size_t index = 0; index < kSlotCount; ++index) {
-        const Slot slot = make_slot(index);
-        if (state.get_slot_state(slot) == SlotState::kAbsent) {
-          continue;
-        }
+    for (size_t index = 0; index < kSlotCount; ++index) {
+      const Slot slot = make_slot(index);
+      if (state.get_slot_state(slot) == SlotState::kAbsent) {
+        continue;
+      }
+      for (const auto& [other_id, other] : states_) {
         const SlotStatus& status = other->get_slot_status(slot);
         if (!status.owner || status.epoch >= state.get_slot_status(slot).epoch) {
           continue;
@@ -209,6 +212,14 @@ Status advance_to_causal_cut(std::map<ShardId, ShardTimeline>& timelines, Contro
   CausalReplay replay(timelines, states);
   SLOTKV_RETURN_IF_ERROR(replay.advance_shards());
   return replay.check_final_states();
+}
+
+Status advance_timelines(std::map<ShardId, ShardTimeline>& timelines, ControlStates& states) {
+  return CausalReplay(timelines, states).advance_shards();
+}
+
+Status check_causal_cut(std::map<ShardId, ShardTimeline>& timelines, ControlStates& states) {
+  return CausalReplay(timelines, states).check_final_states();
 }
 
 }  // namespace slotkv::cli

@@ -11,7 +11,7 @@ namespace slotkv::cli {
 
 // The effects between two marks.
 struct StreamBatch {
-  std::string control_effects;
+  std::string control_effects;  // All effects, if the states also hold the keys.
   uint64_t end_offset = 0;
   UnixTime time;
 };
@@ -27,5 +27,8 @@ struct ShardTimeline {
 // dependencies allow, and removes the batches that they pass. Fails if the initial states have a
 // dependency that no batch satisfies. A dependency on an absent shard counts as satisfied.
 Status advance_to_causal_cut(std::map<ShardId, ShardTimeline>& timelines, ControlStates& states);
+// The two steps of advance_to_causal_cut. The first fails only for an inapplicable effect.
+Status advance_timelines(std::map<ShardId, ShardTimeline>& timelines, ControlStates& states);
+Status check_causal_cut(std::map<ShardId, ShardTimeline>& timelines, ControlStates& states);
 
 }  // namespace slotkv::cli

@@ -100,14 +100,6 @@ std::vector<SlotGroup> collect_slot_groups(const Keyspace& state, const JobTable
   return groups;
 }
 
-void activate_staged_slots(const ShardCut& cut, Keyspace& partition) {
-  for (const auto& [slot, staging_id] : cut.staged_slots) {
-    partition.set_slot_status(slot, {SlotState::kStable});
-    partition.publish_staged_slot(staging_id, slot, MergePolicy::kReplaceLiveKeys,
-                                  cut.snapshot_time);
-  }
-}
-
 // A change can be in progress at the cut, and all files must have the same libraries.
 void merge_catalog_records(const Keyspace& state, ScriptCatalog& catalog) {
   for (const auto& [name, value] : find_records_with_prefix(state, kCatalogRecordPrefix)) {
@@ -195,6 +187,14 @@ Status assign_cut_slots(const ControlStates& states, const std::set<ShardId>& re
     return make_error("no shard has slots {}", sanitize_text(format_slot_set(missing_slots)));
   }
   return {};
+}
+
+void activate_staged_slots(const ShardCut& cut, Keyspace& partition) {
+  for (const auto& [slot, staging_id] : cut.staged_slots) {
+    partition.set_slot_status(slot, {SlotState::kStable});
+    partition.publish_staged_slot(staging_id, slot, MergePolicy::kReplaceLiveKeys,
+                                  cut.snapshot_time);
+  }
 }
 
 std::vector<SlotGroup> list_slot_groups(const ClusterCut& cut) {

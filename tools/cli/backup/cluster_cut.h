@@ -36,6 +36,9 @@ Status assign_cut_slots(const ControlStates& states, const std::set<ShardId>& re
                         ClusterCut& cut, std::set<ShardId>& required_shard_ids,
                         const SlotSet& required_slots = {{kAllSlots}});
 
+// Publishes cut.staged_slots, as primitives of the open batch of `partition`.
+void activate_staged_slots(const ShardCut& cut, Keyspace& partition);
+
 std::vector<SlotGroup> list_slot_groups(const ClusterCut& cut);
 
 // Writes and syncs the RDB file of one shard.

@@ -6,6 +6,7 @@
 #include <list>
 
 #include "cli/backup/archive_index.h"
+#include "cli/backup/map_poller.h"
 #include "cli/backup/restore_time.h"
 #include "cli/backup/stream_recorder.h"
 #include "cli/console.h"
@@ -16,38 +17,11 @@ namespace slotkv::cli {
 namespace {
 
 constexpr Duration kIndexInterval = 200ms;
-constexpr Duration kMapInterval = 100ms;
 constexpr Duration kStreamReplyTimeout = 10s;
 constexpr Duration kStopTimeout = 2s;
 // These bound the writes that a restore replays, and the share of the copies in the archive.
 constexpr uint64_t kMaxStreamBytesPerCopyByte = 5;
 constexpr uint64_t kMinRenewedStreamBytes = 256 * kMiB;
-
-// Fetches the map on a thread, so that a silent node does not delay the index.
-class MapPoller {
- public:
-  explicit MapPoller(ClusterClient& cluster)
-      : map_(std::make_shared<ClusterMap>(cluster.get_map())),
-        thread_([this, &cluster](const std::stop_token& stop_token) {
-          for (; !stop_token.stop_requested(); std::this_thread::sleep_for(kMapInterval)) {
-            std::ignore = cluster.refresh_map();  // The streams report an unreachable cluster.
-            if (cluster.get_map().get_version() != get_map()->get_version()) {
-              const std::scoped_lock lock(mutex_);
-              map_ = std::make_shared<ClusterMap>(cluster.get_map());
-            }
-          }
-        }) {}
-
-  std::shared_ptr<const ClusterMap> get_map() const {
-    const std::scoped_lock lock(mutex_);
-    return map_;
-  }
-
- private:
-  mutable std::mutex mutex_;
-  std::shared_ptr<const ClusterMap> map_;
-  std::jthread thread_;
-};
 
 class ClusterFollower {
  public:

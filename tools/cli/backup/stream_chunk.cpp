@@ -2,6 +2,7 @@
 
 #include <thread>
 
+#include "cli/cluster/node_state.h"
 #include "commands/backup_copier.h"
 
 namespace slotkv::cli {
@@ -13,6 +14,17 @@ constexpr size_t kMinUnpacedChunkBytes = 256 * kKiB;
 constexpr Duration kFollowInterval = 100ms;
 
 }  // namespace
+
+Result<StreamStart> begin_continuous_stream(client::Connection& connection, ShardId shard_id) {
+  SLOTKV_RETURN_IF_ERROR(connection.run_checked_command({"BACKUP", "BEGIN", "CONTINUOUS"}));
+  // From its first chunk on, the stream ends with the term, so a later reply describes that term.
+  SLOTKV_ASSIGN_OR_RETURN(StreamChunk chunk, read_stream_chunk(connection));
+  SLOTKV_ASSIGN_OR_RETURN(const auto reply,
+                          connection.run_checked_command({"CLUSTER", "NODESTATE"}));
+  const NodeState node = parse_node_state(reply);
+  SLOTKV_RETURN_IF_ERROR(check_member_of_shard(node, shard_id));
+  return StreamStart{std::move(chunk), get_recovery_epoch(node.term).value != 0};
+}
 
 Result<StreamChunk> read_stream_chunk(client::Connection& connection) {
   SLOTKV_ASSIGN_OR_RETURN(client::Reply reply, connection.run_checked_command({"BACKUP", "READ"}));

@@ -12,6 +12,13 @@ struct StreamChunk {
   std::optional<UnixTime> snapshot_time;  // See BackupChunk.
 };
 
+struct StreamStart {
+  StreamChunk chunk;
+  bool has_recovered = false;  // The shard has had a forced recovery.
+};
+
+// Fails unless the node is the primary of `shard_id`.
+Result<StreamStart> begin_continuous_stream(client::Connection& connection, ShardId shard_id);
 Result<StreamChunk> read_stream_chunk(client::Connection& connection);
 // Sleeps if `chunk` shows that the stream has little to read.
 void wait_for_next_chunk(const StreamChunk& chunk);

@@ -1,9 +1,7 @@
 #include "cli/backup/stream_recorder.h"
 
-#include <random>
-
 #include "cli/backup/stream_file.h"
-#include "cli/cluster/node_state.h"
+#include "cli/random_id.h"
 #include "storage/transaction_table.h"
 #include "transfer/job_table.h"
 #include "util/serialization.h"
@@ -17,11 +15,6 @@ std::string get_import_name(const std::string& job_id) {
   return is_job_of_run ? job_id.substr(0, job_id.rfind('-')) : job_id;
 }
 
-uint64_t draw_stream_id() {
-  std::random_device random;
-  return std::uniform_int_distribution<uint64_t>()(random);
-}
-
 }  // namespace
 
 StreamRecorder::StreamRecorder(FileSystem& directory, client::ConnectionOptions options,
@@ -29,7 +22,7 @@ StreamRecorder::StreamRecorder(FileSystem& directory, client::ConnectionOptions 
     : directory_(directory),
       options_(std::move(options)),
       primary_(std::move(primary)),
-      progress_{.stream = {.id = draw_stream_id(), .shard_id = shard_id}},
+      progress_{.stream = {.id = draw_random_id(), .shard_id = shard_id}},
       published_progress_(progress_),
       thread_([this](const std::stop_token& stop_token) {
         Status status = record_stream(stop_token);
@@ -56,14 +49,10 @@ Status StreamRecorder::record_file_status(Status status) {
 
 Status StreamRecorder::record_stream(const std::stop_token& stop_token) {
   SLOTKV_ASSIGN_OR_RETURN(auto connection, client::Connection::open(primary_, options_));
-  SLOTKV_RETURN_IF_ERROR(connection.run_checked_command({"BACKUP", "BEGIN", "CONTINUOUS"}));
-  // From its first chunk on, the stream ends with the term, so a later reply describes that term.
-  SLOTKV_ASSIGN_OR_RETURN(StreamChunk chunk, read_stream_chunk(connection));
-  SLOTKV_ASSIGN_OR_RETURN(const auto reply,
-                          connection.run_checked_command({"CLUSTER", "NODESTATE"}));
-  const NodeState node = parse_node_state(reply);
-  SLOTKV_RETURN_IF_ERROR(check_member_of_shard(node, progress_.stream.shard_id));
-  progress_.stream.has_recovered = get_recovery_epoch(node.term).value != 0;
+  SLOTKV_ASSIGN_OR_RETURN(StreamStart start,
+                          begin_continuous_stream(connection, progress_.stream.shard_id));
+  progress_.stream.has_recovered = start.has_recovered;
+  StreamChunk chunk = std::move(start.chunk);
 
   const auto file = directory_.open_file(progress_.stream.get_file_name(), {.should_create = true});
   SLOTKV_RETURN_IF_ERROR(record_file_status(file ? Status{} : file.get_error()));

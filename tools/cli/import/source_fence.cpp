@@ -11,7 +11,6 @@ namespace {
 // A node refuses writes while it has fewer replicas than the first setting, unless the second is
 // zero. The fence adds kFenceOffset to both, so the node itself stores the values to restore.
 constexpr std::array kFenceSettings{"min-replicas-to-write", "min-replicas-max-lag"};
-constexpr int64_t kFenceOffset = 1'000'000'000;
 constexpr std::chrono::milliseconds kIndefinitePause = std::chrono::years(10);
 constexpr SourceVersion kMinScriptFenceVersion{7, 0};
 constexpr const char* kUnfencedScriptsCause =
@@ -118,8 +117,19 @@ Result<NodeFence> fence_node(SourceNode& node, bool may_hold_pause) {
   return fence;
 }
 
+Result<bool> fetch_fence_state(SourceNode& node) {
+  for (const char* name : kFenceSettings) {
+    SLOTKV_ASSIGN_OR_RETURN(const int64_t value, fetch_setting(node, name));
+    if (value < kFenceOffset) {
+      return false;
+    }
+  }
+  return true;
+}
+
 bool is_node_fenced(SourceNode& node) {
-  return count_fenced_settings(node) == kFenceSettings.size();
+  const Result<bool> is_fenced = fetch_fence_state(node);
+  return is_fenced && *is_fenced;
 }
 
 Status unfence_node(SourceNode& node) {

@@ -7,6 +7,8 @@
 
 namespace slotkv::cli {
 
+inline constexpr int64_t kFenceOffset = 1'000'000'000;
+
 struct NodeFence {
   bool holds_pause = false;
   std::string volatility_cause;  // Why a restart ends the fence. Empty if it does not.
@@ -18,7 +20,9 @@ Result<std::string> predict_volatility_cause(SourceNode& node, bool may_rewrite)
 // Leaves any pause of `node` in place. Fails instead of holding one unless `may_hold_pause`.
 // Idempotent.
 Result<NodeFence> fence_node(SourceNode& node, bool may_hold_pause);
-// Whether `node` reports the fence's settings. False if it does not answer.
+// Whether `node` reports the fence's settings.
+Result<bool> fetch_fence_state(SourceNode& node);
+// The same, but false if it does not answer.
 bool is_node_fenced(SourceNode& node);
 // Restores the settings that fence_node has changed, and ends any pause. Idempotent. Only
 // an operator may ask for this, since any run of an import may rely on the fence.

@@ -14,7 +14,9 @@
 #include "cli/cluster/placement.h"
 #include "cli/cluster/slot_plan.h"
 #include "cli/import/import_options.h"
+#include "cli/import/source_node.h"
 #include "cli/local/simulated_hosts.h"
+#include "cli/mirror/mirror_options.h"
 #include "cli/rebalance/slot_usage.h"
 
 namespace slotkv::cli {
@@ -133,6 +135,10 @@ Status run_config_unset(ClusterClient& cluster, const std::vector<std::string>& 
 Status run_import(ClusterClient& cluster, const ImportOptions& options);
 // Lets every node of the source at `url` accept writes again after `import --follow`.
 Status run_unfence(const std::string& url, const client::CredentialOptions& credential_options);
+Status unfence_source(const SourceNode& seed);
+
+Status run_mirror(ClusterClient& source, const MirrorOptions& options);
+Status run_promote(const MirrorOptions& options, Duration timeout);
 
 Status run_backup(ClusterClient& cluster, const BackupOptions& options);
 Status run_backup_status(const std::string& directory, bool verifies_checksums, bool is_json);

@@ -110,6 +110,10 @@ class SourceUnfencer {
 
 Status run_unfence(const std::string& url, const client::CredentialOptions& credential_options) {
   SLOTKV_ASSIGN_OR_RETURN(const SourceNode seed, SourceNode::parse_url(url, credential_options));
+  return unfence_source(seed);
+}
+
+Status unfence_source(const SourceNode& seed) {
   return SourceUnfencer(seed.get_options()).unfence_source(seed.get_endpoint());
 }
 

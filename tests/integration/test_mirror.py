@@ -1,0 +1,196 @@
+"""`slotkv mirror` keeps a fenced target current, and `slotkv promote` switches to it."""
+
+import itertools
+
+import pytest
+
+from harness import get_error_code, make_key, wait_until
+from harness.background import repeat_in_background
+from harness.datasets import (
+    FUTURE_DEADLINE_MS,
+    assert_equal_contents,
+    make_encoding_commands,
+    read_cluster_contents,
+    read_contents,
+)
+from harness.imports import run_import, unfence_source
+from harness.programs import REPOSITORY_ROOT, run_program
+from harness.reference_servers import form_reference_cluster
+
+LIBRARY = "#!lua name=orders\nredis.register_function('get_one', function() return 1 end)"
+
+
+def write_all_types(proxy):
+    with proxy.connect() as client:
+        for command in [
+            *make_encoding_commands(),
+            ["XADD", "events", "*", "name", "1"],
+            ["XGROUP", "CREATE", "events", "readers", "0"],
+            ["HSET", "holds", "expiring", 1, "persistent", 2],
+            ["HPEXPIREAT", "holds", FUTURE_DEADLINE_MS, "FIELDS", 1, "expiring"],
+            ["SET", "old-name", 1],
+            ["FUNCTION", "LOAD", LIBRARY],
+        ]:
+            client.execute(*command)
+
+
+@pytest.mark.parametrize(("name", "node_count"), [("redis", 1), ("valkey", 2)])
+def test_cutover_is_reversed_without_losing_a_write(
+    start_cluster, start_reference, start_proxy, start_mirror, name, node_count
+):
+    flags = ["--cluster-enabled", "yes"] if node_count > 1 else []
+    servers = [start_reference(name, *flags) for _ in range(node_count)]
+    if flags:
+        form_reference_cluster(servers)
+    deleted_key, counter_key = make_key(1), make_key(2)
+    servers[0].execute("SET", deleted_key, 1)
+    cluster = start_cluster(2)
+    proxy = start_proxy(cluster)
+    run_import(cluster, servers[0].url, "--follow")
+    cluster.execute("DEL", deleted_key)
+    assert "--replace" in start_mirror(cluster, servers[0]).wait_for_failure()
+    mirror = start_mirror(cluster, servers[0], "--replace")
+    mirror.wait_until_current()
+    write_all_types(proxy)
+    counts = [0]
+
+    def increment_counter():
+        with proxy.connect() as client:
+            if isinstance(reply := client.try_execute("INCR", counter_key), int):
+                counts.append(reply)
+
+    def write_to_fenced_server():
+        with servers[0].connect() as client:
+            assert get_error_code(client.try_execute("SET", deleted_key, 2)) == "NOREPLICAS"
+
+    with repeat_in_background(increment_counter):
+        with repeat_in_background(write_to_fenced_server):
+            mirror.wait_until_current()
+        mirror.promote_planned()
+
+    assert_equal_contents(read_contents(*servers), read_cluster_contents(cluster))
+    assert servers[0].execute("INCR", counter_key) == counts[-1] + 1
+    assert all(server.execute("FCALL", "get_one", 0) == 1 for server in servers)
+
+
+def test_restarted_redis_is_copied_again_and_is_not_promoted_before(
+    start_cluster, start_reference, start_mirror
+):
+    cluster, server = start_cluster(1), start_reference("debian-redis")
+    cluster.execute("SET", "order", 1)
+    mirror = start_mirror(cluster, server)
+    mirror.wait_until_current()
+    server.restart()
+    wait_until(lambda: server.execute("GET", "order") == "1", "the key is sent again")
+    mirror.terminate()
+    server.restart()
+
+    assert "may have lost writes" in mirror.run_promote("--source-fenced", check=False).stderr
+
+    mirror.start()
+    mirror.wait_until_current()
+    unfence_source(server)
+    assert "no longer fenced" in mirror.wait_for_failure()
+    assert server.execute("INCR", "order") == 2
+
+
+def test_planned_switch_and_switch_back_lose_nothing(start_cluster, start_proxy, start_mirror):
+    clusters = [start_cluster(2), start_cluster(1)]
+    proxies = [start_proxy(cluster) for cluster in clusters]
+    write_all_types(proxies[0])
+    keys = [make_key(0), make_key(16383)]
+    numbers = itertools.count()
+    acknowledged_names = []
+
+    def append_name(proxy):
+        name = str(next(numbers))
+        with proxy.connect() as client:
+            commands = [["RPUSH", key, name] for key in keys]
+            if isinstance(client.execute_pipeline([["MULTI"], *commands, ["EXEC"]])[-1], list):
+                acknowledged_names.append(name)
+
+    for source_index, new_name in enumerate(["new-name", "old-name"]):
+        source, target = clusters[source_index], clusters[1 - source_index]
+        mirror = start_mirror(source, target, "--replace")
+        mirror.wait_until_current()
+        with proxies[source_index].connect() as client:
+            client.execute("RENAME", "old-name" if source_index == 0 else "new-name", new_name)
+        with repeat_in_background(lambda: [append_name(proxy) for proxy in proxies]):
+            mirror.wait_until_current()
+            mirror.promote_planned()
+
+        assert [target.execute("LRANGE", key, 0, -1) for key in keys] == [acknowledged_names] * 2
+        contents = [read_cluster_contents(cluster) for cluster in clusters]
+        assert_equal_contents(*({k: v for k, v in c.items() if k not in keys} for c in contents))
+        assert target.execute("FCALL", "get_one", 1, "key") == 1
+        mirror.start()
+        assert "was promoted" in mirror.wait_for_failure()
+
+
+def test_standby_serves_reads_and_refuses_other_writers(
+    start_cluster, start_proxy, start_mirror, start_reference
+):
+    source, target = start_cluster(1), start_cluster(2)
+    source.execute("SET", make_key(0), 1)
+    assert "accepts writes" in start_mirror(target, source, "--replace").wait_for_failure()
+    assert "same cluster" in start_mirror(source, source).wait_for_failure()
+    mirror = start_mirror(source, target)
+    mirror.wait_until_current()
+
+    with start_proxy(target).connect() as client:
+        assert client.execute("MGET", make_key(0), make_key(16383)) == ["1", None]
+        for command in [
+            ["SET", "key", 1],
+            ["MSET", make_key(0), 2, make_key(16383), 2],
+            ["RENAME", make_key(0), make_key(16383)],
+            ["EVAL", "return redis.call('set', KEYS[1], 1)", 1, "key"],
+            ["BLPOP", "key", 0],
+            ["FLUSHALL"],
+        ]:
+            assert "read-only=yes" in str(client.try_execute(*command)), command
+    server = start_reference("valkey")
+    server.execute("SET", "key", 1)
+    assert "read-only=yes" in run_import(target, server.url, "--timeout", 2, check=False).stderr
+    second_mirror = start_mirror(source, target, "--replace", "--timeout", 1)
+    assert "another --dir" in second_mirror.wait_for_failure()
+
+    source.shards[0].wait_for_primary().execute("FLUSHALL")
+    mirror.wait_until_current()
+    assert not read_cluster_contents(target)
+    mirror.terminate()
+    assert "--source-fenced" in mirror.run_promote(check=False).stderr
+    assert source.execute("SET", "key", 1) == "OK"
+
+
+def test_promotion_completes_the_position_of_a_killed_mirror(
+    start_cluster, start_proxy, start_mirror, promtool
+):
+    source, target = start_cluster(1), start_cluster(2)
+    mirror = start_mirror(source, target)
+    mirror.wait_until_current()
+    metrics_text = (mirror.directory / "mirror.prom").read_text()
+    run_program(promtool, "check", "metrics", input_text=metrics_text)
+    keys = [make_key(0), make_key(16383)]
+    for node in target.shards[1].nodes:
+        node.execute("CLIENT", "PAUSE", 600_000, "WRITE")
+    with start_proxy(source).connect() as client:
+        client.execute("MSET", keys[0], 1, keys[1], 1)
+    wait_until(lambda: target.execute("GET", keys[0]), "half of the position is applied")
+    mirror.kill()
+    for node in target.shards[1].nodes:
+        node.restart()
+    assert target.execute("GET", keys[1]) is None
+    for node in source.nodes:
+        node.kill()
+
+    position_time = mirror.promote_unplanned()
+
+    assert [target.execute("INCR", key) for key in keys] == [2, 2]
+    assert mirror.promote_unplanned() == position_time
+    assert [target.execute("GET", key) for key in keys] == ["2", "2"]
+
+
+def test_lag_alert_passes_its_unit_test(promtool):
+    directory = REPOSITORY_ROOT / "packaging/prometheus"
+    run_program(promtool, "check", "rules", "--lint-fatal", directory / "mirror_alerts.yml")
+    run_program(promtool, "test", "rules", directory / "mirror_alerts_test.yml")

@@ -1,0 +1,30 @@
+#pragma once
+
+#include <unordered_map>
+
+#include "cli/mirror/cluster_feed.h"
+#include "storage/key_reader.h"
+
+namespace slotkv::cli {
+
+// Tracks the keys of a target, and returns the commands that bring it to a position. Argument 1 of
+// each command is its key. The commands of a key replace its whole value and its absolute deadline,
+// so they can be repeated from any intermediate state.
+class ChangeEncoder {
+ public:
+  // `target_keys` are all keys of the target. Their values are unknown.
+  explicit ChangeEncoder(const std::vector<std::string>& target_keys);
+
+  // The encoder then assumes that the target has applied the result.
+  Result<std::vector<client::Command>> encode_changes(const FeedPosition& position);
+
+ private:
+  // A null `entry` is an absent key.
+  Status encode_key(KeyReader& reader, const std::string& key, const Entry* entry);
+
+  // For each slot, the digests of the commands by key.
+  std::vector<std::unordered_map<std::string, std::optional<uint64_t>>> digests_{kSlotCount};
+  std::vector<client::Command> commands_;
+};
+
+}  // namespace slotkv::cli

@@ -1,0 +1,73 @@
+#include "cli/mirror/mirror_state.h"
+
+#include <fcntl.h>
+#include <sys/file.h>
+
+#include "cli/backup/checked_file.h"
+#include "cli/backup/restore_time.h"
+#include "util/text_file.h"
+
+namespace slotkv::cli {
+namespace {
+
+constexpr CheckedFile kMirrorStateFile{"mirror-state", "SKVMIRR1"};
+constexpr const char* kMirrorMetricsName = "mirror.prom";
+
+std::string get_request_path(const std::filesystem::path& directory, MirrorRequest request) {
+  return directory / (request == MirrorRequest::kDrain ? "drain-request" : "stop-request");
+}
+
+}  // namespace
+
+Result<std::optional<MirrorState>> read_mirror_state(const std::filesystem::path& directory) {
+  if (std::error_code error;
+      !std::filesystem::exists(directory / kMirrorStateFile.name, error) && !error) {
+    return std::optional<MirrorState>();
+  }
+  SLOTKV_ASSIGN_OR_RETURN(MirrorState state,
+                          kMirrorStateFile.read_value<MirrorState>(directory, "a mirror"));
+  return std::optional(std::move(state));
+}
+
+Status write_mirror_state(FileSystem& directory, const MirrorState& state) {
+  return kMirrorStateFile.write_value(directory, state);
+}
+
+Status write_mirror_metrics(const std::filesystem::path& directory, UnixTime position_time) {
+  return replace_text_file(
+      directory / kMirrorMetricsName,
+      format_text("# HELP {0} The target has all writes of the source until this time.\n"
+                  "# TYPE {0} gauge\n{0} {1}\n",
+                  "slotkv_mirror_position_timestamp_seconds", format_unix_seconds(position_time)),
+      /*should_sync=*/false);
+}
+
+Status remove_mirror_metrics(FileSystem& directory) {
+  return directory.remove_file(kMirrorMetricsName);
+}
+
+Result<FileDescriptor> open_mirror_request(const std::filesystem::path& directory,
+                                           MirrorRequest request, const std::string& request_id) {
+  const std::string path = get_request_path(directory, request);
+  if (!find_mirror_request(directory, request).empty()) {
+    return make_error("another `slotkv promote` holds {}", path);
+  }
+  SLOTKV_RETURN_IF_ERROR(replace_text_file(path, request_id, /*should_sync=*/false));
+  FileDescriptor file(::open(path.c_str(), O_RDONLY | O_CLOEXEC));
+  if (!file || ::flock(file.get(), LOCK_EX) != 0) {
+    return make_system_error("cannot lock " + path);
+  }
+  return file;
+}
+
+std::string find_mirror_request(const std::filesystem::path& directory, MirrorRequest request) {
+  const std::string path = get_request_path(directory, request);
+  const FileDescriptor file(::open(path.c_str(), O_RDONLY | O_CLOEXEC));
+  if (!file || ::flock(file.get(), LOCK_SH | LOCK_NB) == 0) {
+    return "";
+  }
+  const Result<std::string> request_id = read_text_file(path);
+  return request_id ? *request_id : "";
+}
+
+}  // namespace slotkv::cli
