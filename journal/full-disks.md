@@ -37,6 +37,13 @@ One node then failed every start after an orderly stop: "the write at index 5316
 its first copy into chunks of 256 KiB, so the load took the first chunk as committed before the second copy repeated it. Chunks now end only between writes.
 A loader that skips repeated entries would have accepted real corruption too.
 
+## Checkpoints that released nothing
+
+With 60 million keys in 360 nodes on one disk of 79 GB, the free space fell steadily from 54 to 1 GB in two minutes, although 465 checkpoints were written.
+A server releases its log only once all its nodes have had one, and the turn went to whichever node asked first after the previous checkpoint. So a node that
+was due again could overtake one that had never had a turn. A tenth of that size on tmpfs did not show it, because a round there ends before any node is due again.
+Turns now follow the order in which the nodes became due.
+
 ## Not done
 
 The servers of a file system do not coordinate their checkpoints, so two that fit only in turn can both fail. They retry after different delays.

@@ -23,7 +23,7 @@ class CheckpointOutput {
   // Valid after finish_file.
   const CheckpointMetadata& get_metadata() const { return metadata_; }
 
-  bool is_other_checkpoint_open() const { return disk_.is_other_checkpoint_open(); }
+  bool poll_turn(bool is_due) { return disk_.poll_checkpoint_turn(is_due); }
   uint64_t count_other_log_bytes() const { return disk_.count_other_log_bytes(); }
   void begin_file();
   void append_chunk(ByteBuffer chunk);

@@ -9,6 +9,8 @@ namespace slotkv {
 namespace {
 
 constexpr size_t kMaxInflightChunks = 4;
+constexpr Duration kMinLowSpaceInterval = 5s;
+constexpr uint64_t kLowSpaceBytesPerMillisecond = 8 * kKiB;
 
 }  // namespace
 
@@ -29,14 +31,11 @@ bool Checkpointer::poll_start() {
   // A shard's first entry precedes its first membership, without which no checkpoint is valid.
   if (!log_.has_state() || log_.get_committed_membership().members.empty() ||
       clock_.get_time() < backoff_.get_retry_time() || log_.get_commit().index <= active_index) {
-    return false;
+    return output_.poll_turn(/*is_due=*/false);
   }
   const std::vector<Member>& members = log_.get_committed_membership().members;
   const auto member = std::ranges::find(members, log_.get_node_id(), &Member::id);
   if (requested_index_ > active_index) {
-    return true;
-  }
-  if (poll_early_start()) {
     return true;
   }
   const CheckpointSchedule::Inputs inputs{
@@ -46,30 +45,27 @@ bool Checkpointer::poll_start() {
       .state_bytes = log_.get_state_bytes(),
       .log_bytes = output_.count_weighted_log_bytes(),
       .max_log_bytes = get_max_log_bytes()};
-  // The nodes of a server take turns, unless that makes a log half as long again.
-  return schedule_.poll_start(inputs) &&
-         (!output_.is_other_checkpoint_open() || inputs.log_bytes > inputs.max_log_bytes * 3 / 2);
+  const bool is_scheduled = schedule_.poll_start(inputs);
+  const bool is_low_space_start_due = is_due_for_low_space();
+  const bool is_early_start_due =
+      is_space_scarce() &&
+      free_space_.permits_checkpoint(output_.count_log_bytes(), inputs.state_bytes);
+  if (!output_.poll_turn(is_scheduled || is_early_start_due || is_low_space_start_due)) {
+    // The nodes of a server take turns, unless that makes a log half as long again.
+    return is_scheduled && inputs.log_bytes > inputs.max_log_bytes * 3 / 2;
+  }
+  if (is_low_space_start_due && !is_early_start_due) {
+    next_low_space_start_time_ = clock_.get_time() + kMinLowSpaceInterval +
+                                 Milliseconds(inputs.state_bytes / kLowSpaceBytesPerMillisecond);
+  }
+  return true;
 }
 
 // With low space, writes may be refused, so that no log grows. Even a short one must then be
 // released, because it pins the later segments of its server. That is limited to a low mean rate.
-bool Checkpointer::poll_early_start() {
-  constexpr Duration kMinLowSpaceInterval = 5s;
-  constexpr uint64_t kLowSpaceBytesPerMillisecond = 8 * kKiB;
-  if (!is_space_scarce() || output_.is_other_checkpoint_open()) {
-    return false;
-  }
-  const uint64_t state_bytes = log_.get_state_bytes();
-  if (free_space_.permits_checkpoint(output_.count_log_bytes(), state_bytes)) {
-    return true;
-  }
-  if (!is_space_low() || state_bytes >= free_space_.get_free_bytes() ||
-      clock_.get_time() < next_low_space_start_time_) {
-    return false;
-  }
-  next_low_space_start_time_ = clock_.get_time() + kMinLowSpaceInterval +
-                               Milliseconds(state_bytes / kLowSpaceBytesPerMillisecond);
-  return true;
+bool Checkpointer::is_due_for_low_space() const {
+  return is_space_low() && log_.get_state_bytes() < free_space_.get_free_bytes() &&
+         clock_.get_time() >= next_low_space_start_time_;
 }
 
 DiskSpaceLevel Checkpointer::record_free_disk_bytes(uint64_t byte_count, uint64_t min_free_bytes) {

@@ -44,7 +44,7 @@ class Checkpointer {
   void advance_copy();
   bool is_space_low() const;
   bool is_space_scarce() const;
-  bool poll_early_start();
+  bool is_due_for_low_space() const;
   void close_checkpoint();
   void remove_unused_files_if_idle();
   void remove_unused_files_if_scarce();

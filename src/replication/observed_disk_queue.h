@@ -11,7 +11,7 @@ class ObservedDiskQueue final : public DiskQueue {
   ObservedDiskQueue(DiskQueue& disk, DiskHealthMonitor& monitor) : disk_(disk), monitor_(monitor) {}
 
   void submit_request(DiskRequest request) override;
-  bool is_other_checkpoint_open() const override { return disk_.is_other_checkpoint_open(); }
+  bool poll_checkpoint_turn(bool is_due) override { return disk_.poll_checkpoint_turn(is_due); }
   uint64_t count_other_log_bytes() const override { return disk_.count_other_log_bytes(); }
   void record_completion(const DiskCompletion& completion);
   void collect_problems(std::vector<HealthProblem>& problems) const {

@@ -125,8 +125,10 @@ class DiskQueue {
   virtual ~DiskQueue() = default;
   // Never blocks and never calls back. Every request gets exactly one DiskCompletion.
   virtual void submit_request(DiskRequest request) = 0;
-  // Whether another node of this server is writing a checkpoint.
-  virtual bool is_other_checkpoint_open() const { return false; }
+  // Returns whether a checkpoint that `is_due` may begin. The nodes of a server write one at a
+  // time, in the order in which they became due. A node loses its position when it is no longer
+  // due.
+  virtual bool poll_checkpoint_turn(bool is_due) { return is_due; }
   // The running total of the entries that the other nodes of this server have written.
   virtual uint64_t count_other_log_bytes() const { return 0; }
 };

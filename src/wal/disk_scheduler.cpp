@@ -31,6 +31,7 @@ void NodeDiskQueue::submit_request(DiskRequest request) {
   if (get_lane(request) == DiskLane::kBulk && !std::holds_alternative<MaintainFiles>(request)) {
     is_checkpoint_open_ = std::holds_alternative<BeginCheckpoint>(request) ||
                           std::holds_alternative<AppendCheckpoint>(request);
+    poll_checkpoint_turn(/*is_due=*/false);
   }
   get_queue(get_lane(request)).requests.push_back(std::move(request));
   if (scheduler_ != nullptr) {
@@ -38,9 +39,20 @@ void NodeDiskQueue::submit_request(DiskRequest request) {
   }
 }
 
-bool NodeDiskQueue::is_other_checkpoint_open() const {
-  return scheduler_ != nullptr &&
-         std::ranges::any_of(scheduler_->queues_, [this](const NodeDiskQueue* queue) {
+bool NodeDiskQueue::poll_checkpoint_turn(bool is_due) {
+  if (scheduler_ == nullptr || is_leaving_) {
+    return is_due;
+  }
+  std::vector<NodeDiskQueue*>& waiters = scheduler_->checkpoint_waiters_;
+  if (!is_due) {
+    std::erase(waiters, this);
+    return false;
+  }
+  if (std::ranges::find(waiters, this) == waiters.end()) {
+    waiters.push_back(this);
+  }
+  return waiters.front() == this &&
+         std::ranges::none_of(scheduler_->queues_, [this](const NodeDiskQueue* queue) {
            return queue != this && queue->is_checkpoint_open_;
          });
 }
@@ -62,6 +74,7 @@ void DiskScheduler::remove_node(NodeDiskQueue& queue, std::function<void(Status)
   queue.is_leaving_ = true;
   queue.handle_removal_ = std::move(handle_removal);
   std::erase(queues_, &queue);
+  std::erase(checkpoint_waiters_, &queue);
   if (std::erase(pending_writers_, &queue) > 0) {
     queue.get_queue(DiskLane::kLog).is_busy = false;
   }

@@ -20,7 +20,7 @@ class NodeDiskQueue final : public DiskQueue {
   explicit NodeDiskQueue(DataDirectory& directory) : directory_(directory) {}
 
   void submit_request(DiskRequest request) override;
-  bool is_other_checkpoint_open() const override;
+  bool poll_checkpoint_turn(bool is_due) override;
   uint64_t count_other_log_bytes() const override;
 
  private:
@@ -87,6 +87,8 @@ class DiskScheduler {
   DiskExecutor& executor_;
   std::vector<NodeDiskQueue*> queues_;
   std::vector<NodeDiskQueue*> pending_writers_;
+  // The log is released only once every node has had a turn, so none may be overtaken.
+  std::vector<NodeDiskQueue*> checkpoint_waiters_;
   // The group commit in progress, and the node of each of its writes.
   std::vector<GroupWrite> group_;
   std::vector<NodeDiskQueue*> group_writers_;

@@ -157,8 +157,8 @@ class Machine final : public SocketServer, PeerSender, DiskQueue, ProcessMonitor
   std::optional<FormatVersion> find_peer_version(const Endpoint& peer) const override;
   bool is_link_shared(const Endpoint& peer) const override;
   void submit_request(DiskRequest request) override;
-  bool is_other_checkpoint_open() const override {
-    return run_->disk_queue->is_other_checkpoint_open();
+  bool poll_checkpoint_turn(bool is_due) override {
+    return run_->disk_queue->poll_checkpoint_turn(is_due);
   }
   uint64_t count_other_log_bytes() const override {
     return run_->disk_queue->count_other_log_bytes();

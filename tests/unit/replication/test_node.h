@@ -99,7 +99,7 @@ class TestNode final : private PeerSender, private DiskQueue {
                   std::span<const std::string_view> parts) override;
   std::optional<FormatVersion> find_peer_version(const Endpoint& peer) const override;
   void submit_request(DiskRequest request) override;
-  bool is_other_checkpoint_open() const override { return is_other_checkpoint_open_; }
+  bool poll_checkpoint_turn(bool is_due) override { return is_due && !is_other_checkpoint_open_; }
   Duration compute_drift(double rate) const;
   ClockReading read_clocks() const;
   void stop_process();

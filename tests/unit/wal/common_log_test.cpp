@@ -174,8 +174,28 @@ TEST_F(CommonLogTest, StalledStateWriteAndCheckpointDelayNoOtherNode) {
   EXPECT_FALSE(
       server_->run_request(kFirst, WriteLog{make_hard_state(2), make_write(3, {"3"}).entries}));
   write_entries(kSecond, 3, 40);
-  EXPECT_TRUE(server_->find_node(kSecond)->queue.is_other_checkpoint_open());
-  EXPECT_FALSE(server_->find_node(kFirst)->queue.is_other_checkpoint_open());
+  EXPECT_TRUE(server_->find_node(kFirst)->queue.poll_checkpoint_turn(true));
+  EXPECT_FALSE(server_->find_node(kFirst)->queue.poll_checkpoint_turn(false));
+  EXPECT_FALSE(server_->find_node(kSecond)->queue.poll_checkpoint_turn(true));
+}
+
+TEST_F(CommonLogTest, CheckpointsBeginInTheOrderInWhichTheyBecameDue) {
+  NodeDiskQueue& first = server_->find_node(kFirst)->queue;
+  NodeDiskQueue& second = server_->find_node(kSecond)->queue;
+  ASSERT_TRUE(first.poll_checkpoint_turn(true));
+  ASSERT_TRUE(server_->run_request(kFirst, BeginCheckpoint{}));
+  EXPECT_FALSE(second.poll_checkpoint_turn(true));
+  ASSERT_TRUE(server_->run_request(kFirst, AbortCheckpoint{}));
+  EXPECT_FALSE(first.poll_checkpoint_turn(true));
+  EXPECT_TRUE(second.poll_checkpoint_turn(true));
+
+  EXPECT_FALSE(second.poll_checkpoint_turn(false));
+  EXPECT_TRUE(first.poll_checkpoint_turn(true));
+  EXPECT_FALSE(second.poll_checkpoint_turn(true));
+  Status status;
+  server_->remove_node(kFirst, &status);
+  EXPECT_TRUE(second.poll_checkpoint_turn(true));
+  server_->run_until_idle();
 }
 
 TEST_F(CommonLogTest, DirectoryIsCompleteAfterItsNodeHasLeft) {
