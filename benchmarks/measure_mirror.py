@@ -47,6 +47,7 @@ def main() -> None:
                     while sample_lags_ms(mirror_directory, 0.1)[-1] > 1000:
                         pass
                     load = start_load(run_index)
+                    time.sleep(density.WARMUP_SECONDS)
                     lags_ms = sample_lags_ms(mirror_directory, options.duration)
                     start_time = time.monotonic()
                     run_program(CLI, "promote", "--source-fenced", *flags)

@@ -4,6 +4,7 @@
 
 #include "cli/cluster/node_state.h"
 #include "commands/backup_copier.h"
+#include "replication/replicated_log.h"
 
 namespace slotkv::cli {
 namespace {

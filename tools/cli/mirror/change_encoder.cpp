@@ -1,5 +1,6 @@
 #include "cli/mirror/change_encoder.h"
 
+#include "cli/concurrency.h"
 #include "protocol/double_text.h"
 #include "protocol/request_parser.h"
 #include "rdb/entry_elements.h"
@@ -8,6 +9,7 @@
 namespace slotkv::cli {
 namespace {
 
+constexpr size_t kEncoderThreadCount = 4;
 constexpr size_t kMaxPayloadBytes = RequestLimits().max_argument_bytes;
 
 std::string format_unix_ms(UnixTime time) { return std::to_string(to_unix_ms(time)); }
@@ -84,50 +86,72 @@ ChangeEncoder::ChangeEncoder(const std::vector<std::string>& target_keys) {
 }
 
 Result<std::vector<client::Command>> ChangeEncoder::encode_changes(const FeedPosition& position) {
+  std::map<const Keyspace*, ShardTask> tasks;
   for (const Slot slot : position.changed_slots.list_slots()) {
-    const Keyspace& owner = *position.owners[slot.value];
+    tasks[position.owners[slot.value]].slots.push_back(slot);
+  }
+  for (const std::string& key : position.changed_keys) {
+    if (const Slot slot = compute_slot(key); !position.changed_slots.contains(slot)) {
+      tasks[position.owners[slot.value]].keys.push_back(&key);
+    }
+  }
+  run_concurrently(std::min(tasks.size(), kEncoderThreadCount), [&](size_t thread_index) {
+    for (size_t index = 0; auto& [owner, task] : tasks) {
+      if (index++ % kEncoderThreadCount == thread_index) {
+        task.status = encode_shard(*owner, position.time, task);
+      }
+    }
+  });
+  std::vector<client::Command> commands;
+  for (auto& [owner, task] : tasks) {
+    SLOTKV_RETURN_IF_ERROR(task.status);
+    std::ranges::move(task.commands, std::back_inserter(commands));
+  }
+  return commands;
+}
+
+Status ChangeEncoder::encode_shard(const Keyspace& owner, UnixTime time, ShardTask& task) {
+  KeyReader reader(owner, time);
+  for (const Slot slot : task.slots) {
     if (owner.get_slot_state(slot) == SlotState::kReserved && !digests_[slot.value].empty()) {
       return make_error(
           "slot {} is reserved on the source, and has keys on the target. Finish the import first",
           slot.value);
     }
-    KeyReader reader(owner, position.time);
-    std::erase_if(digests_[slot.value], [&](const auto& item) {
+    boost::unordered::erase_if(digests_[slot.value], [&](const auto& item) {
       const bool is_absent = reader.find_key(owner.get_hasher().make_key(item.first)) == nullptr;
       if (is_absent) {
-        commands_.push_back({"DEL", item.first});
+        task.commands.push_back({"DEL", item.first});
       }
       return is_absent;
     });
     std::vector<const Entry*> entries;
     reader.scan_slot(slot, 0, SIZE_MAX, {}, entries);
     for (const Entry* entry : entries) {
-      SLOTKV_RETURN_IF_ERROR(encode_key(reader, std::string(entry->get_key()), entry));
-    }
-  }
-  for (const std::string& key : position.changed_keys) {
-    if (const Slot slot = compute_slot(key); !position.changed_slots.contains(slot)) {
-      const Keyspace& owner = *position.owners[slot.value];
-      KeyReader reader(owner, position.time);
       SLOTKV_RETURN_IF_ERROR(
-          encode_key(reader, key, reader.find_key(owner.get_hasher().make_key(key))));
+          encode_key(reader, std::string(entry->get_key()), entry, task.commands));
     }
   }
-  return std::exchange(commands_, {});
+  for (const std::string* key : task.keys) {
+    SLOTKV_RETURN_IF_ERROR(encode_key(
+        reader, *key, reader.find_key(owner.get_hasher().make_key(*key)), task.commands));
+  }
+  return {};
 }
 
-Status ChangeEncoder::encode_key(KeyReader& reader, const std::string& key, const Entry* entry) {
+Status ChangeEncoder::encode_key(KeyReader& reader, const std::string& key, const Entry* entry,
+                                 std::vector<client::Command>& output) {
   auto& digests = digests_[compute_slot(key).value];
   if (entry == nullptr) {
     if (digests.erase(key) > 0) {
-      commands_.push_back({"DEL", key});
+      output.push_back({"DEL", key});
     }
     return {};
   }
   SLOTKV_ASSIGN_OR_RETURN(std::vector<client::Command> commands, encode_entry(reader, key, *entry));
   const uint64_t digest = compute_command_digest(reader.get_keyspace().get_hasher(), commands);
   if (std::exchange(digests[key], digest) != digest) {
-    std::ranges::move(commands, std::back_inserter(commands_));
+    std::ranges::move(commands, std::back_inserter(output));
   }
   return {};
 }

@@ -1,6 +1,6 @@
 #pragma once
 
-#include <unordered_map>
+#include <boost/unordered/unordered_flat_map.hpp>
 
 #include "cli/mirror/cluster_feed.h"
 #include "storage/key_reader.h"
@@ -19,12 +19,21 @@ class ChangeEncoder {
   Result<std::vector<client::Command>> encode_changes(const FeedPosition& position);
 
  private:
-  // A null `entry` is an absent key.
-  Status encode_key(KeyReader& reader, const std::string& key, const Entry* entry);
+  // The work on one keyspace, which only one thread may read.
+  struct ShardTask {
+    std::vector<Slot> slots;
+    std::vector<const std::string*> keys;  // Outside `slots`.
+    std::vector<client::Command> commands;
+    Status status;
+  };
+
+  Status encode_shard(const Keyspace& owner, UnixTime time, ShardTask& task);
+  // Appends to `output`. A null `entry` is an absent key.
+  Status encode_key(KeyReader& reader, const std::string& key, const Entry* entry,
+                    std::vector<client::Command>& output);
 
   // For each slot, the digests of the commands by key.
-  std::vector<std::unordered_map<std::string, std::optional<uint64_t>>> digests_{kSlotCount};
-  std::vector<client::Command> commands_;
+  std::vector<boost::unordered_flat_map<std::string, std::optional<uint64_t>>> digests_{kSlotCount};
 };
 
 }  // namespace slotkv::cli

@@ -56,9 +56,10 @@ void ClusterFeed::advance_shards() {
   }
   const Status status = advance_timelines(timelines_, states_);
   for (const auto& [shard_id, shard] : shards_) {
-    if (const auto timeline = timelines_.find(shard_id); timeline == timelines_.end()) {
+    if (!states_.contains(shard_id)) {
       continue;
-    } else if (const auto& batches = timeline->second.batches; !status) {
+    }
+    if (const auto& batches = timelines_.at(shard_id).batches; !status) {
       drop_stream(shard_id, status.get_error().message);
     } else if (!batches.empty() && batches.front().time + kMaxBlockedBatchAge < watermark_) {
       drop_stream(shard_id, "a write depends on one that another shard lacks");

@@ -3,8 +3,8 @@
 // Holds all keys of a cluster in memory, and advances them through consistent *positions*: the
 // states that a continuous backup would restore.
 
+#include <boost/unordered/unordered_flat_set.hpp>
 #include <list>
-#include <unordered_set>
 
 #include "cli/backup/cluster_cut.h"
 #include "cli/backup/map_poller.h"
@@ -17,7 +17,7 @@ struct FeedPosition {
   UnixTime time;                        // It has every write until this time.
   std::vector<const Keyspace*> owners;  // By slot.
   // Together a superset of what has changed since the previous position.
-  std::unordered_set<std::string> changed_keys;
+  boost::unordered_flat_set<std::string> changed_keys;
   SlotSet changed_slots;
   std::vector<std::string> libraries;
   // The cluster has read-only=yes, and no prepared write that could still commit.

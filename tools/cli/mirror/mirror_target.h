@@ -1,7 +1,9 @@
 #pragma once
 
+#include <functional>
 #include <map>
 #include <memory>
+#include <ranges>
 
 #include "cli/cluster/cluster_client.h"
 #include "cli/import/source_node.h"

@@ -5,6 +5,7 @@
 #include "cli/import/source_fence.h"
 #include "cli/mirror/mirror_target.h"
 #include "cli/subcommands/subcommands.h"
+#include "util/byte_size.h"
 
 namespace slotkv::cli {
 namespace {

@@ -108,13 +108,15 @@ class Mirror {
     return write_mirror_state(directory, state_);
   }
 
+  // The feed advances concurrently, until the function returns.
   Result<bool> apply_position() {
+    const auto advance = std::async(std::launch::async, [this] { feed_.advance_shards(); });
     if (!record_target_status(target_.apply_commands(state_.commands, pending_slots_))) {
       return false;
     }
     last_error_.clear();
-    state_.commands = {};
     SLOTKV_RETURN_IF_ERROR(write_mirror_metrics(options_.directory, *state_.time));
+    state_.commands = {};
     if (std::exchange(is_first_position_, false)) {
       print_line("Mirroring from {}", describe_restore_time(*state_.time));
     }

@@ -1,5 +1,7 @@
 // Ends a mirror, completes its last position on the target, and lifts the target's fence.
 
+#include <thread>
+
 #include "cli/backup/restore_time.h"
 #include "cli/console.h"
 #include "cli/mirror/mirror_state.h"
