@@ -26,3 +26,40 @@ prepare. It also waits until no prepare has effects.
 
 A killed mirror's unread commands could overwrite later values. Each new connection first closes the earlier ones, and a promoted
 cluster refuses the mirror's client name.
+
+## Verification
+
+`tests/faults/test_promoted_prefixes.py` uses the checker of the continuous backup. Under cross-shard transactions, with one shard's clocks
+100 ms ahead, it restarts the mirror and the primaries of both sides, migrates slots on both sides, kills the mirror and promotes.
+Three rules were removed in turn, for one run each:
+
+| Removed | Result |
+|---|---|
+| Pending commits are applied | That test finds a partial transaction |
+| `promote` repeats the redo log | `test_mirror.py` finds half of a transaction |
+| Slots between handoff and activation are read from the retained keys | Not detected: no promotion fell into that interval |
+
+No test covers a failover or resharding of a Redis cluster, added or removed shards, a forced recovery, or a value over 64 MiB.
+
+## Measurements
+
+```sh
+python3 -m benchmarks.measure_mirror --systems slotkv-fsync --shards 12 --shard-keys 200000 --server-cores 20-25 --generator-cores 26-31
+```
+
+The on-sale load at 150,000 operations/s, three runs of 5 s for each row, in sequence and not alternating. The mirror, the nine nodes of the
+standby and the generators share six cores. The lag is the age of the newest position that the standby has applied, sampled every 10 ms.
+
+| Version | Lag p50, ms | Lag p99, ms | Promotion, s |
+|---|---|---|---|
+| One thread, `std::unordered_map` | 662-1,286 | 1,051-2,107 | 0.40-0.59 |
+| Four encoder threads, flat hash tables, and the feed advances while the target applies | 185-335 | 474-656 | 0.18-0.25 |
+| The same, with a sleep of 80 ms before each read of a stream | 446-602 | 722-1,055 | 0.18-0.39 |
+
+The three changes were not measured separately. Before them, a position of 36,000 keys took 105 ms to advance, 150 ms to encode, 55 ms to
+log and 130 ms to apply. At 3 shards and 37,500 operations/s, the first version had a p99 of 74 and 108 ms, in windows that included the
+load's start. The first copy took 7 to 10 s.
+
+The promotion meets its target, and the lag misses it at this load. Higher rates were not measured. The mirror applies all shards'
+effects on one thread, so they probably need a thread for each shard, and elements instead of whole
+values. The lag of a Redis target was not measured.

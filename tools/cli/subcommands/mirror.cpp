@@ -110,7 +110,7 @@ class Mirror {
 
   // The feed advances concurrently, until the function returns.
   Result<bool> apply_position() {
-    const auto advance = std::async(std::launch::async, [this] { feed_.advance_shards(); });
+    const std::jthread feed_thread([this] { feed_.advance_shards(); });
     if (!record_target_status(target_.apply_commands(state_.commands, pending_slots_))) {
       return false;
     }
