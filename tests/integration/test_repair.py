@@ -71,6 +71,22 @@ def test_spares_are_added_listed_and_removed(cluster):
     assert list_spares(cluster) == {running.address: "available"}
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="see docs/known-issues.md")
+def test_add_spare_refuses_the_address_of_an_emptied_voter(start_cluster):
+    cluster = start_cluster(2, host_count=0)
+    voter, *other_voters = cluster.shards[0].nodes
+    seed = ["--seed", cluster.shards[1].wait_for_primary().address]
+    voter.kill()
+    voter.wipe_disk()
+    for node in other_voters:
+        node.pause()  # Their first message would give the voter its former ID.
+    voter.start()
+
+    result = run_program("slotkv", "cluster", "add-spare", *seed, voter.address, check=False)
+
+    assert result.returncode == 1
+
+
 @pytest.mark.sanitize
 def test_node_rejoins_at_a_new_address(start_cluster):
     cluster = start_cluster(1)
