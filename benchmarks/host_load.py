@@ -1,7 +1,7 @@
 """Prints this machine's load as one JSON line per second.
 
 The fields separate slotkv's cost from that of other programs, and show stalls that come from the
-hypervisor, the network or the disk. docs/operating/sizing.md describes them.
+hypervisor, the network or the disk. benchmarks/multi_host/README.md describes them.
 """
 
 import argparse

@@ -1,6 +1,6 @@
 """Runs the on-sale on many shards of one machine, and counts the elections under that contention.
 
-docs/operating/sizing.md has the results.
+journal/scale.md has the results.
 """
 
 import argparse

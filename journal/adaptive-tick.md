@@ -45,6 +45,6 @@ were slow. There the longer tick did cost latency:
 | Fixed | 22.3 (20.9-22.7) | 6.5 (5.4-6.8) | 15.5 (14.3-15.9) |
 | Adaptive | 16.6 (16.5-19.0) | 7.4 (6.0-7.6) | 19.2 (16.6-19.7) |
 
-[docs/operating/sizing.md](../docs/operating/sizing.md) has the comparison on a network. There the adaptive tick saved less than a
+[scale.md](scale.md#beside-valkey) has the comparison on a network. There the adaptive tick saved less than a
 fixed 6 ms had: the commit counts suggest that it mostly chose 4 ms. On loopback, five of six VMs kept 2 ms, at mean
 commits of 0.9 to 2.5 ms. The sixth had 4 ms commits and lengthened its tick.

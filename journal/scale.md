@@ -1,6 +1,7 @@
 # Runs on separate machines
 
-docs/operating/sizing.md has the hardware and the final figures. Every figure here is from a single run.
+These runs precede 0.4.0, whose runs are in [separate-machines.md](separate-machines.md). [The last part](#final-figures-before-040) has the hardware and
+the final figures. Every other figure is from a single run.
 
 ## Eight shards on six machines
 
@@ -159,3 +160,186 @@ of 360 nodes on 20 cores and tmpfs had no election, but iterations of up to 474 
 | 13 | The watchdog itself did not run for 300 to 458 ms | Late |
 
 [false-elections.md](false-elections.md) has the fixes. The prefault threads turned out not to be the cause.
+
+## Final figures before 0.4.0
+
+Everything in this part was **measured** on real processes, once each unless a range is given. Each
+section names its build. The figures for 3,000 nodes are **simulated**, and are in
+[gossip.md](gossip.md).
+
+The machines were AMD EPYC virtual machines with 4 GiB for each core, whose speeds can differ by a
+factor of two. Their hosts withheld up to two thirds of a machine's CPU time (*steal*). Their network is
+a user-space tunnel that runs on the machines' own cores, and used about as much CPU as slotkv or more.
+So these runs say much about correctness and little about the latency on a data-center network.
+
+### Beside Valkey
+
+Build 24996f1 ran 18 shards of 100,000 keys on 6 servers with 8 cores. Six multiplexed clients sent 225,000 operations/s to all
+shards, without transfers. Cells are the median (range) of three alternating runs of 5 s.
+
+| System | Thousand operations per CPU-second | With all kernel threads | Checkout p99, ms | Echo p99, ms |
+|---|---|---|---|---|
+| slotkv | 55 (47-62) | 30 (28-32) | 33 (26-33) | 16 (14-16) |
+| slotkv, built with a fixed tick of 2 ms | 41 (39-48) | 26 (26-28) | 33 (28-36) | 20 (19-21) |
+| Valkey 9.1, `WAIT 1`, no disk | 35 (34-35) | 25 (25-26) | 67 (60-79) | 18 (16-21) |
+
+Most of the kernel threads' time is the tunnel's. **The target of twice Valkey's operations per CPU-second is missed.**
+
+### The full on-sale
+
+Build 1e49513 ran 360 nodes on 120 machines with 3 cores, and 40 generators on machines with 2 cores,
+at default durability. An idle round trip had a median of 2.1 ms and a p99 of 5.9 ms. Clocks were kept
+within 3 ms. Three settings suit this network:
+
+- **Buyers are routed to application servers by section** (`--partitions 40`), so each generator uses
+  about three shards. The cluster still gets the same skewed traffic.
+- Generators send every 2 ms, which gave 8.4 requests per write. The latencies include that wait.
+- `--replica-coalescing-us 1000` keeps the second replica close, in case the first is descheduled.
+
+| | Target | Measured over 600 s |
+|---|---|---|
+| Operations/s | 1,500,000 | 1,511,913 |
+| Transactions/s | 50,000 | 50,365 |
+| Reads on replicas | 70% | 70% |
+| Preloaded keys | 60 million | 60 million |
+| Migration | 300 slots | 300 slots, moved ten times on average |
+| Import over 2,000 flapping connections | 40 GB | 40 GiB committed after 533 s, with 161,497 reconnects |
+| Checkout p99 | 11.4 ms: 5 ms plus three round trips | **23.3 ms**; p50 7.0 ms, maximum 248 ms |
+| Violations, failed operations, elections | None | None, in 907 million operations, 261 million audit reads and a recorded history |
+| Server CPU | | 74 cores, or 20,400 operations per CPU-second. The tunnel used 72 more |
+
+**The latency target was missed.** These machines missed it even at 3% of the load, and the tail follows
+their steal time. This table groups each generator's seconds by the highest steal on its own machine and
+those of its three primaries:
+
+| Steal, as a share of the machine | Below 2% | 2 to 5% | 5 to 10% | 10 to 25% | Over 25% |
+|---|---|---|---|---|---|
+| Share of the checkouts | 3% | 19% | 32% | 39% | 8% |
+| Checkout p99, ms | 13.8 | 15.5 | 17.4 | 22.3 | 48.6 |
+
+#### Faults
+
+A further 125 s at the same load, with 412 migrations. Imports committed 7.3 of the planned 8.3 GiB.
+That build had an `election-timeout-ms` of 450 instead of 300.
+
+![Throughput and checkout latency through four faults](scale-faults.svg)
+
+| Fault | Primaries lost | Longest checkout | p99 of that second | Caught up after its return |
+|---|---|---|---|---|
+| Power loss of one machine for 5 s | 1 | 547 ms | 21 ms | 5 s |
+| One machine paused for 10 s | 1 | 551 ms | 25 ms | Not timed |
+| Six machines isolated for about 9 s | 6 | 548 ms | 262 ms | 20 s |
+| One machine destroyed and replaced | 1 | 597 ms | 28 ms | 14 s |
+
+In other seconds, the longest checkout had a median of about 57 ms and a maximum of 163 ms. No operation
+failed, and 1,062 writes had an unknown outcome. Neither the generators nor the history checker found a
+violation, and the restarted nodes recovered by themselves.
+
+The power loss discarded the unsynced writes of two of that machine's three nodes, including the primary.
+The checker's test of listed keys' owners was off, since the generators moved the slots.
+[promise-check.md](promise-check.md) has a smaller run with that test and with a power
+loss of all machines.
+
+#### What limits the load
+
+Runs of 6 s on the same cluster, without transfers. None had a violation or a failed operation.
+
+| Each generator uses | Offered operations/s | Requests per write | Checkout p50, ms | p99, ms | Server cores busy |
+|---|---|---|---|---|---|
+| Its own sections | 48,000 | 1.2 | 6.1 | 17 | 23 |
+| | 1,500,000 | 8.3 | 6.5 | 24 | 62 |
+| | 6,000,000 | 32 | 7.6 | 664 | 73 |
+| | 15,000,000; 14,585,000 served | 81 | 9.9 | 2,081 | 85 |
+| All sections | 1,500,000 | 2.0 | 68 | 242 | 69 |
+
+- **With routing by section, the hottest partitions break first.** At 6 million operations/s, the median
+  generator still had a p99 of 17 ms. The hot ones served 450,000 to 750,000 operations/s each and fell
+  behind, with their single threads at 60 to 90% of a core. These runs do not separate that limit from
+  the hot primary's.
+- **Without it, the generators' tunnels saturate**, at 127,000 packets per second each.
+
+### Scale-out
+
+Each machine had one core. Four fifths ran three nodes at default durability, and the rest one
+generator. A shard had 10,000 keys, uniform traffic, 2.5 moving slots and 0.5 MB of imports. Throughput
+is that of a closed loop with 64 operations in progress for each shard, over 10 s (15 s at 1,000).
+
+The first two columns are from the same 120 machines, as four clusters and then as one. The last is from
+an older build, before db34b3f, and its percentages refer to that build on 30 other machines. It lacks
+the limits on gossip and on a loading node's replies, and the generator's backoff.
+
+| Machines (nodes) | 30 (72) | 120 (288) | 1,000 (2,400) |
+|---|---|---|---|
+| Build | 48553b9 | 48553b9 | Older |
+| Idle round trip | 1.8 to 3.0 ms | The same range | 2.4 ms |
+| `slotkv cluster create` | 0.3 s | 1.2 s | 26 s |
+| Idle CPU of a node, in percent of a core: median, maximum | 0.23, 0.61 | 0.24, 1.03 | 0.22, 0.72 |
+| RSS of an empty node, median | 12.7 MB | 13.0 MB | 13.9 MB |
+| Consecutive `MIGRATESLOTS`, until one client has seen all nodes agree, median | 34 to 42 ms | 160 ms | 1,013 ms |
+| Operations/s per machine, each generator pipelining to its own four shards | 4,668 | 4,462 (96%) | About 3,800 (**83%**) |
+| The same, each generator sending single requests to all shards | 1,207 | 930 (**77%**) | About 340 (**31%**) |
+| Control without slotkv: single echo requests to all servers | 1,853 | 1,192 (64%) | |
+| A tenth of the servers killed for 5 s: longest checkout | 0.15 s; 6.8 s in one cluster | 0.45 s | 29 s |
+| From their restart until `slotkv cluster check` passes | 1.6 to 2.2 s | 2.4 s | 29 s |
+
+**The target of 90% is met at 120 machines with pipelining, and was missed at 1,000.** Without
+pipelining, the network causes the loss: the tunnel costs more as a machine talks to more peers, and
+the echo servers lose more than slotkv does. Another 120 machines with build 6e30a43 gave 97 and 103%,
+75%, and 65% for the three rows.
+
+- At 1,000 machines, only 116 of the 200 generators' reports were retrieved, so throughput is
+  **extrapolated** and the audit is partial. Six of those generators missed the start of the crash run.
+  No report at any size has a violation or a failed operation, and no primary changed before the crash.
+- Convergence is an upper bound: it includes one core polling every node from Python.
+- The crash came at 400 operations/s for each shard. A shard that loses two nodes waits for them, and
+  reconnecting clients slow their restart. With 192 client threads on 120 machines, such shards stalled
+  for 6.9 s (6e30a43). Clients should back off from a shard that is down.
+
+### 360 nodes on one machine
+
+[gossip.md](gossip.md) has the start time, idle cost and map convergence. Build 2df0a55
+ran the on-sale for 30 s on a VM with 32 cores, with 12 million keys,
+300 moving slots and 2,040 import connections:
+
+```sh
+python3 -m benchmarks.measure_large_cluster --preload-seconds 35 -- --keys 12000000 --batch-interval-us 5000
+```
+
+| | Median (range) of three runs |
+|---|---|
+| Operations/s, of 1,500,000 offered | 1,348,000 (1,246,000-1,496,000) |
+| Checkout p50 | 0.48 s (0.17-1.10) |
+| Checkout p99 | 8.8 s (1.8-18.1) |
+| Server cores busy | 14.5 (14.3-17.6) |
+| Elections | 0 (0-**1**) |
+
+There was no violation and no failed operation, and no primary was considered silent. **One run missed the
+target of no false election:** a primary [transferred leadership](../docs/internals/replication.md#failover) because its log writes lagged
+behind those of its replicas, which use the same disk. **The machine is over capacity**, so these are not
+serving latencies: one disk takes three copies of every write, import and migration.
+
+One run with all 60 million keys (`--preload-seconds 170`, without `--keys`) served 1,315,000 operations/s
+with a checkout p99 of 9.7 s. It had no election, no violation and no failed operation.
+
+`slotkv local start --shards 800` starts 2,400 nodes there in 12 to 18 s (b66e813). Every node receives
+every shard's first records, so the total work grows with the square of the size.
+
+### The sizing advice of that time
+
+- **CPU.** Messages cost more than operations. A node used 0.17 cores at 12,500 operations/s per
+  shard and 0.24 at 122,000. Allow one core for each node, plus the network's cost.
+- **Shards.** Use as few as the data and the hottest event need. More shards spread a client's
+  requests over more connections, which defeats pipelining. Routing buyers to application servers by
+  event or section restores it.
+- **Network.** Size it by packets. Without pipelining, each operation takes two between client and
+  node, plus replication. One client that sends 12,500 operations/s to a shard in batches of 2 ms
+  causes 0.37 for each, replication included.
+- **Clients.** Beyond a network's packet limit, clients that send each request at once make it collapse. Use
+  [the proxy](../docs/guide/proxy.md), or turn off `TCP_NODELAY` in multiplexing clients ([congestion.md](congestion.md)).
+- **Data per node.** Under load, a node with up to about 1 GB restarted in 5 s and was rebuilt in 14 to 20 s.
+- **Memory.** Set `maxmemory` to at least 4/3 of the data, since a quarter is the import budget.
+- **Disk.** Allow three times the data, for two checkpoints and the log between them, plus 2 GB. A busy
+  node keeps using that much ([formats.md](../docs/internals/formats.md)).
+- **Placement.** A shard waits while two of its machines are down. If a random tenth of all machines
+  fail together, that is expected for 2.8% of the shards.
+
