@@ -30,5 +30,7 @@ The operator now repeats the same command on a recovering learner whose address 
 ## A loss that was reported twice
 
 A node got an old disk, stored that it was damaged, and crashed during its snapshot. Its server exported its entries, and the next load
-counted as damaged again, which the durability check took for a second loss. The node's state is the same either way, so the check now accepts that while
-the acknowledged hard state records the damage. It still compares the entries. The cause was read from the log of an uncommitted build, and the seed was not rerun.
+counted as damaged again, which the durability check took for a second loss. A load omits that report once the hard state records the damage,
+but an export did not. The node's state is the same either way. The check briefly accepted any report from such a node, which would also have hidden a new loss.
+It is strict again, and the export follows the load's rule. Seed 2037 came from an uncommitted build and passes with either rule, so
+`ExportForAbsentNodeDoesNotReportARecordedLossAgain` reproduces the report.

@@ -15,11 +15,6 @@ uint32_t compute_owner_hash(const HardState& state) {
   return static_cast<uint32_t>(state.node_id.value) ^ get_move_id(state.get_address_epoch());
 }
 
-bool records_damage(const HardState& state) {
-  const auto* recovering = std::get_if<RecoveringMember>(&state.lifecycle);
-  return recovering != nullptr && recovering->is_damaged;
-}
-
 DiskTrust assess_trust(const DirectoryState& state, uint64_t batch_count,
                        const std::optional<Marker>& marker) {
   if (state.is_damaged) {

@@ -45,7 +45,7 @@ Status export_absent_node(CommonLog& log, FileSystem& file_system,
                                           log.get_options(), sequencer));
   SLOTKV_ASSIGN_OR_RETURN(const std::optional<EntryFile> file, writer.finish_file());
   replace_log(stored.state, file, stored.write_count);
-  stored.state.is_damaged |= stored.has_lost_writes;
+  stored.state.is_damaged |= stored.has_lost_writes && !records_damage(state.hard_state);
   return state_store.rewrite_state(std::move(stored.state));
 }
 
@@ -105,6 +105,11 @@ void WriteSpans::release_writes_before(uint64_t write_number) {
   while (!spans_.empty() && spans_.front().first_write < write_number) {
     spans_.pop_front();
   }
+}
+
+bool records_damage(const HardState& state) {
+  const auto* recovering = std::get_if<RecoveringMember>(&state.lifecycle);
+  return recovering != nullptr && recovering->is_damaged;
 }
 
 Result<StoredLog> load_stored_log(FileSystem& file_system, const DirectoryState& state,

@@ -41,6 +41,9 @@ struct StoredLog {
   WriteSpans spans;
 };
 
+// Whether the node has stored that it lost data, so that no load needs to report the loss again.
+bool records_damage(const HardState& state);
+
 // Delivers the entries of the entry files and the partitions of `state` through `sequencer`.
 Result<StoredLog> load_stored_log(FileSystem& file_system, const DirectoryState& state,
                                   const PartitionSource& source, const LogOptions& options,

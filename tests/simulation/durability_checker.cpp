@@ -63,11 +63,7 @@ Status DurabilityChecker::check_load() {
 }
 
 Status DurabilityChecker::compare_contents() const {
-  // An export can report a loss again from which the node has not recovered yet.
-  const auto* recovering = std::get_if<RecoveringMember>(&acknowledged_.hard_state.lifecycle);
-  const bool was_damaged =
-      acknowledged_.is_damaged || (recovering != nullptr && recovering->is_damaged);
-  if (loaded_.is_damaged && !was_damaged) {
+  if (loaded_.is_damaged && !acknowledged_.is_damaged) {
     return make_error("its disk counts as damaged");
   }
   if (loaded_.checkpoint_index < acknowledged_.checkpoint_index) {

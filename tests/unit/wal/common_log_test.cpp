@@ -483,6 +483,27 @@ TEST_F(CommonLogTest, LogThatWasOnlyUnmountedHasTheEntriesOfNodesThatHaveNotWrit
   EXPECT_THAT(load_node(kSecond).contents.payloads, IsEmpty());
 }
 
+TEST_F(CommonLogTest, ExportForAbsentNodeDoesNotReportARecordedLossAgain) {
+  const MemoryFileSystem old_log = get_directory(kLogPath);
+  restart_server();
+  load_node(kSecond);
+  write_entries(kSecond, 3, 3);
+  restore_directory(kLogPath, MemoryFileSystem(1));
+  ASSERT_EQ(load_node(kSecond).trust, DiskTrust::kDamaged);
+  const HardState recovering = make_hard_state(1, RecoveringMember{.is_damaged = true});
+  ASSERT_TRUE(server_->run_request(kSecond, WriteLog{recovering}));
+
+  restore_directory(kLogPath, old_log);
+  load_node(kFirst);
+  write_many_segments();
+  expect_short_log();
+
+  const RecordingLoader& loaded = load_node(kSecond);
+  EXPECT_THAT(loaded.contents.payloads, ElementsAre("1", "2"));
+  EXPECT_EQ(loaded.trust, DiskTrust::kUnverified);
+  EXPECT_EQ(loaded.hard_state, recovering);
+}
+
 TEST_F(CommonLogTest, CorruptLogIsQuarantinedAndItsNodesKeepTheirVotesAndCheckpoints) {
   activate_checkpoint(kFirst, 1);
   server_.reset();
