@@ -65,8 +65,13 @@ std::optional<std::string> CrossShardPop::finish_attempt(std::string_view reply)
   if (is_null_reply(reply)) {  // The attempt has no WATCH, so the transaction guard has refused it.
     return std::exchange(needs_assertion_, true) ? std::optional<std::string>(reply) : std::nullopt;
   }
+  const ShardLinks* shard = proxy_.routes.find_owner(slots_[*attempted_key_index_]);
   attempted_key_index_.reset();
   groups_.clear();
+  if (reply.starts_with("-EXECABORT") && shard != nullptr && shard->primary != nullptr &&
+      shard->primary->is_legacy_node()) {  // It has no blocking commands.
+    return encode_error(kUnfinishedUpgradeError);
+  }
   if (reply.starts_with('-')) {
     const std::string_view message = extract_command_error(reply);
     return message.starts_with("ASSERTFAILED") ? std::nullopt

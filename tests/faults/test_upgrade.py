@@ -150,6 +150,18 @@ def test_proxy_of_either_release_serves_throughout_the_upgrade(
         check_delivery(proxy, keys)
 
 
+def test_cross_shard_pops_are_refused_until_the_upgrade_has_ended(old_cluster, start_proxy):
+    keys = [make_key(shard.get_slots()[0], "jobs") for shard in old_cluster.shards]
+    old_cluster.execute("RPUSH", keys[1], "job")
+    commands = [["BLPOP", *keys, 0], ["BLMPOP", 0, 2, *keys, "LEFT"], ["BZPOPMIN", *keys, 0]]
+    with start_proxy(old_cluster, "--retry-timeout-ms=20000").connect() as client:
+        for shard in old_cluster.shards:
+            for command in commands:
+                assert REFUSAL in str(client.try_execute(*command))
+            finish_upgrade(shard)
+        assert client.execute(*commands[0]) == [keys[1], "job"]
+
+
 def test_hangup_frame_does_not_harm_an_old_node(start_cluster, start_proxy):
     cluster = start_cluster(1, program_directory=find_previous_release(), host_count=0)
     primary = cluster.shards[0].wait_for_primary()
