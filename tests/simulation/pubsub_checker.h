@@ -23,6 +23,7 @@ struct SubscriberHistory {
   // arrive in order and without a gap for as long as the connection lasts.
   uint64_t first_number = 0;
   bool is_current = false;  // It is still open on a healthy process, so it must have all of them.
+  bool was_open_during_snapshot = false;  // Its node was sent a chunk of one.
   Duration subscribe_time{};
 };
 

@@ -20,10 +20,20 @@ PubSubClient::PubSubClient(Cluster& cluster, Duration end_time, Slot slot)
       [this](const Endpoint& recipient, PeerChannel channel, std::string& bytes) {
         if (channel == PeerChannel::kSnapshot &&
             std::holds_alternative<SnapshotChunk>(decode_replication_message(bytes).value().body)) {
-          last_snapshot_times_[recipient.host] = world_.get_elapsed();
+          record_snapshot_chunk(recipient);
         }
         return true;
       });
+}
+
+// The load alone can put a replica more than max_backlog_bytes behind. Its snapshot has no
+// messages, so it must close the subscriber that is open meanwhile.
+void PubSubClient::record_snapshot_chunk(const Endpoint& recipient) {
+  for (const auto& [machine_index, connection] : connections_) {
+    SubscriberHistory& subscriber = history_.subscribers[connection.history_index];
+    subscriber.was_open_during_snapshot |=
+        subscriber.machine_name == recipient.host && connection.socket->is_open();
+  }
 }
 
 void PubSubClient::run_step() {
@@ -189,12 +199,7 @@ void PubSubClient::check_deliveries(bool has_had_faults) {
   }
   mark_if_open(*proxy_connection_);
   for (const SubscriberHistory& subscriber : history_.subscribers) {
-    // The load alone can put a replica more than max_backlog_bytes behind. Its snapshot has no
-    // messages, so it must close its subscribers.
-    const auto snapshot = last_snapshot_times_.find(subscriber.machine_name);
-    const bool has_had_snapshot =
-        snapshot != last_snapshot_times_.end() && snapshot->second >= subscriber.subscribe_time;
-    if (!has_had_faults && !subscriber.is_current && !has_had_snapshot) {
+    if (!has_had_faults && !subscriber.is_current && !subscriber.was_open_during_snapshot) {
       world_.report_violation(
           format_text("a subscriber on {} was closed without a fault: subscribe_time_ms={}",
                       subscriber.machine_name, subscriber.subscribe_time / 1ms));

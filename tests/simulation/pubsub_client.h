@@ -28,6 +28,7 @@ class PubSubClient final : public Actor {
   void run_step() override;
   void connect_subscribers();
   Connection connect_subscriber(SocketServer& server, ShardId shard_id);
+  void record_snapshot_chunk(const Endpoint& recipient);
   void record_push(size_t history_index, const Reply& push);
   void send_plain_message(Machine& machine);
   void send_transaction(Machine& machine, bool is_rolled_back);
@@ -39,8 +40,7 @@ class PubSubClient final : public Actor {
   Slot slot_;
   uint64_t next_number_ = 1;
   uint64_t delivery_count_ = 0;
-  std::map<size_t, Connection> connections_;             // By machine index.
-  std::map<std::string, Duration> last_snapshot_times_;  // By the name of the recipient.
+  std::map<size_t, Connection> connections_;  // By machine index.
   PubSubHistory history_;
   ProxyMachine proxy_{cluster_};
   std::optional<Connection> proxy_connection_;
