@@ -143,7 +143,14 @@ void Gossip::flush_output(NodeId local_node_id, MonotonicTime now) {
   }
   if (now >= next_digest_time_) {
     if (!neighbors_.empty()) {
-      send_digest_and_time(neighbors_[digest_count_++ % neighbors_.size()], now);
+      if (map_.find_shard_of_node(local_node_id) != nullptr) {
+        send_digest_and_time(neighbors_[digest_count_++ % neighbors_.size()], now);
+      } else {
+        // A spare is nobody's neighbor, and may be added while all of its own neighbors are down.
+        const std::vector<NodeRecord> members = map_.list_members();
+        const NodeAddress& address = members[digest_count_++ % members.size()].address;
+        send_digest_and_time({.endpoint = address.get_peer_endpoint()}, now);
+      }
     }
     next_digest_time_ = now + kGossipDigestInterval;
   }

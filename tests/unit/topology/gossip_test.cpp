@@ -221,6 +221,23 @@ TEST(GossipTest, StartsWithOneDigestOnlyWhileTheClusterIsBeingCreated) {
   }
 }
 
+TEST(GossipTest, UnlistedNodeSendsItsDigestToEveryMemberInTurn) {
+  struct RecordingSender : PeerSender {
+    void send_parts(const Endpoint& recipient, PeerChannel /*channel*/,
+                    std::span<const std::string_view> /*parts*/) override {
+      ports.insert(recipient.port);
+    }
+    std::set<uint16_t> ports;
+  };
+  ClusterMap map = GossipNetwork(/*shard_count=*/3, /*random_seed=*/1).get_expected_map();
+  RecordingSender sender;
+  Gossip gossip(map, sender, /*random_seed=*/1);
+  for (int interval = 0; interval <= 9; ++interval) {
+    gossip.flush_output(NodeId{1}, MonotonicTime{} + interval * kGossipDigestInterval);
+  }
+  EXPECT_EQ(sender.ports.size(), 9);
+}
+
 TEST(GossipTest, AfterABurstPushesHandoffsToTwoNeighborsButFailoversToAll) {
   ClusterMap map = GossipNetwork(/*shard_count=*/8, /*random_seed=*/1).get_expected_map();
   ShardRecord shard = map.get_shards().begin()->second;
