@@ -190,6 +190,65 @@ def test_promotion_completes_the_position_of_a_killed_mirror(
     assert [target.execute("GET", key) for key in keys] == ["2", "2"]
 
 
+def test_pop_that_blocked_before_the_fence_consumes_nothing(
+    start_cluster, start_reference, start_mirror, cleanup
+):
+    cluster, server = start_cluster(1), start_reference("debian-redis")
+    cleanup.enter_context(server.connect()).send_commands([["BLPOP", "jobs", 0]])
+    wait_until(lambda: "blocked_clients:1" in server.execute("INFO"), "BLPOP is blocked")
+    cluster.execute("RPUSH", "jobs", "first", "second")
+    mirror = start_mirror(cluster, server)
+    mirror.wait_until_current()
+
+    mirror.promote_planned()
+
+    assert server.execute("LRANGE", "jobs", 0, -1) == ["first", "second"]
+
+
+def test_redis_with_keys_in_another_database_is_not_fenced(
+    start_cluster, start_reference, start_mirror
+):
+    server = start_reference("valkey")
+    server.execute_script("SELECT 1; SET session 1")
+
+    assert "keys in db1" in start_mirror(start_cluster(1), server).wait_for_failure()
+
+    assert server.execute("SET", "key", 1) == "OK"
+
+
+def test_used_directory_needs_replace_for_another_target(start_cluster, start_mirror):
+    source, target, other_target = (start_cluster(1) for _ in range(3))
+    other_target.execute("SET", "order", 1)
+    other_address = other_target.get_seed().address
+    run_program("slotkv", "config", "set", "--seed", other_address, "read-only", "yes")
+    mirror = start_mirror(source, target)
+    mirror.wait_until_current()
+    mirror.terminate()
+
+    arguments = ["--seed", source.get_seed().address, "--to", other_address]
+    result = run_program("slotkv", "mirror", *arguments, "--dir", mirror.directory, check=False)
+
+    assert "--replace" in result.stderr
+    assert other_target.execute("GET", "order") == "1"
+
+
+@pytest.mark.parametrize("name", ["slotkv", "debian-redis", "valkey"])
+def test_superseded_directory_is_not_promoted(start_cluster, start_reference, start_mirror, name):
+    source = start_cluster(1)
+    target = start_cluster(1) if name == "slotkv" else start_reference(name, has_config_file=False)
+    mirrors = []
+    for _ in range(2):
+        source.execute("INCR", "version")
+        mirrors.append(start_mirror(source, target, "--replace"))
+        mirrors[-1].wait_until_current()
+        mirrors[-1].terminate()
+
+    assert "another --dir" in mirrors[0].run_promote("--source-fenced", check=False).stderr
+
+    mirrors[1].promote_unplanned()
+    assert target.execute("INCR", "version") == 3
+
+
 def test_lag_alert_passes_its_unit_test(promtool):
     directory = REPOSITORY_ROOT / "packaging/prometheus"
     run_program(promtool, "check", "rules", "--lint-fatal", directory / "mirror_alerts.yml")

@@ -25,6 +25,7 @@ struct MirrorState {
   uint64_t mirror_id = 0;  // Random.
   ClusterId source_id;
   MirrorStage stage = MirrorStage::kFollowing;
+  std::string target_name;       // See MirrorTarget::get_name.
   std::string target_identity;   // See MirrorTarget::refresh_identity.
   std::optional<UnixTime> time;  // Absent before the first position.
   std::string drain_request_id;  // Of the request for which the position is final, if any.

@@ -17,6 +17,8 @@ class MirrorTarget {
   struct Identity {
     // Changes whenever the target may have lost a write of the mirror, or accepted another one.
     std::string text;
+    // The prefix of `text` that does not depend on the fence.
+    std::string stable_prefix;
     bool is_fenced = false;
   };
 
@@ -27,6 +29,10 @@ class MirrorTarget {
   // Also finds the primaries, which the other functions require.
   virtual Result<Identity> refresh_identity() = 0;
   virtual Status set_fenced(bool is_fenced) = 0;
+  // Changes the identity of a fenced target, which invalidates the states of all other mirrors.
+  virtual Status renew_fence() = 0;
+  // Unlike the identity, it survives restarts and failovers.
+  virtual std::string get_name() const = 0;
   // Zero unless the target is a slotkv cluster.
   virtual ClusterId get_cluster_id() const { return {}; }
 

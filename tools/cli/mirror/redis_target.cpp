@@ -2,7 +2,10 @@
 // and restores it, so no other client finds it lifted. The writes are in a script, because a node
 // refuses a plain write already when it is queued.
 
+#include <sstream>
+
 #include "cli/import/source_fence.h"
+#include "cli/import/source_replicas.h"
 #include "cli/mirror/mirror_target.h"
 #include "cli/subcommands/subcommands.h"
 #include "util/byte_size.h"
@@ -18,16 +21,57 @@ constexpr const char* kReplayScript =
 constexpr size_t kMaxScriptBytes = 256 * kKiB;
 constexpr size_t kMaxPipelinedBytes = 4 * kMiB;
 
+// From this version on, a woken blocking command meets the fence again.
+constexpr SourceVersion kMinBlockedClientFenceVersion{7, 2};
+
+// A pop that has blocked since before the fence would consume what the mirror writes.
+Status unblock_writers(SourceNode& node) {
+  SLOTKV_ASSIGN_OR_RETURN(const auto clients, node.run_checked_command({"CLIENT", "LIST"}));
+  std::istringstream lines(clients.text);
+  for (std::string line; std::getline(lines, line);) {
+    auto fields = parse_named_values(line, ' ');
+    if (fields["flags"].find('b') != std::string::npos &&
+        (fields["cmd"].starts_with('b') || fields["cmd"] == "xreadgroup")) {
+      SLOTKV_RETURN_IF_ERROR(
+          node.run_checked_command({"CLIENT", "UNBLOCK", fields["id"], "ERROR"}));
+    }
+  }
+  return {};
+}
+
+// Each change of the fence runs CONFIG REWRITE. The count includes failed calls.
+Result<std::string> fetch_rewrite_count(SourceNode& node) {
+  SLOTKV_ASSIGN_OR_RETURN(const auto info, node.run_checked_command({"INFO", "commandstats"}));
+  const auto statistics = client::find_info_field(info.text, "cmdstat_config|rewrite");
+  return parse_named_values(statistics.value_or(""), ',')["calls"];
+}
+
+// The fence covers all databases of a node.
+Status check_other_databases_empty(SourceNode& node, uint64_t database_index) {
+  SLOTKV_ASSIGN_OR_RETURN(const auto info, node.run_checked_command({"INFO", "keyspace"}));
+  std::istringstream lines(info.text);
+  for (std::string line; std::getline(lines, line);) {
+    if (line.starts_with("db") && !line.starts_with(format_text("db{}:", database_index))) {
+      return make_error("the target has keys in {} and accepts writes, so it may be in use",
+                        sanitize_text(line.substr(0, line.find(':'))));
+    }
+  }
+  return {};
+}
+
 class RedisTarget final : public MirrorTarget {
  public:
   RedisTarget(const SourceNode& seed, uint64_t database_index, uint64_t mirror_id)
       : MirrorTarget(seed.get_options(), mirror_id),
         database_index_(database_index),
+        name_(format_text("{}/{}", format_endpoint(seed.get_endpoint()), database_index)),
         seed_(seed.get_endpoint()) {
     get_node(seed_);
   }
 
-  // A restart, a failover, a resharding and an eviction each change the result.
+  std::string get_name() const override { return name_; }
+
+  // A restart, a failover, a resharding, an eviction and CONFIG REWRITE each change the result.
   Result<Identity> refresh_identity() override {
     SLOTKV_ASSIGN_OR_RETURN(const SourceTopology topology, fetch_any_topology());
     is_cluster_ = !topology.nodes.empty();
@@ -40,6 +84,7 @@ class RedisTarget final : public MirrorTarget {
       return Error{"a slot of the target has no owner"};
     }
     std::set<std::string> lines;
+    std::string rewrite_counts;
     bool is_fenced = true;
     for (const auto& [endpoint, primary] : primaries_) {
       SourceNode& node = get_node(endpoint);
@@ -47,7 +92,8 @@ class RedisTarget final : public MirrorTarget {
       const auto get_field = [&](const char* name) {
         return client::find_info_field(own.info, name).value_or("");
       };
-      if (parse_source_version(get_field("redis_version")) < SourceVersion{7, 0}) {
+      const auto version = parse_source_version(get_field("redis_version"));
+      if (version < SourceVersion{7, 0}) {
         return make_error("the target {} needs version 7.0 or later", format_endpoint(endpoint));
       }
       if (get_field("role") != "master" ||
@@ -58,19 +104,35 @@ class RedisTarget final : public MirrorTarget {
       }
       SLOTKV_ASSIGN_OR_RETURN(const bool has_fence, fetch_fence_state(node));
       is_fenced &= has_fence;
+      if (has_fence && version < kMinBlockedClientFenceVersion &&
+          get_field("blocked_clients") != "0") {
+        SLOTKV_RETURN_IF_ERROR(unblock_writers(node));
+      }
+      SLOTKV_ASSIGN_OR_RETURN(const std::string rewrite_count, fetch_rewrite_count(node));
+      rewrite_counts += "\n" + rewrite_count;
       lines.insert(format_text("{} {} {} {}", get_field("run_id"), get_field("master_replid"),
                                get_field("evicted_keys"), format_slot_set(primary.slots)));
     }
-    Identity identity{std::to_string(database_index_), is_fenced};
+    std::string stable_prefix = std::to_string(database_index_);
     for (const std::string& line : lines) {
-      identity.text += "\n" + line;
+      stable_prefix += "\n" + line;
     }
-    return identity;
+    return Identity{stable_prefix + rewrite_counts, stable_prefix, is_fenced};
+  }
+
+  Status renew_fence() override {
+    for (const Endpoint& endpoint : std::views::keys(primaries_)) {
+      SLOTKV_RETURN_IF_ERROR(get_node(endpoint).run_command({"CONFIG", "REWRITE"}));
+    }
+    return {};
   }
 
   Status set_fenced(bool is_fenced) override {
     if (!is_fenced) {
       return unfence_source(get_node(primaries_.begin()->first));
+    }
+    for (const Endpoint& endpoint : std::views::keys(primaries_)) {
+      SLOTKV_RETURN_IF_ERROR(check_other_databases_empty(get_node(endpoint), database_index_));
     }
     for (const Endpoint& member : members_) {
       SLOTKV_RETURN_IF_ERROR(fence_node(get_node(member), /*may_hold_pause=*/false));
@@ -156,6 +218,7 @@ class RedisTarget final : public MirrorTarget {
   }
 
   const uint64_t database_index_;
+  const std::string name_;
   Endpoint seed_;
   bool is_cluster_ = false;
   std::vector<Endpoint> members_;

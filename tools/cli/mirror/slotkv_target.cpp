@@ -14,6 +14,8 @@ class SlotkvTarget final : public MirrorTarget {
 
   Status connect_cluster(const Endpoint& seed) { return cluster_.wait_for_seed(seed); }
   ClusterId get_cluster_id() const override { return cluster_.get_map().get_cluster_id(); }
+  std::string get_name() const override { return format_identifier(get_cluster_id()); }
+  Status renew_fence() override { return set_fenced(true); }
 
   Result<Identity> refresh_identity() override {
     SLOTKV_RETURN_IF_ERROR(cluster_.refresh_map());
@@ -37,7 +39,7 @@ class SlotkvTarget final : public MirrorTarget {
         latest = setting;
       }
     }
-    return Identity{format_text("{} {}", format_identifier(get_cluster_id()), latest.sequence),
+    return Identity{format_text("{} {}", get_name(), latest.sequence), get_name(),
                     equals_ignoring_case(latest.value.value_or(""), "yes")};
   }
 

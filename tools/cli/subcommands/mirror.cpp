@@ -174,7 +174,8 @@ class Mirror {
 };
 
 // Only an empty target is fenced here, so a command with the wrong --to changes no live data.
-Status claim_target(MirrorTarget& target, bool may_replace_keys, Duration timeout) {
+Status claim_target(MirrorTarget& target, const MirrorState& state, bool replaces_keys,
+                    Duration timeout) {
   MirrorTarget::Identity identity;
   size_t key_count = 0;
   const auto inspect_target = [&]() -> Status {
@@ -190,17 +191,25 @@ Status claim_target(MirrorTarget& target, bool may_replace_keys, Duration timeou
         "or fenced by `slotkv import --follow` or by the setting read-only=yes",
         key_count);
   }
-  if (!identity.is_fenced) {
+  const bool was_fenced = identity.is_fenced;
+  if (!was_fenced) {
     SLOTKV_RETURN_IF_ERROR(target.set_fenced(true));
     SLOTKV_RETURN_IF_ERROR(retry_until_success(timeout, inspect_target));
   }
-  if (key_count > 0 && !may_replace_keys) {
+  if (key_count > 0 && !replaces_keys && target.get_name() != state.target_name) {
     return make_error(
         "the target has {} keys. --replace overwrites them, and deletes those that the source "
         "lacks",
         key_count);
   }
-  return {};
+  if (!was_fenced || identity.text == state.target_identity) {
+    return {};
+  }
+  // Otherwise `promote` would replay the position of another directory over newer values.
+  return retry_until_success(timeout, [&]() -> Status {
+    SLOTKV_ASSIGN_OR_RETURN(identity, target.refresh_identity());
+    return identity.is_fenced ? target.renew_fence() : Status{};
+  });
 }
 
 }  // namespace
@@ -226,7 +235,8 @@ Status run_mirror(ClusterClient& source, const MirrorOptions& options) {
     return Error{"--seed and --to name the same cluster"};
   }
   SLOTKV_RETURN_IF_ERROR(
-      claim_target(*target, options.replaces_keys || !is_new, source.get_timeout()));
+      claim_target(*target, state, options.replaces_keys, source.get_timeout()));
+  state.target_name = target->get_name();
   if (is_new) {
     SLOTKV_RETURN_IF_ERROR(write_mirror_state(*directory, state));
   }

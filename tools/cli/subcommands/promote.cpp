@@ -35,8 +35,8 @@ Status run_on_unchanged_target(MirrorTarget& target, const MirrorState& state, D
     SLOTKV_ASSIGN_OR_RETURN(const MirrorTarget::Identity identity, target.refresh_identity());
     if (identity.text != state.target_identity || !identity.is_fenced) {
       identity_status = Error{
-          "--to is not the mirror's target, or may have lost writes or its fence. `slotkv mirror` "
-          "must copy all keys first"};
+          "--to is not the mirror's target, may have lost writes or its fence, or was claimed with "
+          "another --dir. `slotkv mirror` must copy all keys first"};
     }
     return identity_status;
   };
@@ -56,9 +56,7 @@ Status finish_promotion(MirrorTarget& target, const MirrorState& state, Duration
     return {};
   };
   SLOTKV_RETURN_IF_ERROR(retry_until_success(timeout, refresh_identity));
-  if (identity.text != state.target_identity &&
-      (!target.get_cluster_id() ||
-       !state.target_identity.starts_with(format_identifier(target.get_cluster_id())))) {
+  if (!state.target_identity.starts_with(identity.stable_prefix)) {
     return Error{"--to is not the mirror's target, or may have lost writes during the promotion"};
   }
   SLOTKV_RETURN_IF_ERROR(target.set_fenced(false));
