@@ -19,7 +19,11 @@ The positions are those of the [continuous backup](continuous-backup.md). The mi
 as an open batch, reads the changed keys, and rolls that batch back.
 
 Redis can lose acknowledged writes. So the state records each primary's run ID, replication ID, eviction count and slots. Any change
-causes a full comparison, and `promote` refuses the target until then.
+causes a full comparison, and `promote` refuses the target until then. For slotkv, the recovery epochs and the number of removed shards
+do the same.
+
+A mirror that starts on a fenced target with another identity than its own changes that identity: it sets `read-only` again, or runs
+`CONFIG REWRITE`, whose calls Redis counts. Otherwise `promote` could replay the position of an earlier directory over newer values.
 
 A planned switch cannot end when `read-only` has reached all shards: a decider whose own part only reads can still commit an earlier
 prepare. It also waits until no prepare has effects.

@@ -14,6 +14,7 @@ from harness.datasets import (
     read_contents,
 )
 from harness.imports import run_import, unfence_source
+from harness.operations import run_operation
 from harness.programs import REPOSITORY_ROOT, run_program
 from harness.reference_servers import form_reference_cluster
 
@@ -247,6 +248,60 @@ def test_superseded_directory_is_not_promoted(start_cluster, start_reference, st
 
     mirrors[1].promote_unplanned()
     assert target.execute("INCR", "version") == 3
+
+
+def test_recreated_shard_of_the_standby_is_copied_again(start_cluster, start_mirror):
+    source, target = start_cluster(1), start_cluster(2, host_count=0)
+    source.execute("SET", make_key(16383), 1)
+    mirror = start_mirror(source, target)
+    mirror.wait_until_current()
+    shard_id = target.shards[1].wait_for_primary().execute("CLUSTER", "MYSHARDID")
+    for node in target.shards[1].nodes:
+        node.kill()
+    arguments = ["--seed", mirror.target_address, "--shard", shard_id, "--accept-data-loss"]
+    addresses = [node.address for node in target.start_spare_nodes(3)]
+
+    run_program("slotkv", "shard", "recreate", *arguments, "--fenced", *addresses)
+
+    wait_until(lambda: target.execute("GET", make_key(16383)) == "1", "the key is sent again")
+
+
+def test_standby_is_copied_again_after_a_forced_recovery(start_cluster, start_mirror):
+    source, target = start_cluster(1), start_cluster(1, host_count=0)
+    *lost_nodes, survivor = target.nodes
+    for spare in target.start_spare_nodes(2):
+        run_operation(target, "add-spare", spare.address)
+    mirror = start_mirror(source, target)
+    mirror.wait_until_current()
+    target.wait_until_replicated()
+    survivor.terminate()
+    source.execute("SET", "order", 1)
+    mirror.wait_until_current()
+    for node in lost_nodes:
+        node.kill()
+    survivor.start()
+
+    run_program("slotkv", "cluster", "recover", "--seed", survivor.address, "--fenced")
+
+    wait_until(lambda: target.execute("GET", "order") == "1", "the key is sent again")
+
+
+def test_standby_replaces_a_hash_with_field_deadlines_atomically(start_cluster, start_mirror):
+    source, target = start_cluster(1), start_cluster(1)
+    field_count = 2000
+    fields = [index // 2 for index in range(2 * field_count)]
+    source.execute("HSETEX", "holds", "PXAT", FUTURE_DEADLINE_MS, "FIELDS", field_count, *fields)
+    mirror = start_mirror(source, target)
+    mirror.wait_until_current()
+    lengths = set()
+
+    with (
+        repeat_in_background(lambda: source.execute("HINCRBY", "holds", 0, 1)),
+        repeat_in_background(lambda: lengths.add(target.execute("HLEN", "holds"))),
+    ):
+        mirror.wait_until_current()
+
+    assert lengths <= {field_count}
 
 
 def test_lag_alert_passes_its_unit_test(promtool):

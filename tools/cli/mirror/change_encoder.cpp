@@ -41,7 +41,8 @@ std::vector<client::Command> encode_elements(const std::string& key, const Entry
 }
 
 Result<std::vector<client::Command>> encode_entry(KeyReader& reader, const std::string& key,
-                                                  const Entry& entry) {
+                                                  const Entry& entry,
+                                                  bool restores_field_deadlines) {
   const UnixTime deadline = entry.get_key_deadline();
   std::vector<client::Command> commands;
   if (entry.get_type() == ValueType::kString) {
@@ -51,7 +52,7 @@ Result<std::vector<client::Command>> encode_entry(KeyReader& reader, const std::
     }
     return commands;
   }
-  if (entry.is_expiring_hash()) {
+  if (entry.is_expiring_hash() && !restores_field_deadlines) {
     return encode_elements(key, entry);
   }
   const ByteBuffer payload = encode_dump_payload(reader, entry);
@@ -79,7 +80,9 @@ uint64_t compute_command_digest(const KeyHasher& hasher,
 
 }  // namespace
 
-ChangeEncoder::ChangeEncoder(const std::vector<std::string>& target_keys) {
+ChangeEncoder::ChangeEncoder(const std::vector<std::string>& target_keys,
+                             bool restores_field_deadlines)
+    : restores_field_deadlines_(restores_field_deadlines) {
   for (const std::string& key : target_keys) {
     digests_[compute_slot(key).value].try_emplace(key);
   }
@@ -148,7 +151,8 @@ Status ChangeEncoder::encode_key(KeyReader& reader, const std::string& key, cons
     }
     return {};
   }
-  SLOTKV_ASSIGN_OR_RETURN(std::vector<client::Command> commands, encode_entry(reader, key, *entry));
+  SLOTKV_ASSIGN_OR_RETURN(std::vector<client::Command> commands,
+                          encode_entry(reader, key, *entry, restores_field_deadlines_));
   const uint64_t digest = compute_command_digest(reader.get_keyspace().get_hasher(), commands);
   if (std::exchange(digests[key], digest) != digest) {
     std::ranges::move(commands, std::back_inserter(output));

@@ -12,8 +12,10 @@ namespace slotkv::cli {
 // so they can be repeated from any intermediate state.
 class ChangeEncoder {
  public:
-  // `target_keys` are all keys of the target. Their values are unknown.
-  explicit ChangeEncoder(const std::vector<std::string>& target_keys);
+  // `target_keys` are all keys of the target. Their values are unknown. With
+  // `restores_field_deadlines`, its RESTORE accepts slotkv's payload of a hash with field
+  // deadlines.
+  ChangeEncoder(const std::vector<std::string>& target_keys, bool restores_field_deadlines);
 
   // The encoder then assumes that the target has applied the result.
   Result<std::vector<client::Command>> encode_changes(const FeedPosition& position);
@@ -32,6 +34,7 @@ class ChangeEncoder {
   Status encode_key(KeyReader& reader, const std::string& key, const Entry* entry,
                     std::vector<client::Command>& output);
 
+  const bool restores_field_deadlines_;
   // For each slot, the digests of the commands by key.
   std::vector<boost::unordered_flat_map<std::string, std::optional<uint64_t>>> digests_{kSlotCount};
 };

@@ -1,8 +1,10 @@
-// A slotkv cluster is fenced by its setting read-only=yes, and keeps every acknowledged write.
+// A slotkv cluster is fenced by its setting read-only=yes. It loses acknowledged writes only in a
+// forced recovery, or when a shard is recreated.
 
 #include "cli/cluster/settings_report.h"
 #include "cli/mirror/mirror_target.h"
 #include "cli/subcommands/subcommands.h"
+#include "util/recovery_epoch.h"
 
 namespace slotkv::cli {
 namespace {
@@ -39,7 +41,14 @@ class SlotkvTarget final : public MirrorTarget {
         latest = setting;
       }
     }
-    return Identity{format_text("{} {}", get_name(), latest.sequence), get_name(),
+    std::string text =
+        format_text("{} {} {}", get_name(), latest.sequence, map.get_removed_shard_ids().size());
+    for (const auto& [shard_id, shard] : map.get_shards()) {
+      if (const RecoveryEpoch epoch = get_recovery_epoch(shard.term); epoch.value > 0) {
+        text += format_text(" {}:{}", format_identifier(shard_id), epoch.value);
+      }
+    }
+    return Identity{std::move(text), get_name(),
                     equals_ignoring_case(latest.value.value_or(""), "yes")};
   }
 

@@ -89,7 +89,8 @@ class Mirror {
       if (encoder_) {
         print_warning("the target may have lost writes, so all keys are sent again");
       }
-      encoder_.emplace(*keys);
+      encoder_.emplace(*keys,
+                       /*restores_field_deadlines=*/static_cast<bool>(target_.get_cluster_id()));
       state_.target_identity = identity->text;
       is_first_position_ = true;
       pending_slots_ = {};
@@ -234,8 +235,7 @@ Status run_mirror(ClusterClient& source, const MirrorOptions& options) {
   if (target->get_cluster_id() == source_id) {
     return Error{"--seed and --to name the same cluster"};
   }
-  SLOTKV_RETURN_IF_ERROR(
-      claim_target(*target, state, options.replaces_keys, source.get_timeout()));
+  SLOTKV_RETURN_IF_ERROR(claim_target(*target, state, options.replaces_keys, source.get_timeout()));
   state.target_name = target->get_name();
   if (is_new) {
     SLOTKV_RETURN_IF_ERROR(write_mirror_state(*directory, state));
