@@ -121,7 +121,7 @@ def run_program(*arguments: object) -> str:
     result = subprocess.run(command, capture_output=True, text=True, check=False)
     if result.returncode != 0:
         raise BenchmarkError(
-            f"'{' '.join(command)}' exited with {result.returncode}\n{result.stdout}{result.stderr}"
+            f"'{' '.join(command)}' exited with {result.returncode}\n{result.stderr}{result.stdout}"
         )
     for line in result.stderr.splitlines():
         if line.startswith("slotkv-bench: "):  # An error that broke no guarantee.

@@ -79,7 +79,9 @@ def test_exits_with_1_when_acknowledged_writes_disappear(start_cluster, start_on
     onsale = start_onsale(cluster, *SMALL_LOAD, UNTIL_INTERRUPTED)
     onsale.wait_until_started()
     cluster.shards[0].wait_for_primary().execute("FLUSHALL")
-    with pytest.raises(AssertionError, match=r"(?s)exited with 1.*lost_write: a primary"):
+    with pytest.raises(
+        AssertionError, match=r"(?s)exited with 1.*\nslotkv-bench: lost_write: a primary"
+    ):
         stop_onsale(onsale)
 
 

@@ -1,5 +1,6 @@
 #include <cstdio>
 #include <fstream>
+#include <span>
 #include <sstream>
 
 #include "bench/command_line.h"
@@ -48,6 +49,12 @@ Result<Report> merge_reports(const std::vector<std::string>& paths) {
   return *merged;
 }
 
+void print_examples(std::span<const std::string> examples) {
+  for (const std::string& example : examples) {
+    std::fprintf(stderr, "slotkv-bench: %s\n", example.c_str());
+  }
+}
+
 Result<int> run_program(std::vector<std::string> arguments) {
   const Result<CommandLine> command_line = parse_command_line(std::move(arguments));
   SLOTKV_RETURN_IF_ERROR(command_line);
@@ -68,9 +75,8 @@ Result<int> run_program(std::vector<std::string> arguments) {
   }
   if (command_line->prints_json) {
     // A script may keep only some figures of the report.
-    for (const std::string& error : report->statistics.error_examples) {
-      std::fprintf(stderr, "slotkv-bench: %s\n", error.c_str());
-    }
+    print_examples(report->statistics.violation_examples);
+    print_examples(report->statistics.error_examples);
   }
   return report->has_passed() ? kExitPassed : kExitCheckFailed;
 }

@@ -70,10 +70,11 @@ struct alignas(64) Operation : QueueHook {
   bool may_have_applied = false;  // An earlier attempt has an unknown outcome and may yet run.
 
   // Maintained by the workload's models.
-  uint32_t index = 0;         // Of the key, cart, counter, hold or order.
-  uint32_t minimum = 0;       // The lowest version or count that the current attempt may return.
-  bool was_settled = false;   // The hold was gone, or the order decided, before this attempt.
-  bool is_resolving = false;  // The checkout is reading what an earlier attempt bought.
+  uint32_t index = 0;            // Of the key, cart, counter, hold or order.
+  uint32_t minimum = 0;          // The lowest version or count that the current attempt may return.
+  bool was_settled = false;      // The hold was gone, or the order decided, before this attempt.
+  bool is_resolving = false;     // The checkout is reading what an earlier attempt bought.
+  bool has_other_slots = false;  // The checkout's attempt may use keys outside `slot`.
   uint8_t completed_party_size = 0;  // Nonzero if this hold is the last before a checkout.
   SeatMask remaining_seats = 0;
   SeatMask attempt_seats = 0;

@@ -166,7 +166,7 @@ std::optional<PipelinedConnection::FinishedAttempt> PipelinedConnection::take_fi
       __builtin_prefetch(in_flight_.begin().pointed_node());
       const bool has_error = std::exchange(state_.has_attempt_error, false);
       return FinishedAttempt{operation,
-                             {*reply, received_at_, get_history(operation.slot)},
+                             {*reply, received_at_, get_history(operation)},
                              has_error ? state_.attempt_error : std::string_view()};
     }
   }
@@ -174,11 +174,16 @@ std::optional<PipelinedConnection::FinishedAttempt> PipelinedConnection::take_fi
 }
 
 // A proxy shows a prefix of each shard's log. Only the keys of one slot are certain to share a log.
-ConnectionHistory& PipelinedConnection::get_history(Slot slot) {
+ConnectionHistory& PipelinedConnection::get_history(const Operation& operation) {
   constexpr size_t kSlotHistoryCount = 256;
   if (!config_.may_span_shards) {
     return state_.history;
   }
+  // The request may have spanned shards. Only later requests for its keys then had to follow it.
+  if (operation.has_other_slots) {
+    return state_.unordered_history = state_.history;
+  }
+  const Slot slot = operation.slot;
   state_.slot_histories.resize(kSlotHistoryCount, {slot, state_.history});
   auto& entry = state_.slot_histories[slot.value % kSlotHistoryCount];
   if (entry.first != slot) {

@@ -69,6 +69,7 @@ class PipelinedConnection : public QueueHook {
     SocketStream socket;
     ConnectionHistory history;
     std::vector<std::pair<Slot, ConnectionHistory>> slot_histories;  // A direct-mapped cache.
+    ConnectionHistory unordered_history;                             // Of one reply.
     ByteBuffer next_batch;
     ByteBuffer output;
     ByteBuffer input;
@@ -94,7 +95,7 @@ class PipelinedConnection : public QueueHook {
   };
 
   void append_handshake_command(std::initializer_list<std::string_view> command);
-  ConnectionHistory& get_history(Slot slot);
+  ConnectionHistory& get_history(const Operation& operation);
   void append_wait_commands();
   bool is_waiting() const { return state_.unscanned_wait_count > 0; }
   void scan_for_wait_replies();

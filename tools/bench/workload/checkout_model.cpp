@@ -1,5 +1,6 @@
 #include "bench/workload/checkout_model.h"
 
+#include <algorithm>
 #include <boost/container/flat_set.hpp>
 
 #include "bench/workload/checkout_script.h"
@@ -131,6 +132,10 @@ size_t CheckoutModel::encode_request(Operation& operation, ByteBuffer& output) {
   const Order& order = orders_.get_order(operation.index);
   operation.attempt_seats = orders_.select_shard_seats(order, operation.attempt_seats);
   const HoldList holds = order.list_holds(operation.attempt_seats);
+  operation.has_other_slots = context_.config.is_cross_shard || !uses_sales_counters() ||
+                              std::ranges::any_of(holds, [&](HoldIndex hold) {
+                                return holds_.get_slot(hold) != order.slot;
+                              });
   return uses_script() ? encode_script_call(operation, holds, output)
                        : encode_transaction(operation, holds, output);
 }
