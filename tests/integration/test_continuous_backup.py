@@ -10,6 +10,7 @@ import pytest
 
 from harness import make_key, make_strings, run_program, wait_until, write_strings
 from harness.archives import CLOCK_TOLERANCE, Follower, read_wall_time
+from harness.certificates import create_certificate
 from harness.cluster import Cluster, Shard
 from harness.datasets import (
     Contents,
@@ -106,6 +107,29 @@ def test_restore_ends_just_before_a_listed_event(
     values = restore_values(cluster, follower, "--before", flush_event["time"])
     assert values == {keys[0]: "last", keys[1]: "imported"}
     assert "lists no event" in run_failing_import(cluster, follower.directory, "--before", 1)
+
+
+def test_flush_of_some_slots_is_an_event_unless_the_shard_owns_none(
+    start_cluster: StartCluster, start_follower: StartFollower
+) -> None:
+    cluster = start_cluster(2)
+    first_primary, second_primary = (shard.wait_for_primary() for shard in cluster.shards)
+    follower = start_follower(cluster)
+    follower.wait_until_current()
+    expected_values = {make_key(0): "sold", make_key(1): "held"}
+    for key, value in expected_values.items():
+        first_primary.execute("SET", key, value)
+    # A proxy's FLUSHALL sends these if its routes are stale.
+    first_primary.execute("CLUSTER", "EMPTYSLOTS", 0)
+    follower.wait_until_current()
+    second_primary.execute("CLUSTER", "EMPTYSLOTS", 0)
+    follower.wait_until_current()
+    follower.terminate()
+
+    [event] = follower.get_status()["events"]
+    assert (event["kind"], event["shard_count"]) == ("flushall", 1)
+    assert restore_values(cluster, follower, "--before", event["time"]) == expected_values
+    assert restore_values(cluster, follower) == {make_key(1): "held"}
 
 
 def test_import_that_began_before_the_backup_is_not_listed(
@@ -258,6 +282,22 @@ def test_slot_that_a_recovery_has_lost_does_not_prevent_a_restore_of_the_others(
 
     assert "no shard has slots 0" in run_failing_import(target, follower.directory)
     assert restore_values(target, follower, "--slots", "1-16383") == {make_key(1): "sold"}
+
+
+def test_backup_and_restore_use_tls_and_a_password(
+    start_cluster: StartCluster, start_follower: StartFollower, tmp_path: Path
+) -> None:
+    tls_settings = create_certificate(tmp_path, "node")
+    cluster = start_cluster(1, tls_settings, password="secret")
+    flags = [f"--{name}={value}" for name, value in tls_settings.items()]
+    flags += ["--password-file", cluster.password_path]
+    follower = start_follower(cluster, *flags)
+    follower.wait_until_current()
+    cluster.execute("SET", "seat", "sold")
+    follower.wait_until_current()
+    follower.terminate()
+
+    assert restore_values(cluster, follower, *flags) == {"seat": "sold"}
 
 
 def test_directory_belongs_to_one_follower_and_one_cluster(

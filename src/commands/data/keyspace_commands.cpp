@@ -5,6 +5,7 @@
 
 #include "commands/data/family_support.h"
 #include "commands/data/scan_options.h"
+#include "commands/partial_flush.h"
 #include "transfer/slot_imports.h"
 #include "util/slot_set.h"
 
@@ -137,12 +138,18 @@ void execute_emptyslots(WriteContext& context, ReplyWriter& reply) {
   SlotSet kept_slots = flushed_slots;
   kept_slots.erase_set(*requested_slots);
   flushed_slots.erase_set(kept_slots);
+  if (flushed_slots.is_empty()) {
+    return reply.write_ok();
+  }
   if (std::ranges::all_of(kept_slots.list_slots(),
                           [&](Slot slot) { return writer.count_keys_in_slot(slot) == 0; })) {
     writer.delete_all_keys();
     return reply.write_ok();
   }
-  clear_slot_imports(writer.get_mutable_keyspace(), flushed_slots);
+  Keyspace& keyspace = writer.get_mutable_keyspace();
+  keyspace.set_record(kPartialFlushRecordName, "");
+  keyspace.delete_record(kPartialFlushRecordName);
+  clear_slot_imports(keyspace, flushed_slots);
   std::vector<const Entry*> entries;
   for (const Slot slot : flushed_slots.list_slots()) {
     writer.scan_slot(slot, 0, SIZE_MAX, {}, entries);

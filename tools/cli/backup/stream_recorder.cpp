@@ -2,6 +2,7 @@
 
 #include "cli/backup/stream_file.h"
 #include "cli/random_id.h"
+#include "commands/partial_flush.h"
 #include "storage/transaction_table.h"
 #include "transfer/job_table.h"
 #include "util/serialization.h"
@@ -101,7 +102,10 @@ Status StreamRecorder::handle_effect(const Effect& effect, std::string_view byte
 }
 
 void StreamRecorder::detect_event(const Effect& effect) {
-  if (effect.kind == EffectKind::kDeleteAllKeys && mark_count_ > 0) {
+  const bool is_flush =
+      effect.kind == EffectKind::kDeleteAllKeys ||
+      (effect.kind == EffectKind::kSetRecord && effect.name == kPartialFlushRecordName);
+  if (is_flush && mark_count_ > 0) {
     unmarked_events_.push_back({ArchiveEventKind::kFlush});
   } else if (effect.kind == EffectKind::kSetRecord && effect.name.starts_with(kEndedImportPrefix)) {
     if (const auto job = decode_value<EndedImport>(effect.value); job && job->is_committed) {
