@@ -37,6 +37,12 @@ At first only commits needed their prepare. An independent tester (a model) then
 or watched, because a participant that only reads gets the outcome of an abort. If no batch has the prepare of such an outcome, it was
 released earlier or follows the chosen time. The restore assumes the latter during the last 260 ms.
 
+At first a dependency on a shard without a stream counted as satisfied, which is right only for a removed shard. A new shard is required from its
+first handoff on the source's clock, so a shard with a slower clock could contribute its part of a transaction with the new one. A unit test shows
+that, but no cluster run has. The restore now takes the removed shards from the index, and leaves out a transaction with any other absent shard.
+Blocking only the last 260 ms was rejected, because it could leave out one part of a removed shard's last commit. The mirror was not affected: it
+has no position while a peer of a transaction lacks a copy.
+
 A mark follows every batch, and not every 100 ms. Coarser marks join a request and the reply to it into a cycle, so that leaving out
 one interval would leave out all earlier ones under steady cross-shard traffic.
 
@@ -44,6 +50,8 @@ An ordinary backup took a slot between handoff and activation from the target's 
 earlier, revoked seal. Both kinds of backup now take the source's retained keys.
 
 `--before` cannot be a time: a write and the `FLUSHALL` after it often have the same millisecond. The index stores the event's mark instead.
+A proxy with stale routes can flush only some of a shard's slots, key by key. That was no event, so `--before` could include it. Such a flush now
+sets and deletes a control record, which needs no new effect kind. A flush of none of a shard's slots has no effect, and so is no event.
 
 ## Retention
 

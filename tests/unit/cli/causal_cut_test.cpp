@@ -102,7 +102,22 @@ class CausalCutTest : public testing::Test {
         timelines_[shard_id].batches.push_back({effects, /*end_offset=*/index + 1});
       }
     }
-    return advance_to_causal_cut(timelines_, states_);
+    return advance_to_causal_cut(timelines_, states_, /*removed_shard_ids=*/{});
+  }
+
+  // Returns the offset of `shard_id` in a cut from which the other shard is absent.
+  uint64_t compute_offset_without_peer(ShardId shard_id,
+                                       const std::set<ShardId>& removed_shard_ids = {}) {
+    ControlStates states;
+    states[shard_id] = std::make_unique<Keyspace>(/*hash_seed=*/0);
+    std::map<ShardId, ShardTimeline> timelines;
+    for (size_t index = 0; index < history_.size(); ++index) {
+      if (history_[index].first == shard_id) {
+        timelines[shard_id].batches.push_back({history_[index].second, /*end_offset=*/index + 1});
+      }
+    }
+    EXPECT_TRUE(advance_to_causal_cut(timelines, states, removed_shard_ids));
+    return timelines[shard_id].offset;
   }
 
   void check_all_cuts() {
@@ -134,6 +149,21 @@ TEST_F(CausalCutTest, EachStepOfATransactionNeedsTheOneBefore) {
 TEST_F(CausalCutTest, DecisionNeedsThePrepareOfAParticipantThatHasOnlyRead) {
   add_transaction(/*is_commit=*/false);
   check_all_cuts();
+}
+
+TEST_F(CausalCutTest, TransactionWithAnAbsentShardIsLeftOutUnlessThatWasRemoved) {
+  add_transaction();
+
+  EXPECT_EQ(compute_offset_without_peer(kFirstId), 1);
+  EXPECT_EQ(compute_offset_without_peer(kSecondId), 0);
+  EXPECT_EQ(compute_offset_without_peer(kFirstId, {kSecondId}), 3);
+  EXPECT_EQ(compute_offset_without_peer(kSecondId, {kFirstId}), 4);
+}
+
+TEST_F(CausalCutTest, DecisionThatHasReadAnAbsentShardIsLeftOut) {
+  add_transaction(/*is_commit=*/false);
+
+  EXPECT_EQ(compute_offset_without_peer(kSecondId), 0);
 }
 
 TEST_F(CausalCutTest, ReleasedPrepareDoesNotBlockItsOutcome) {

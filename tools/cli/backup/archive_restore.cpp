@@ -49,6 +49,11 @@ RestorePoint select_streams(const ArchiveIndex& index, UnixTime time) {
       }
     }
   }
+  for (const auto& [shard_id, required_times] : index.shards) {
+    if (required_times.end < time) {
+      point.removed_shard_ids.insert(shard_id);
+    }
+  }
   return point;
 }
 
@@ -162,7 +167,7 @@ class ArchiveRestorer {
   }
 
   Result<ClusterCut> compute_cut(const SlotSet& required_slots) {
-    SLOTKV_RETURN_IF_ERROR(advance_to_causal_cut(timelines_, states_));
+    SLOTKV_RETURN_IF_ERROR(advance_to_causal_cut(timelines_, states_, point_.removed_shard_ids));
     ClusterCut cut;
     for (const auto& [shard_id, timeline] : timelines_) {
       cut[shard_id] = {timeline.offset, point_.time};

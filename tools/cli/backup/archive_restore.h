@@ -2,6 +2,8 @@
 
 // Rebuilds one state of a continuous backup, as the RDB files of an ordinary one.
 
+#include <set>
+
 #include "cli/backup/archive_index.h"
 #include "cli/backup/backup_manifest.h"
 
@@ -16,6 +18,7 @@ struct RestorePoint {
   UnixTime time;  // No later write is restored.
   std::string description;
   std::map<ShardId, Source> sources;
+  std::set<ShardId> removed_shard_ids;  // Before `time`.
 };
 
 // Selects the state at `until_time`, that before the event at `event_time`, or the newest one.

@@ -9,6 +9,12 @@
 namespace slotkv::cli {
 namespace {
 
+// Stands for an absent shard.
+const Keyspace& get_empty_state() {
+  static const Keyspace kEmptyState(/*hash_seed=*/0);
+  return kEmptyState;
+}
+
 // Each find_blocker returns the shard that has yet to reach what its argument depends on, or zero.
 // A dependency stays satisfied as the shards advance, so the order of the steps does not matter.
 class CausalReplay {
@@ -27,12 +33,12 @@ class CausalReplay {
     }
   }
 
-  Status advance_shards() {
+  // Without `removed_shard_ids`, no absent shard blocks a batch.
+  Status advance_shards(const std::set<ShardId>* removed_shard_ids = nullptr) {
     for (bool has_advanced = true; std::exchange(has_advanced, false);) {
       for (auto& [shard_id, timeline] : timelines_) {
         for (auto& batches = timeline.batches;
-             !batches.empty() &&
-             list_blockers(shard_id, batches.front().control_effects, batches.front().time).empty();
+             !batches.empty() && !is_blocked(shard_id, batches.front(), removed_shard_ids);
              batches.pop_front()) {
           SLOTKV_RETURN_IF_ERROR(
               states_.at(shard_id)->apply_effects(batches.front().control_effects));
@@ -54,7 +60,8 @@ class CausalReplay {
       std::set<ShardId> blocker_ids = list_blockers(shard_id, effects.get_view(), UnixTime::min());
       add_slot_blockers(*state, blocker_ids);
       for (const ShardId blocker_id : blocker_ids) {
-        if (!timelines_.at(blocker_id).has_recovered) {
+        if (const auto blocker = timelines_.find(blocker_id);
+            blocker != timelines_.end() && !blocker->second.has_recovered) {
           return make_error(
               "shard {} depends on writes that shard {} has only at a later time, so their clocks "
               "differ. Choose a later time",
@@ -66,6 +73,15 @@ class CausalReplay {
   }
 
  private:
+  bool is_blocked(ShardId shard_id, const StreamBatch& batch,
+                  const std::set<ShardId>* removed_shard_ids) const {
+    return std::ranges::any_of(
+        list_blockers(shard_id, batch.control_effects, batch.time), [&](ShardId blocker_id) {
+          return states_.contains(blocker_id) ||
+                 (removed_shard_ids != nullptr && !removed_shard_ids->contains(blocker_id));
+        });
+  }
+
   void reload_jobs(ShardId shard_id) {
     for (const std::string& name : states_.at(shard_id)->take_changed_records()) {
       jobs_.at(shard_id).reload_record(name);
@@ -120,7 +136,7 @@ class CausalReplay {
     if (effect.kind == EffectKind::kChangeTransactions) {
       const auto change = decode_value<TransactionChange>(effect.value);
       if (const auto* append = change ? std::get_if<OutboxAppend>(&change->record) : nullptr;
-          append != nullptr && !needs_prepare(*append, time)) {
+          append != nullptr && !needs_prepare(shard_id, *append, time)) {
         return {};
       }
       return change ? std::visit([&](const auto& record) { return find_blocker(shard_id, record); },
@@ -154,21 +170,21 @@ class CausalReplay {
   template <typename Predicate>
   ShardId find_table_blocker(ShardId peer_id, const Predicate& is_satisfied) const {
     const auto peer = states_.find(peer_id);
-    return peer == states_.end() || is_satisfied(peer->second->get_transactions()) ? ShardId{}
-                                                                                   : peer_id;
+    const Keyspace& state = peer == states_.end() ? get_empty_state() : *peer->second;
+    return is_satisfied(state.get_transactions()) ? ShardId{} : peer_id;
   }
 
   // A committed transaction gives a participant that has only read the same outcome as an abort.
   // Unlike that of a commit, the prepare of such an outcome may have been released before `time`.
-  bool needs_prepare(const OutboxAppend& append, UnixTime time) const {
-    const auto timeline = timelines_.find(append.participant_id);
-    if (append.outcome.is_commit || timeline == timelines_.end()) {
+  bool needs_prepare(ShardId decider_id, const OutboxAppend& append, UnixTime time) const {
+    if (append.outcome.is_commit) {
       return true;
     }
+    const ShardTimeline& timeline = timelines_.at(
+        timelines_.contains(append.participant_id) ? append.participant_id : decider_id);
     const auto prepare = is_prepare_applied_.find({append.participant_id, append.outcome.id});
-    return prepare != is_prepare_applied_.end()
-               ? !prepare->second
-               : time + kShardClockMargin > timeline->second.end_time;
+    return prepare != is_prepare_applied_.end() ? !prepare->second
+                                                : time + kShardClockMargin > timeline.end_time;
   }
 
   // An outcome follows its prepare.
@@ -188,8 +204,11 @@ class CausalReplay {
     });
   }
 
-  // The deletion of an outcome follows its application.
+  // The deletion of an outcome follows its application, or the removal of its participant.
   ShardId find_blocker(ShardId decider_id, const OutboxTrim& trim) const {
+    if (!states_.contains(trim.participant_id)) {
+      return {};
+    }
     return find_table_blocker(trim.participant_id, [&](const TransactionTable& participant) {
       return participant.get_peer(decider_id).applied_sequence >= trim.sequence;
     });
@@ -208,9 +227,10 @@ class CausalReplay {
 
 }  // namespace
 
-Status advance_to_causal_cut(std::map<ShardId, ShardTimeline>& timelines, ControlStates& states) {
+Status advance_to_causal_cut(std::map<ShardId, ShardTimeline>& timelines, ControlStates& states,
+                             const std::set<ShardId>& removed_shard_ids) {
   CausalReplay replay(timelines, states);
-  SLOTKV_RETURN_IF_ERROR(replay.advance_shards());
+  SLOTKV_RETURN_IF_ERROR(replay.advance_shards(&removed_shard_ids));
   return replay.check_final_states();
 }
 

@@ -25,9 +25,13 @@ struct ShardTimeline {
 
 // `states` are the control states at the offsets of `timelines`. Advances both as far as the
 // dependencies allow, and removes the batches that they pass. Fails if the initial states have a
-// dependency that no batch satisfies. A dependency on an absent shard counts as satisfied.
-Status advance_to_causal_cut(std::map<ShardId, ShardTimeline>& timelines, ControlStates& states);
-// The two steps of advance_to_causal_cut. The first fails only for an inapplicable effect.
+// dependency that no batch satisfies. An absent shard that is not in `removed_shard_ids` may have
+// been added after the cut, so a batch that shares a transaction with it is left out. Any other
+// dependency on an absent shard counts as satisfied.
+Status advance_to_causal_cut(std::map<ShardId, ShardTimeline>& timelines, ControlStates& states,
+                             const std::set<ShardId>& removed_shard_ids);
+// The two steps of advance_to_causal_cut, for a caller that uses the states only if they include
+// all peers of transactions. The first fails only for an inapplicable effect.
 Status advance_timelines(std::map<ShardId, ShardTimeline>& timelines, ControlStates& states);
 Status check_causal_cut(std::map<ShardId, ShardTimeline>& timelines, ControlStates& states);
 
