@@ -163,7 +163,7 @@ def has_succeeded_itself(log: str) -> bool:
 
 
 def test_checkout_after_a_missed_pause_has_no_effect(start_fault_cluster):
-    """Repeats the run if another node wins the election and commits the write, a known issue."""
+    """Repeats the run if a new primary commits the write, which the fault model allows."""
     for _ in range(3):
         shard = start_fault_cluster(shard_count=1).shards[0]
 
