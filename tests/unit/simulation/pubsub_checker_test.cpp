@@ -15,7 +15,7 @@ class PubSubCheckerTest : public testing::Test {
 
   PubSubHistory history{
       .subscribers = {{"first", ShardId{1}, {2, 1, 4}, {2, 1, 4}, {3, 5}, {1, 4}, 1, true},
-                      {"second", ShardId{2}, {4}, {}, {5}, {}, 4, true, 25ms}},
+                      {"second", ShardId{2}, {4}, {}, {5}, {}, 4, true, false, 25ms}},
       .committed_transactions = {2, 1, 4},
       .renewed_holds = {2},
       .acknowledged_messages = {{3, {10ms, 20ms, ShardId{1}}}, {5, {30ms, 40ms, ShardId{1}}}},
