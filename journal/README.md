@@ -189,6 +189,7 @@ code of its time, and the [manual](../docs/README.md) describes the present prod
 - [The soak test](soak.md)
 - [Independent promise check](promise-check.md)
 - [Tests that failed on correct behaviour](test-setup-corrections.md)
+- [The duration of CI](ci-duration.md)
 
 ## Reviews and releases
 

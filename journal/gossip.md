@@ -81,6 +81,9 @@ At 1,000 handoffs per second, 360 nodes and six seeds:
 | **Servers of 20 nodes** | 400 | 37 to 50 ms |
 | The same, with six nodes that have a server of their own | 400 | 96 to 139 ms |
 
+A burst is refused while a reserved turn is pending. Without that rule, both spent the rate, and one server of nine nodes sent 672 messages a second
+against a limit of 490.
+
 The rate of two nodes was not tried: by calculation, a single node would then miss 250 ms in 8% of the cases. Delaying the sends on each link was not built either,
 because it slows every hop, and gains nothing once a server has more peers than messages.
 

@@ -47,3 +47,13 @@ keeps its bound.
   copy in that case, on purpose. As `test_unheard_handoff_does_not_undo_a_recovery_plan` it runs both orders, names the expected owner of each, and keeps its assertions.
 - `test_retiring_shard_takes_no_slots_after_a_restart` expected its failed job to be the only listed one. The interrupted removal sometimes starts a job first, which
   is listed as cancelled. The test now expects exactly one more job, which has failed.
+
+## Slow hosts that the harness made
+
+With a load average of 100 on 20 cores, three fault tests timed out or had a failover refused, because a restarted node was a slow
+host. The verdict was right: its scheduling delay was 25 to 91 ms, and that of its peers at most 5 ms. Linux's autogroups divide CPU time by session.
+`slotkv local start` gives each process a session, but a node that a test restarted shared one with all pytest workers and load
+generators. The harness now starts it in a new session. No limit or assertion has changed.
+
+`test_message_delay_does_not_postpone_expiry` adds 150 ms to a link, and the slow-host threshold of its cluster is 200 ms. Under the same load the
+primary moved, and the test's read got `MOVED`. Its cluster now has `evict-slow-hosts no`, with the same delay, deadline and assertion.
