@@ -26,7 +26,7 @@ A mirror that starts on a fenced target with another identity than its own chang
 `CONFIG REWRITE`, whose calls Redis counts. Otherwise `promote` could replay the position of an earlier directory over newer values.
 
 A planned switch cannot end when `read-only` has reached all shards: a decider whose own part only reads can still commit an earlier
-prepare. It also waits until no prepare has effects.
+prepare. It also waits until no prepare has effects, and no import is committing.
 
 A killed mirror's unread commands could overwrite later values. Each new connection first closes the earlier ones, and a promoted
 cluster refuses the mirror's client name.

@@ -17,6 +17,7 @@ from harness.imports import run_import, unfence_source
 from harness.operations import run_operation
 from harness.programs import REPOSITORY_ROOT, run_program
 from harness.reference_servers import form_reference_cluster
+from harness.transfers import get_migration_states, resume_handoffs, set_paused_slots
 
 LIBRARY = "#!lua name=orders\nredis.register_function('get_one', function() return 1 end)"
 
@@ -302,6 +303,36 @@ def test_standby_replaces_a_hash_with_field_deadlines_atomically(start_cluster, 
         mirror.wait_until_current()
 
     assert lengths <= {field_count}
+
+
+def test_planned_switch_waits_for_a_committing_import(
+    start_cluster, start_reference, start_import, start_mirror
+):
+    source, target, server = start_cluster(2), start_cluster(1), start_reference("valkey")
+    server.execute("SET", make_key(0), 1)
+    mirror = start_mirror(source, target)
+    mirror.wait_until_current()
+    set_paused_slots(source.shards[0], "0")
+    receiver_address = source.shards[1].wait_for_primary().address
+    run = start_import(source, server.url, "--slots", 0, "--to-shard", receiver_address)
+    wait_until(lambda: get_migration_states(source.shards[0]), "the commit pulls slot 0")
+    run_program("slotkv", "config", "set", "--seed", receiver_address, "read-only", "yes")
+
+    assert mirror.run_promote("--timeout", 2, check=False).returncode == 1
+
+    resume_handoffs(source.shards[0])
+    run.wait_for_exit()
+    mirror.promote_planned()
+    assert target.execute("GET", make_key(0)) == "1"
+
+
+def test_open_import_cannot_commit_on_a_read_only_cluster(shard):
+    primary = shard.wait_for_primary()
+    with primary.connect() as client:
+        client.execute("IMPORT", "BEGIN", "job", "SLOTSRANGE", 0, 0)
+        run_program("slotkv", "config", "set", "--seed", primary.address, "read-only", "yes")
+
+        assert get_error_code(client.try_execute("IMPORT", "COMMIT", "job", 0)) == "READONLY"
 
 
 def test_lag_alert_passes_its_unit_test(promtool):

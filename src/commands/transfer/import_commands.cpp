@@ -135,8 +135,12 @@ void execute_import_apply(ServerContext& context, ReplyWriter& reply) {
 
 // IMPORT COMMIT id command_count [RUN run_id slots value [slots value ...]]
 void execute_import_commit(ServerContext& context, ReplyWriter& reply) {
-  if (context.node.settings.is_read_only) {
-    return reply.write_error(kReadOnlyClusterError);
+  if (context.node.settings.is_read_only) {  // A commit that has begun still ends, and says how.
+    if (const auto summary =
+            context.node.transfers.get_imports().describe_import(context.arguments[2]);
+        summary && summary->state == "open") {
+      return reply.write_error(kReadOnlyClusterError);
+    }
   }
   SLOTKV_ASSIGN_OR_REPLY(
       const uint64_t command_count,

@@ -160,6 +160,8 @@ Status assign_cut_slots(const ControlStates& states, const std::set<ShardId>& re
     cut.at(shard_id).catalog = catalog;
     add_slot_locations(shard_id, *state, jobs, locations);
     cut.at(shard_id).slot_groups = collect_slot_groups(*state, jobs);
+    cut.at(shard_id).has_committing_import =
+        std::ranges::any_of(jobs.imports.get_records(), &ImportJob::is_committing);
   }
   SLOTKV_RETURN_IF_ERROR(add_pending_effects(states, removed_shard_ids, cut, required_shard_ids));
   SlotSet missing_slots;

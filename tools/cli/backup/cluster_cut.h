@@ -22,6 +22,7 @@ struct ShardCut {
   std::shared_ptr<const ScriptCatalog> catalog;  // Merged from all shards.
   std::vector<SlotGroup> slot_groups;            // Includes those that the shard is handing off.
   std::string pending_effects;  // Of the committed transactions that the shard has yet to apply.
+  bool has_committing_import = false;
 };
 using ClusterCut = std::map<ShardId, ShardCut>;
 

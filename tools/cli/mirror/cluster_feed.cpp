@@ -181,7 +181,7 @@ bool ClusterFeed::resolve_cut(const ClusterCut& cut) {
   position_.is_immutable = true;
   for (const auto& [shard_id, shard_cut] : cut) {
     Keyspace& state = *states_.at(shard_id);
-    position_.is_immutable &= !has_prepared_write(state);
+    position_.is_immutable &= !has_prepared_write(state) && !shard_cut.has_committing_import;
     record_changes(shard_id, shard_cut.pending_effects);
     if (!state.execute_effects(shard_cut.pending_effects)) {
       return false;

@@ -20,7 +20,7 @@ struct FeedPosition {
   boost::unordered_flat_set<std::string> changed_keys;
   SlotSet changed_slots;
   std::vector<std::string> libraries;
-  // The cluster has read-only=yes, and no prepared write that could still commit.
+  // The cluster has read-only=yes, and no prepared write or import that could still commit.
   bool is_immutable = false;
 };
 
