@@ -300,6 +300,44 @@ def test_messages_of_a_proxy_connection_keep_their_order_across_a_migration(
     assert read_payloads(subscriber, 2) == ["held", "sold"]
 
 
+@pytest.mark.parametrize(
+    "later_migration_count",
+    [
+        32,
+        pytest.param(
+            33,
+            marks=pytest.mark.xfail(
+                strict=True, raises=AssertionError, reason="see docs/known-issues.md"
+            ),
+        ),
+    ],
+)
+def test_messages_of_a_slot_keep_their_order_on_a_node_that_misses_many_migrations(
+    start_cluster, subscribe, later_migration_count
+):
+    cluster = start_cluster(2, host_count=0, fault_injection=True)
+    source, target = cluster.shards
+    replica = source.get_replicas()[0]
+    subscriber = subscribe(replica, "SUBSCRIBE", "orders")
+    command = ["EVAL", "redis.call('PUBLISH', 'orders', ARGV[1])", 1, make_key(0, "order")]
+    cluster.network.cut_links([node for node in source.nodes if node is not replica], [replica])
+    replica.pause()
+    # This answers the replica's pending request for the target's messages.
+    target.wait_for_primary().execute("PUBLISH", "orders", "opened")
+    source.wait_for_primary().execute(*command, "held")
+    migrate_slots(source, target, range(1))
+    target.wait_for_primary().execute(*command, "sold")
+    for slot in range(1, later_migration_count + 1):
+        migrate_slots(source, target, range(slot, slot + 1))
+
+    replica.resume()
+    payloads = read_payloads(subscriber, 1)
+    has_reply(subscriber, timeout=5)
+    cluster.network.heal_links()
+
+    assert payloads + read_payloads(subscriber, 2) == ["opened", "held", "sold"]
+
+
 def test_each_proxy_counts_the_subscribers_and_keys_of_the_cluster(
     start_cluster, start_proxy, subscribe
 ):
