@@ -172,6 +172,7 @@ code of its time, and the [manual](../docs/README.md) describes the present prod
 - [What the survey found](survey.md)
 - [Performance survey](survey-results.md)
 - [Measuring build 2df0a55](release-measurement.md)
+- [Figures of earlier builds](earlier-figures.md)
 - [What the fixes of 0.3.0 cost](cost-of-correctness-fixes.md)
 - [Compile time](compile-time.md)
 

@@ -42,7 +42,7 @@ A loader that skips repeated entries would have accepted real corruption too.
 With 60 million keys in 360 nodes on one disk of 79 GB, the free space fell steadily from 54 to 1 GB in two minutes, although 465 checkpoints were written.
 A server releases its log only once all its nodes have had one, and the turn went to whichever node asked first after the previous checkpoint. So a node that
 was due again could overtake one that had never had a turn. A tenth of that size on tmpfs did not show it, because a round there ends before any node is due again.
-Turns now follow the order in which the nodes became due.
+Turns now follow the order in which the nodes became due. In one more run, the free space rose from 5 to 24 GB at the 365th checkpoint, and stayed there.
 
 ## Not done
 

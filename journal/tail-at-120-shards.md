@@ -101,3 +101,40 @@ of 5 or 6 s. Cells are medians (ranges).
 - Binding the loops shows no gain in p99 beyond the noise, and huge pages for the heap showed none in CPU time.
 - One group of runs looked like a regression to 900 ms. Its VM had waited 84 to 253 s for the host's cores, against 1 to 8 s in the repetition.
 - With every checkout across shards, 0b266de served only 790,000 operations/s on tmpfs, at 18.6 µs and 8.8 in the proxies. Nobody has profiled that.
+
+## The disk's interrupt
+
+We had blamed the disk's queue for the gap between 463 ms on the disk and 23 ms on tmpfs, and were wrong. Sampled each second, the device took 0.4 ms for a write and
+0.25 ms for a flush. But its interrupt used 40 to 50% of core 31, and the reported latency is that of the slowest of seven generators. Single runs of the ordinary build of a6f78c17:
+
+| Core 31 also runs | Checkout p50, ms | p99, ms |
+|---|---|---|
+| A proxy (two runs) | 557, 1,769 | 786, 3,604 |
+| Nothing, so seven generators share six cores | 14.8 | 74 |
+| **A generator** | 12.8 | 41 |
+
+So most of the fall from 463 to 56 ms in the manual is the benchmark's layout, and not the product. [One send per proxy and tick and shared gossip](sends-per-tick.md)
+then took the ordinary build from 11.0 to 10.0 µs, and its proxies from 4.0 to 3.5. With profile-guided optimization both builds measure 9.6 µs, on different VMs,
+and the earlier one with a saturated proxy, which makes larger batches. **A gain of the optimized build is therefore not shown.**
+
+| Other single runs, with the ordinary build | Server µs | p50, ms | p99, ms |
+|---|---|---|---|
+| Ticks of 2 ms (three runs) | 9.9-10.4 | 10-28 | 39-205 |
+| Ticks of 2.5 ms (three runs) | 9.3-9.9 | 11-14 | 41-59 |
+| 15 servers | 9.2 | 9.3 | 29 |
+| 12 servers on ten cores, 60 million keys, a tenth of the import | 6.2 | 32 | 438 |
+| 60 shards on 18 servers | 14.4 | 6.3 | 14 |
+
+The longer tick's ranges overlap with the default's, so the default stays. A log write costs its thread about 170 µs of CPU time on this disk, or 1.5 cores in all.
+
+**The distance to the limit.** By our estimate a checkout waits 1.6 ms for the generator, the proxy and the tick, 0.8 ms for the primaries' batches, 1.3 ms for the log write, up to 0.8 ms
+for the next tick's batches, and about 1 ms for its way back. That is already over 5.25 ms, and an ordered connection gets the slowest of 18 servers. Even half of the shards
+miss the limit on this disk. Meeting it needs about twice the cores and a disk for each few servers, or replies out of order.
+
+## The whole data set
+
+With 60 million keys, checkpoints start after 10 to 20 s, because a third of the 79 GB disk is then used. Logs and checkpoints write 570 MB/s together, which is all that the disk sustains,
+and p99 rises to 8 to 14 s. These runs found [a bug in the order of checkpoints](full-disks.md#checkpoints-that-released-nothing).
+
+One of them, on a host with heavy steal time, ended with a violation whose text our script had cut off. A tester then found a false `backward_read` in the generator with the same
+signature, and fixed it. That this was the same violation is not proven.
