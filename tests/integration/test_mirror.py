@@ -326,6 +326,85 @@ def test_planned_switch_waits_for_a_committing_import(
     assert target.execute("GET", make_key(0)) == "1"
 
 
+def test_planned_switch_is_refused_until_a_standby_source_is_promoted(start_cluster, start_mirror):
+    origin, source, target = (start_cluster(1) for _ in range(3))
+    upstream_mirror = start_mirror(origin, source)
+    upstream_mirror.wait_until_current()
+    mirror = start_mirror(source, target)
+    mirror.wait_until_current()
+
+    def is_promotion_refused():
+        result = mirror.run_promote("--timeout", 1, check=False)
+        assert result.returncode == 1, result.stdout
+        return "the source is a standby" in mirror.read_output()
+
+    wait_until(is_promotion_refused, "the mirror refuses the planned switch")
+
+    origin.execute("SET", "order", 1)
+    upstream_mirror.promote_planned()
+    mirror.promote_planned()
+    assert target.execute("INCR", "order") == 2
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="see docs/known-issues.md")
+def test_planned_switch_detects_a_standby_source_without_its_mirror(start_cluster, start_mirror):
+    origin, source, target = (start_cluster(1) for _ in range(3))
+    upstream_mirror = start_mirror(origin, source)
+    upstream_mirror.wait_until_current()
+    upstream_mirror.terminate()
+    origin.execute("SET", "order", 1)
+    mirror = start_mirror(source, target)
+    mirror.wait_until_current()
+
+    result = mirror.run_promote(check=False)
+
+    assert "No write is missing" not in result.stdout
+    assert result.returncode == 0 or "the source is a standby" in mirror.read_output()
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="see docs/known-issues.md")
+def test_position_refused_with_oom_is_superseded_by_a_deletion(start_cluster, start_mirror):
+    source, target = start_cluster(1), start_cluster(1, {"maxmemory": "20mb"})
+    mirror = start_mirror(source, target)
+    mirror.wait_until_current()
+    keys = [f"{{order}}{index}" for index in range(32)]
+    commands = [["SETRANGE", key, 2**20, "x"] for key in keys]
+    with source.shards[0].wait_for_primary().connect() as client:  # One position exceeds maxmemory.
+        client.execute_pipeline([["MULTI"], *commands, ["EXEC"]])
+    wait_until(lambda: "OOM" in mirror.read_output(), "the target refuses a position")
+
+    source.execute("DEL", *keys)
+
+    assert mirror.run_promote("--timeout", 2, check=False).returncode == 0
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="see docs/known-issues.md")
+def test_read_only_cluster_refuses_function_changes(shard):
+    primary = shard.wait_for_primary()
+    run_program("slotkv", "config", "set", "--seed", primary.address, "read-only", "yes")
+
+    with primary.connect() as client:
+        assert "read-only=yes" in str(client.try_execute("FUNCTION", "LOAD", LIBRARY))
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="see docs/known-issues.md")
+def test_redis_that_refuses_a_library_stays_fenced(start_cluster, start_reference, start_mirror):
+    cluster, server = start_cluster(1), start_reference("debian-redis")
+    cluster.execute("FUNCTION", "LOAD", LIBRARY.replace("redis.", "server."))
+    mirror = start_mirror(cluster, server)
+    mirror.wait_until_current()
+    mirror.terminate()
+    flags = ["--source-fenced", "--timeout", 1]
+
+    wait_until(
+        lambda: "'server'" in mirror.run_promote(*flags, check=False).stderr,
+        "Redis refuses the library",
+    )
+
+    with server.connect() as client:
+        assert "NOREPLICAS" in str(client.try_execute("SET", "order", 1))
+
+
 def test_open_import_cannot_commit_on_a_read_only_cluster(shard):
     primary = shard.wait_for_primary()
     with primary.connect() as client:

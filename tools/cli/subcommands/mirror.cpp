@@ -11,6 +11,7 @@
 #include "cli/retry.h"
 #include "cli/subcommands/subcommands.h"
 #include "client/stop_signal.h"
+#include "util/mirror_names.h"
 #include "wal/posix_file_system.h"
 
 namespace slotkv::cli {
@@ -19,6 +20,25 @@ namespace {
 constexpr Duration kMirrorStepInterval = 20ms;
 constexpr Duration kTargetCheckInterval = 1s;
 constexpr Duration kSourceFenceTimeout = 5s;
+
+enum class SourceFence : uint8_t { kUnset, kSet, kRefused };
+
+// Returns kRefused and changes nothing if another mirror is connected to a primary of `source`,
+// because read-only=yes does not stop that mirror's writes.
+Result<SourceFence> fence_source(ClusterClient& source) {
+  for (const auto& [shard_id, shard] : source.get_map().get_shards()) {
+    SLOTKV_ASSIGN_OR_RETURN(const client::Reply clients,
+                            source.run_on_primary(shard_id, {"CLIENT", "LIST"}));
+    if (clients.is_error()) {
+      return make_error("CLIENT LIST failed: {}", sanitize_text(clients.text));
+    }
+    if (clients.text.find(format_text(" name={}", kMirrorClientPrefix)) != std::string::npos) {
+      return SourceFence::kRefused;
+    }
+  }
+  SLOTKV_RETURN_IF_ERROR(run_config_set(source, {"read-only", "yes"}));
+  return SourceFence::kSet;
+}
 
 class Mirror {
  public:
@@ -104,7 +124,8 @@ class Mirror {
     SLOTKV_ASSIGN_OR_RETURN(state_.commands, encoder_->encode_changes(position));
     state_.time = position.time;
     state_.libraries = position.libraries;
-    state_.drain_request_id = position.is_immutable && is_source_fenced_ ? request_id_ : "";
+    state_.drain_request_id =
+        position.is_immutable && fence_state_ == SourceFence::kSet ? request_id_ : "";
     pending_slots_ = {{kAllSlots}};
     return write_mirror_state(directory, state_);
   }
@@ -130,30 +151,37 @@ class Mirror {
       return;
     }
     if (source_fence_.valid()) {
-      if (const Status status = source_fence_.get(); status) {
-        is_source_fenced_ = true;
+      const Result<SourceFence> fence = source_fence_.get();
+      fence_state_ = fence ? *fence : SourceFence::kUnset;
+      if (!fence) {
+        print_warning("cannot set read-only on the source: {}", fence.get_error().message);
+      } else if (*fence == SourceFence::kSet) {
         feed_.require_current_writes();
       } else {
-        print_warning("cannot set read-only on the source: {}", status.get_error().message);
+        print_warning(
+            "the planned switch is refused: the source is a standby, and read-only=yes does not "
+            "stop its own mirror. Promote the source first");
       }
     }
     if (const std::string id = find_mirror_request(options_.directory, MirrorRequest::kDrain);
         std::exchange(request_id_, id) != id) {
-      is_source_fenced_ = false;
+      fence_state_ = SourceFence::kUnset;
     }
     // Writes stop only once the target is current, so that the first copy causes no outage.
-    if (!request_id_.empty() && !is_source_fenced_ && encoder_ && !is_first_position_ &&
-        last_error_.empty()) {
-      source_fence_ = std::async(std::launch::async, [this, map = feed_.get_map()] {
-        ClusterClient source(credentials_, kSourceFenceTimeout);
-        Status status;
-        for (const Endpoint& endpoint : list_endpoints(*map)) {
-          if (status = source.fetch_map(endpoint); status) {
-            return run_config_set(source, {"read-only", "yes"});
-          }
-        }
-        return status;
-      });
+    if (!request_id_.empty() && fence_state_ == SourceFence::kUnset && encoder_ &&
+        !is_first_position_ && last_error_.empty()) {
+      source_fence_ =
+          std::async(std::launch::async, [this, map = feed_.get_map()]() -> Result<SourceFence> {
+            ClusterClient source(credentials_, kSourceFenceTimeout);
+            Status status;
+            for (const Endpoint& endpoint : list_endpoints(*map)) {
+              if (status = source.fetch_map(endpoint); status) {
+                break;
+              }
+            }
+            SLOTKV_RETURN_IF_ERROR(status);
+            return fence_source(source);
+          });
     }
   }
 
@@ -169,9 +197,9 @@ class Mirror {
   MonotonicTime next_check_time_ = MonotonicTime::min();
   std::string last_error_;
 
-  std::string request_id_;         // Of the present drain request.
-  bool is_source_fenced_ = false;  // For that request.
-  std::future<Status> source_fence_;
+  std::string request_id_;                         // Of the present drain request.
+  SourceFence fence_state_ = SourceFence::kUnset;  // For that request.
+  std::future<Result<SourceFence>> source_fence_;
 };
 
 // Only an empty target is fenced here, so a command with the wrong --to changes no live data.

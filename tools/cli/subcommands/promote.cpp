@@ -16,7 +16,7 @@ namespace {
 
 constexpr const char* kReadOnlySourceAdvice =
     "The source may be read-only now: repeat the command with a running mirror, or run `slotkv "
-    "config unset read-only` on the source";
+    "config unset read-only` on the source unless it is a standby itself";
 
 Result<MirrorState> read_existing_mirror_state(const std::string& directory) {
   SLOTKV_ASSIGN_OR_RETURN(std::optional<MirrorState> state, read_mirror_state(directory));
