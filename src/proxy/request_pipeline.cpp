@@ -275,7 +275,11 @@ void RequestPipeline::handle_reply(PendingRequest& request, std::string_view las
   }
   if (ShardLinks& shard = circuit.shard; reply.front() != '-' && request.route.reads_keys) {
     shard.is_down &= !circuit.was_primary;
-    shards_[shard.index].has_unknown_write &= !circuit.was_primary;
+    ShardState& state = shards_[shard.index];
+    state.has_unknown_write &= !circuit.was_primary;
+    if (circuit.was_primary && request.number >= state.position_refresh_number) {
+      state.position_refresh_number = 0;
+    }
     if (shard.min_position == kUnknownReadPosition &&
         request.last_map_version >= shard.gain_version) {
       shard.min_position = position;

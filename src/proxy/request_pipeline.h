@@ -137,6 +137,9 @@ class RequestPipeline {
     uint64_t timed_out_input_offset = 0;
     uint64_t shared_circuit_number = 0;  // Of its kShared reads.
     uint64_t shared_request_number = 0;  // Of the last of them.
+    // If not zero, `position` may not cover the writes that precede a cross-shard request of the
+    // client, until the primary answers a request with at least this PendingRequest::number.
+    uint64_t position_refresh_number = 0;
     uint32_t shared_read_count = 0;
     bool has_written = false;
     // Only a reply of the primary shows that such a write cannot still take effect.

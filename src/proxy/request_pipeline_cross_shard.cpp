@@ -269,10 +269,18 @@ void RequestPipeline::finish_cross_shard_request(PendingRequest& request, std::s
   const std::unique_ptr<CrossShardRequest> coordinator = std::move(request.cross_shard);
   coordinator->finish_with_reply(reply);
   // A replica that has a prepare waits for its outcome, so the client reads its own writes there.
+  // But no read waits for a read lock, and the prepare's position lacks the writes between the
+  // prepare and the decision, which can precede this request in the serial order.
+  const bool may_have_read_locks =
+      !coordinator->skips_locks() &&
+      (coordinator->get_layout().may_take_read_lock || !coordinator->get_watches().empty());
   for (const PartCircuit& part : coordinator->get_parts()) {
     ShardState& state = get_state(part.get_shard());
     state.position = std::max(state.position, part.get_position());
     state.has_written |= request.route.may_write && written_slots_;
+    if (may_have_read_locks && part.get_shard().index != coordinator->get_layout().decider_index) {
+      state.position_refresh_number = state.last_sent_number + 1;
+    }
   }
   if (request.route.may_write && written_slots_) {
     for (const KeyLayout::Key& key : coordinator->get_layout().keys) {

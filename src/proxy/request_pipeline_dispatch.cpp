@@ -217,7 +217,9 @@ Slot RequestPipeline::select_home_slot() {
 
 NodeLink* RequestPipeline::select_link(const PendingRequest& request, const ShardLinks& shard,
                                        const ShardCircuit* circuit) const {
-  if (!request.route.allows_replica || shards_[shard.index].has_unknown_write) {
+  if (const ShardState& state = shards_[shard.index]; !request.route.allows_replica ||
+                                                      state.has_unknown_write ||
+                                                      state.position_refresh_number != 0) {
     return shard.primary;
   }
   if (circuit != nullptr && (circuit->watch || proxy_.now < circuit->sticky_until)) {

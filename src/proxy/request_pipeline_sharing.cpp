@@ -65,10 +65,11 @@ std::optional<bool> RequestPipeline::try_share_read(PendingRequest& request, Sha
     circuit->is_awaited = true;
     return false;
   }
-  // Only a reply on a client's own circuit resolves the last three.
+  // Only a reply on a client's own circuit resolves the last four.
   NodeLink* link = select_link(request, shard, nullptr);
   if (reply_bytes == 0 || link == nullptr || !link->serves_shard(shard.id) ||
-      position == kUnknownReadPosition || state.has_unknown_write || shard.is_down) {
+      position == kUnknownReadPosition || state.has_unknown_write || shard.is_down ||
+      (request.route.allows_replica && state.position_refresh_number != 0)) {
     return unshared_result;
   }
   const size_t pending_bytes = &request == first_request_.get() ? 0 : connection_.forwarded_bytes;

@@ -92,6 +92,7 @@ std::optional<KeyLayout> KeyLayout::create_layout(const RequestList& requests,
     layout->reaches_whole_shard |= is_script || (slot && !request.command->flags.is_pubsub);
     forbids_exports |= slot && !has_listing_scope(*request.command);
     layout->has_assertion |= request.command->name == "assert";
+    layout->may_take_read_lock |= !request.keys.empty() && !request.command->is_write();
     for (const SlotKey& key : request.keys) {
       layout->keys.push_back({key.get_hash(), key.get_slot(), {.runs_on_decider = is_script}});
     }

@@ -45,6 +45,7 @@ struct KeyLayout {
   bool is_decider_pinned = false;    // A command covers or names the decider's shard.
   bool reaches_whole_shard = false;  // A command can use keys of the decider that it does not name.
   bool has_assertion = false;
+  bool may_take_read_lock = false;  // A command with keys is no write.
 };
 
 }  // namespace slotkv

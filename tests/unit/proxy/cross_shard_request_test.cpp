@@ -406,6 +406,51 @@ TEST_F(CrossShardRequestTest, ReplicaReadsShowTheConnectionsOwnWrites) {
   EXPECT_GT(get_statistics().replica_request_count, 0);
 }
 
+// A transaction of `application` has only a read lock on the first shard, and a replica lags.
+class CrossShardReadLockTest : public CrossShardRequestTest {
+ protected:
+  void SetUp() override { ASSERT_EQ(application.run_command({"READONLY"}), "OK"); }
+
+  // Writes `other_key` and then `foreign_key` between the prepare and the decision of `commands`.
+  // The replica has the prepare, but not the write of `other_key`.
+  void write_before_decision(const std::vector<Command>& commands) {
+    proxy.set_link_reading(primary, false);
+    send_transaction(commands);
+    ASSERT_TRUE(world.run_until(
+        [&] { return reader.get_services().keyspace.get_transactions().has_prepares(); }, 50ms));
+    network.isolate_machine(reader);
+    ASSERT_EQ(client.run_command({"SET", other_key, "1"}), "OK");
+    ASSERT_EQ(cluster.connect_to(foreign_primary).run_command({"SET", foreign_key, "1"}), "OK");
+    proxy.set_link_reading(primary, true);
+  }
+
+  Machine& reader = find_reader();
+};
+
+TEST_F(CrossShardReadLockTest, PipelinedReplicaReadFollowsATransactionThatReadsItsKey) {
+  write_before_decision({{"INCR", foreign_key}, {"GET", key}});
+  application.send_command({"MGET", key, other_key});
+  ASSERT_EQ(receive_transaction(), "[2, nil]");
+  EXPECT_EQ(application.receive_text(), "[nil, 1]");
+}
+
+TEST_F(CrossShardReadLockTest, ReplicaReadFollowsATransactionThatWatchesItsKey) {
+  ASSERT_EQ(application.run_command({"WATCH", key}), "OK");
+  world.run_for(200ms);  // WATCH keeps the connection on the primary for 100 ms.
+  write_before_decision({{"INCR", foreign_key}});
+  ASSERT_EQ(receive_transaction(), "[2]");
+  EXPECT_EQ(application.run_command({"MGET", key, other_key}), "[nil, 1]");
+}
+
+TEST_F(CrossShardReadLockTest, ReadsReturnToAReplicaAfterOneReplyOfThePrimary) {
+  ASSERT_EQ(application.run_transaction({{"INCR", foreign_key}, {"GET", key}}), "[1, nil]");
+  ASSERT_EQ(application.run_command({"STRLEN", key}), "0");
+  world.run_for(200ms);  // A connection keeps its member for 100 ms.
+  ASSERT_EQ(application.run_command({"STRLEN", key}), "0");
+  EXPECT_EQ(count_calls(primary, "strlen"), 1);
+  EXPECT_EQ(count_calls(replica, "strlen") + count_calls(other_replica, "strlen"), 1);
+}
+
 TEST_F(CrossShardRequestTest, LargeKeyDecidesAndTwoExceedTheLimit) {
   const std::string value(kMaxExportBytes + 1, 'x');
   ASSERT_EQ(application.run_command({"RPUSH", foreign_key, value, "a"}), "2");
