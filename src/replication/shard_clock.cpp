@@ -8,6 +8,9 @@ namespace {
 constexpr Duration kAgreementTolerance = 500ms;
 // Exceeds the difference between a confirmed time and a correct wall clock, without the round trip.
 constexpr Duration kMaxConfirmedError = 200ms;
+// Bounds the lag of a confirmed time plus what a slow monotonic clock loses afterwards. It exceeds
+// kMaxWallDisagreement, so that the rounding of wall clock readings ends no confirmation.
+constexpr Duration kMaxTotalLag = kMaxWallDisagreement + 10ms;
 // Shorter gaps are ordinary scheduling delays, whatever the heartbeat interval.
 constexpr Duration kMinHeartbeatGap = 125ms;
 // Every quorum round yields a sample. Those that follow another within this time are skipped.
@@ -54,7 +57,7 @@ void ShardClock::set_reading(ClockReading now) {
   // The monotonic clock may be slow. A faulty wall clock shows that too, but it may be very fast,
   // so it ends no confirmation before the next sample is due.
   is_confirmed_ = is_confirmed_ && extrapolation <= 2 * max_heartbeat_gap_ &&
-                  (now.wall - confirmation_reading_.wall <= extrapolation + kMaxWallDisagreement ||
+                  (now.wall - confirmation_reading_.wall <= extrapolation + max_wall_gain_ ||
                    (extrapolation <= max_heartbeat_gap_ / 2 && get_health().is_wall_faulty));
   if (excess_ > Duration{}) [[unlikely]] {
     excess_ -= std::min(excess_, divide_interval(reading_.monotonic, now.monotonic, kSlewDivisor));
@@ -241,7 +244,7 @@ void ShardClock::record_sample(const ClockSample& sample) {
     return;
   }
   correct_count(bounds->wall);
-  confirm_time(*time);
+  confirm_time(*time, bounds->wall.latest - sample.get_round_trip() - *time);
   member.receive_shard_time = get_time();
   member.standstill = time_ - *time - excess_;
   member.has_majority = bounds->has_majority && excess_ == Duration{};
@@ -317,13 +320,15 @@ std::optional<Duration> ShardClock::select_time(const ClockEvidence& evidence,
   return std::clamp(target, time - max_correction, time + max_correction);
 }
 
-void ShardClock::confirm_time(Duration time) {
+void ShardClock::confirm_time(Duration time, Duration possible_lag) {
   if (pause_state_ == PauseState::kSuspected) {
     const bool was_behind = time - estimate_.value_or(time) > 2 * max_heartbeat_gap_;
     pause_state_ = was_behind ? PauseState::kMissed : PauseState::kNone;
   }
   estimate_ = time;
   confirmation_reading_ = reading_;
+  max_wall_gain_ = std::clamp(kMaxTotalLag - possible_lag, kMaxTotalLag - kMaxWallDisagreement,
+                              kMaxWallDisagreement);
   time_ = std::max(time_, time);
   const Duration excess = time_ - time;
   excess_ = excess - excess_ > kMaxStandstill ? excess : std::min(excess_, excess);

@@ -88,7 +88,8 @@ class ShardClock {
   // Returns false while `wall_median` is ahead of both local clocks and needs another sample.
   bool verify_forward_step(const ClockSample& sample, Duration wall_median);
   std::optional<Duration> select_time(const ClockEvidence& evidence, TimeInterval bounds) const;
-  void confirm_time(Duration time);
+  // `possible_lag` is how far `time` may be behind a correct wall clock, apart from the round trip.
+  void confirm_time(Duration time, Duration possible_lag = {});
   void adopt_echo(const ClockEcho& echo);
   // A very fast clock shows a gap at every reading, so only reports keep `time_` current.
   bool is_tracking_time() const { return is_synchronized_ || rate_.is_faulty(); }
@@ -116,6 +117,8 @@ class ShardClock {
   // How far `time_` is ahead of `estimate_` because it cannot go backward. Shrinks gradually.
   Duration excess_{};
   ClockReading confirmation_reading_;
+  // How far the wall clock may gain on the monotonic one before the confirmation ends.
+  Duration max_wall_gain_ = kMaxWallDisagreement;
   bool is_confirmed_ = false;
   bool was_confirmed_in_term_ = false;
   bool is_disputed_ = false;

@@ -16,17 +16,23 @@ void ClockToleranceLog::record_conditions(ShardId shard_id, Duration time,
                                           const ClockConditions& conditions) {
   ShardPeriods& shard = shards_[shard_id];
   const Duration end_time = time + kCorrectionDelay;
+  // An isolated primary extrapolates from its last sample, so that sample's delay still applies.
+  if (!conditions.is_extrapolating_in_isolation) {
+    shard.one_way_delay = shard.round_trip = {};
+  }
+  shard.one_way_delay = std::max(shard.one_way_delay, conditions.one_way_delay);
+  shard.round_trip = std::max(shard.round_trip, conditions.round_trip);
   // A sample bounds a clock only to within its round trip, so delay also preserves an error.
   const auto update_fault = [&](bool is_present, Duration& fault_end_time) {
-    if (is_present || (time < fault_end_time && conditions.round_trip > Duration{})) {
+    if (is_present || (time < fault_end_time && shard.round_trip > Duration{})) {
       fault_end_time = end_time;
     }
     return time < fault_end_time;
   };
   const bool has_wrong_clock = update_fault(conditions.has_wrong_clock, shard.wrong_clock_end_time);
   const bool has_wrong_rate = update_fault(conditions.has_wrong_rate, shard.wrong_rate_end_time);
-  const Duration delay = has_wrong_rate    ? conditions.round_trip
-                         : has_wrong_clock ? conditions.one_way_delay
+  const Duration delay = has_wrong_rate    ? shard.round_trip
+                         : has_wrong_clock ? shard.one_way_delay
                                            : Duration{};
   ClockTolerance tolerance;
   tolerance.ahead += delay;

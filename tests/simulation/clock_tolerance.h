@@ -23,6 +23,8 @@ struct ClockConditions {
   bool is_primary_very_slow = false;  // Both of its clocks run below 60% of the true rate.
   Duration one_way_delay{};           // The longest between the primary and a member.
   Duration round_trip{};
+  // The primary's time is still confirmed, but it has no round trip to any running member.
+  bool is_extrapolating_in_isolation = false;
 };
 
 // The tolerances of docs/guide/guarantees.md, each for the shard and time of its conditions only.
@@ -47,6 +49,9 @@ class ClockToleranceLog {
   struct ShardPeriods {
     Duration wrong_clock_end_time{};
     Duration wrong_rate_end_time{};
+    // The longest delays since the links last could carry a sample.
+    Duration one_way_delay{};
+    Duration round_trip{};
     std::vector<Period> periods;  // Only those with more than the default tolerance.
   };
 

@@ -46,6 +46,13 @@ ClockConditions inspect_clock_conditions(Cluster& cluster, const Machine& primar
       conditions.round_trip = std::max(conditions.round_trip, output_delay + input_delay);
     }
   }
+  const Network& network = cluster.get_network();
+  conditions.is_extrapolating_in_isolation =
+      primary.get_services().log.is_time_confirmed() &&
+      std::ranges::all_of(cluster.get_shard_of(primary).machines, [&](const Machine* peer) {
+        return peer == &primary || !peer->is_running() || network.is_cut(primary, *peer) ||
+               network.is_cut(*peer, primary);
+      });
   return conditions;
 }
 

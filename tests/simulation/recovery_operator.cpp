@@ -118,9 +118,15 @@ void RecoveryOperator::assist_node(Machine& machine) {
   const Membership& newest = find_newest_membership(machine);
   Command command{"CLUSTER", "RECOVER"};
   for (const Member& member : newest.members) {
-    // No member is discarded, except a learner whose spare has restarted before it could join.
+    // No member is discarded, except a learner whose spare has restarted before it could join, or
+    // has joined another shard. The CLI's query_members does not count those as running either.
     if (member.is_voter || std::ranges::any_of(cluster_.get_machines(), [&](const Machine& peer) {
-          return !peer.is_running() || peer.get_services().log.get_node_id() == member.id;
+          if (!peer.is_running()) {
+            return true;
+          }
+          const ReplicatedLog& peer_log = peer.get_services().log;
+          return peer_log.get_node_id() == member.id &&
+                 (!peer_log.get_shard_id() || peer_log.get_shard_id() == shard.id);
         })) {
       command.push_back(format_identifier(member.id));
     }

@@ -429,6 +429,16 @@ TEST_F(ClockErrorTest, SlowMonotonicClockBesideAWrongWallClockDoesNotProlongACon
   EXPECT_LE(measure_max_error_ms(1s, /*may_wait=*/true), kMaxErrorMs);
 }
 
+TEST_F(ClockErrorTest, SlowMonotonicClockDoesNotProlongALateConfirmation) {
+  other_replica.kill_process();
+  primary.set_wall_clock_offset(-75ms);  // Within kMaxWallDisagreement, so it is not refuted.
+  shard.run_for(1s);
+  primary.set_clock_rates(0.5, 1);
+  EXPECT_LE(measure_max_error_ms(1s), kMaxErrorMs);
+  shard.isolate_node(primary);
+  EXPECT_LE(measure_max_error_ms(1s, /*may_wait=*/true), kMaxErrorMs);
+}
+
 TEST_F(ClockErrorTest, SlowMonotonicClockDoesNotProlongTheSampleOfASilentMember) {
   primary.set_wall_clock_offset(-1h);
   primary.set_clock_rates(0.5, 1);

@@ -137,6 +137,22 @@ TEST(ClockToleranceLogTest, WidensTheToleranceOnlyForTheShardAndTimeOfBothCondit
   EXPECT_EQ(log.find_tolerance(shard_id, 3300ms, 4s), ClockTolerance{});
 }
 
+TEST(ClockToleranceLogTest, RetainsADelayOnlyWhileNoSampleCanFollowTheDelayedOnes) {
+  ClockToleranceLog log;
+  const ShardId shard_id{1};
+  const ClockConditions delayed{.has_wrong_rate = true, .one_way_delay = 70ms, .round_trip = 70ms};
+  const ClockConditions isolated{.has_wrong_rate = true, .is_extrapolating_in_isolation = true};
+  log.record_conditions(shard_id, 1s, delayed);
+  log.record_conditions(shard_id, 1100ms, isolated);
+  log.record_conditions(shard_id, 1300ms, isolated);
+  EXPECT_EQ(log.find_tolerance(shard_id, 1300ms, 1300ms), (ClockTolerance{170ms, 170ms}));
+
+  log.record_conditions(shard_id, 2s, delayed);
+  log.record_conditions(shard_id, 2100ms, {.has_wrong_rate = true});
+  log.record_conditions(shard_id, 2300ms, isolated);
+  EXPECT_EQ(log.find_tolerance(shard_id, 2300ms, 2300ms), ClockTolerance{});
+}
+
 TEST_F(HistoryCheckerTest, FindsAPartialImport) {
   Import& job = history.imports.emplace_back();
   job = {.id = "job",
