@@ -157,7 +157,7 @@ void ShardReplica::run_requests() {
 void ShardReplica::run_transfers() {
   pace_copiers();
   manager_.run_after_requests(can_propose());
-  transfers_.run_jobs();
+  transfers_.run_jobs(log_.get_last_position().index.value + 1);
   seal_batch();
   report_routing_change();
 }

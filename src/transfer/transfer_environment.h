@@ -32,7 +32,7 @@ struct TransferEnvironment {
   uint64_t client_request_count = 0;  // See TransferPacer::measure_load.
   FormatVersion format_version = kLatestFormatVersion;  // Of this shard.
   TransferScheduler* scheduler = nullptr;               // The server's. Null without an event loop.
-  uint64_t next_log_index = 0;                          // At the start of the batch.
+  uint64_t next_log_index = 0;                          // Of the entry with the open effects.
   uint64_t commit_index = 0;
   std::string outdated_member_address;  // See ShardRegistrar.
 };

@@ -108,8 +108,9 @@ void TransferManager::finish_client_batch() {
   record_owner_term(components_->context);
 }
 
-void TransferManager::run_jobs() {
+void TransferManager::run_jobs(uint64_t next_log_index) {
   TransferContext& context = components_->context;
+  context.environment.next_log_index = next_log_index;
   context.next_wakeup = MonotonicTime::max();
   components_->preparer.advance_preparation();
   if (context.environment.primary_term == 0) {

@@ -75,7 +75,8 @@ class TransferManager {
   void finish_client_batch();
   // Ends each batch, on every node, while the keyspace's open batch is empty. A primary processes
   // messages, timers and a bounded amount of data. Returns at once if there is no job.
-  void run_jobs();
+  // `next_log_index` replaces that of begin_batch, which the requests' entry may have taken.
+  void run_jobs(uint64_t next_log_index);
   MonotonicTime get_next_wakeup() const;
 
   // Returns the move that `slot` is part of. A slot that is still being copied from this shard, or

@@ -115,33 +115,59 @@ class RecoveredShardTest : public testing::Test {
   RecoveryCoordinator coordinator{cluster};
 };
 
-TEST_F(RecoveredShardTest, MigrationCopyKeepsNoPartOfAnUncommittedTransaction) {
+class UncommittedTransactionTest : public RecoveredShardTest {
+ protected:
+  void start_migration() {
+    ASSERT_EQ(run_command(first, {"MSET", key, "free", other_key, "free"}), "OK");
+    ASSERT_EQ(run_command(first, {"CLUSTER", "MIGRATESLOTS", "SLOTSRANGE", "1", "1", "NODE",
+                                  format_node_id(neighbor)}),
+              "OK");
+  }
+
+  // Only `first` logs a write to slots 1 and 2. It seals slot 1, and fails after `seal_duration`.
+  void check_recovery_drops_write(Duration seal_duration) {
+    second.lose_power();
+    third.lose_power();
+    BlockingClient client = cluster.connect_to(first);
+    client.send_command({"MSET", key, "sold", key + "order", "paid", other_key, "sold"});
+    const Keyspace& keyspace = first.get_services().keyspace;
+    ASSERT_TRUE(world.run_until(
+        [&] { return keyspace.get_slot_state(Slot{1}) == SlotState::kMigrating; }, 100ms));
+    ASSERT_EQ(keyspace.get_slot_counters(Slot{1}).key_count, 2);
+    world.run_for(seal_duration);
+
+    first.lose_power();
+    second.start_process();
+    third.start_process();
+    recover_shard(second);
+
+    ASSERT_GT(get_epoch(second).value, 0);
+    EXPECT_EQ(run_command(*cluster.find_owner(Slot{1}), {"GET", key}), "free");
+    EXPECT_EQ(run_command(*cluster.find_owner(Slot{2}), {"GET", other_key}), "free");
+  }
+
   const std::string other_key = get_hash_tag(Slot{2});
-  ASSERT_EQ(run_command(first, {"MSET", key, "free", other_key, "free"}), "OK");
-  ASSERT_EQ(run_command(first, {"CLUSTER", "MIGRATESLOTS", "SLOTSRANGE", "1", "1", "NODE",
-                                format_node_id(neighbor)}),
-            "OK");
+};
+
+TEST_F(UncommittedTransactionTest, MigrationCopyKeepsNoPartOfAnUncommittedTransaction) {
+  start_migration();
   neighbor.set_extra_disk_latency(10ms);
   ASSERT_TRUE(
       world.run_until([&] { return neighbor.get_services().transfers.has_unfinished_jobs(); }, 1s));
-  second.lose_power();
-  third.lose_power();
-  BlockingClient client = cluster.connect_to(first);
-  client.send_command({"MSET", key, "sold", key + "order", "paid", other_key, "sold"});
-  const Keyspace& keyspace = first.get_services().keyspace;
+
+  check_recovery_drops_write(/*seal_duration=*/50ms);
+}
+
+// The copier has caught up, so it reads the write in the batch that executes it.
+TEST_F(UncommittedTransactionTest, MigrationCopyKeepsNoPartOfAForwardedTransaction) {
+  start_migration();
+  for (Machine* machine : cluster.get_shard_of(neighbor).machines) {
+    machine->set_extra_disk_latency(30ms);
+  }
   ASSERT_TRUE(world.run_until(
-      [&] { return keyspace.get_slot_state(Slot{1}) == SlotState::kMigrating; }, 100ms));
-  ASSERT_EQ(keyspace.get_slot_counters(Slot{1}).key_count, 2);
-  world.run_for(50ms);
+      [&] { return neighbor.get_services().keyspace.get_memory_usage().staged_bytes > 0; }, 1s));
 
-  first.lose_power();
-  second.start_process();
-  third.start_process();
-  recover_shard(second);
-
-  ASSERT_GT(get_epoch(second).value, 0);
-  EXPECT_EQ(run_command(*cluster.find_owner(Slot{1}), {"GET", key}), "free");
-  EXPECT_EQ(run_command(*cluster.find_owner(Slot{2}), {"GET", other_key}), "free");
+  check_recovery_drops_write(/*seal_duration=*/100ms);
 }
 
 TEST_F(RecoveredShardTest, SurvivorDiscardsTheMembersOfARecoveryThatItHasNotHeardOf) {

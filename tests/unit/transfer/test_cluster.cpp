@@ -127,9 +127,9 @@ std::vector<Packet> TestShard::run_iteration(MonotonicTime now) {
       !get_keyspace().get_open_effects().empty() || get_transfers().get_next_wakeup() <= now_;
   seal_batch();
   if (is_awake) {
-    get_transfers().run_jobs();
+    get_transfers().run_jobs(get_next_log_index());
   }
-  get_replica_transfers().run_jobs();
+  get_replica_transfers().run_jobs(get_next_log_index());
   get_keyspace().reclaim_expired_keys(shard_time_, 4);
   seal_batch();
   primary_->keyspace.run_maintenance(64);
@@ -161,7 +161,7 @@ void TestShard::begin_batch() {
                                    .client_request_count = request_count_,
                                    .format_version = format_version,
                                    .scheduler = member == primary_.get() ? scheduler : nullptr,
-                                   .next_log_index = commit_index_ + pending_batches_.size() + 1,
+                                   .next_log_index = get_next_log_index(),
                                    .commit_index = commit_index_});
     EXPECT_LE(member->transfers.get_import_gauges().import_memory_bytes,
               memory_limits.import_budget_bytes);

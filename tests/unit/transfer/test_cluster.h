@@ -107,6 +107,7 @@ class TestShard : private PeerSender {
 
   void send_parts(const Endpoint& recipient, PeerChannel channel,
                   std::span<const std::string_view> parts) override;
+  uint64_t get_next_log_index() const { return commit_index_ + pending_batches_.size() + 1; }
   void begin_batch();
   void seal_batch();
 
