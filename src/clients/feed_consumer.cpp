@@ -252,11 +252,13 @@ void FeedConsumer::deliver_pending_feeds() {
       Feed& feed = entry->second;
       for (; !feed.deliveries.empty(); feed.deliveries.pop_front()) {
         const Delivery& delivery = feed.deliveries.front();
-        if (!delivery.effects.empty() && awaits_dependencies(feed, delivery.cursor.index)) {
+        if (!delivery.effects.empty()) {
           const FeedCursor preceding{delivery.cursor.epoch,
                                      LogIndex{delivery.cursor.index.value - 1}};
           has_delivered |= std::exchange(feed.delivered_cursor, preceding) != preceding;
-          break;
+          if (awaits_dependencies(feed, delivery.cursor.index)) {
+            break;
+          }
         }
         deliver_messages(feed, delivery);
         has_delivered = true;
@@ -289,6 +291,7 @@ void FeedConsumer::deliver_messages(Feed& feed, const Delivery& delivery) {
 
 bool FeedConsumer::awaits_dependencies(Feed& feed, LogIndex index) {
   auto& [handoffs, removed_shard_ids] = feed.dependencies;
+  feed.awaited_handoff.reset();
   if (handoffs.empty() && removed_shard_ids.empty()) [[likely]] {
     return false;
   }
@@ -300,7 +303,10 @@ bool FeedConsumer::awaits_dependencies(Feed& feed, LogIndex index) {
     }
     const bool is_awaited = awaits_source(feed, handoff.source_id, get_source_cursor(handoff),
                                           handoff.first_index > feed.first_index.value);
-    is_waiting |= is_awaited;
+    if (is_awaited) {
+      is_waiting = true;
+      feed.awaited_handoff = handoff;
+    }
     return !is_awaited;
   });
   const ShardId shard_id = feed.reader.get_source().shard_id;
@@ -333,8 +339,11 @@ bool FeedConsumer::awaits_source(const Feed& feed, ShardId source_id, FeedCursor
   }
   // A source that has never responded owes no subscriber the messages before an old handoff.
   const bool owes_messages = is_recent || source->reader.get_cursor();
-  if (owes_messages && context_.now < std::max(*feed.dependency_wait_time, source->progress_time) +
-                                          kDependencyTimeout) {
+  // Coalesced dependencies can form a cycle, whose feeds advance and so never time out.
+  const bool is_deadlocked = cursor != kEndCursor && is_blocked_by(*source, feed);
+  if (owes_messages && !is_deadlocked &&
+      context_.now <
+          std::max(*feed.dependency_wait_time, source->progress_time) + kDependencyTimeout) {
     if (cursor != kEndCursor) {
       source->reader.await_index(cursor.index);
       poll_feed(*source);
@@ -346,6 +355,22 @@ bool FeedConsumer::awaits_source(const Feed& feed, ShardId source_id, FeedCursor
                       "has not delivered the messages that must precede another shard's");
   }
   source->reordered_cursor = std::max(source->reordered_cursor, cursor);
+  return false;
+}
+
+bool FeedConsumer::is_blocked_by(const Feed& source, const Feed& feed) {
+  const Feed* blocked = &source;
+  for (size_t step_count = 0; step_count < feeds_.size() && blocked->awaited_handoff;
+       ++step_count) {
+    const MessageDependency& handoff = *blocked->awaited_handoff;
+    blocked = find_feed(handoff.source_id);
+    if (blocked == nullptr || blocked->delivered_cursor >= get_source_cursor(handoff)) {
+      return false;
+    }
+    if (blocked == &feed) {
+      return true;
+    }
+  }
   return false;
 }
 

@@ -68,6 +68,7 @@ class FeedConsumer {
     std::optional<MonotonicTime> barrier_wait_time;
     FeedDependencies dependencies;  // Those that may be unsatisfied.
     std::optional<MonotonicTime> dependency_wait_time;
+    std::optional<MessageDependency> awaited_handoff;  // One that blocks the first delivery.
     FeedCursor reordered_cursor;  // Messages that depend on the feed through it were delivered.
     std::optional<MonotonicTime> removal_time;
     bool has_ended = false;  // `deliveries` has the last messages of a removed shard.
@@ -87,6 +88,8 @@ class FeedConsumer {
   // Whether the feed's entry at `index` must wait for another feed.
   bool awaits_dependencies(Feed& feed, LogIndex index);
   bool awaits_source(const Feed& feed, ShardId source_id, FeedCursor cursor, bool is_recent);
+  // Whether `source` awaits a handoff of `feed`, directly or through other feeds.
+  bool is_blocked_by(const Feed& source, const Feed& feed);
   Feed* find_feed(ShardId shard_id);
   bool confirm_subscriptions();
   void close_subscribers(const Feed& feed, MonotonicTime subscribe_time, std::string_view reason);

@@ -8,7 +8,8 @@
 namespace slotkv {
 namespace {
 
-// A lagging member still needs the dependencies that later ones have superseded.
+// A lagging consumer still needs the dependencies that later ones have superseded. Beyond this
+// count they are coalesced, down to one for each source.
 constexpr size_t kMaxSupersededCount = 32;
 
 bool precedes(const MessageDependency& first, const MessageDependency& second) {
@@ -45,11 +46,19 @@ void merge_dependencies(MessageDependencies& dependencies, const MessageDependen
       dependencies.push_back(dependency);
     }
   }
-  while (dependencies.size() > latest.size() + kMaxSupersededCount) {
-    const auto superseded = std::ranges::find_if(dependencies, [&](const auto& dependency) {
-      return precedes(dependency, latest[dependency.source_id]);
-    });
-    dependencies.erase(superseded != dependencies.end() ? superseded : dependencies.begin());
+  // Each source keeps its oldest dependency, which absorbs the superseded ones that follow it.
+  std::map<ShardId, size_t> oldest_indexes;
+  for (size_t index = 0;
+       index < dependencies.size() && dependencies.size() > latest.size() + kMaxSupersededCount;) {
+    const MessageDependency dependency = dependencies[index];
+    const auto [oldest, is_oldest] = oldest_indexes.try_emplace(dependency.source_id, index);
+    if (is_oldest || !precedes(dependency, latest[dependency.source_id])) {
+      ++index;
+      continue;
+    }
+    dependencies[oldest->second].source_term = dependency.source_term;
+    dependencies[oldest->second].source_index = dependency.source_index;
+    dependencies.erase(dependencies.begin() + static_cast<ptrdiff_t>(index));
   }
 }
 

@@ -11,7 +11,8 @@ namespace slotkv {
 inline constexpr std::string_view kDependencyRecordName = "transfer/message-dependencies";
 
 // After a handoff, the target's messages must follow those in the source's log through a position.
-// That position commits before the target's `first_index`, so dependencies form no cycle.
+// That position commits before the target's `first_index`, so only coalesced dependencies can form
+// a cycle.
 struct MessageDependency {
   ShardId source_id;
   uint64_t source_term = 0;
@@ -22,8 +23,8 @@ using MessageDependencies = std::vector<MessageDependency>;  // Oldest first.
 
 // Returns, for each source, the latest dependency of the entry with that `index`.
 MessageDependencies select_dependencies(const MessageDependencies& dependencies, uint64_t index);
-// Appends `added` from `first_index` on. The latest dependency on a source never expires, because a
-// recipient can lag by any time.
+// Appends `added` from `first_index` on. No dependency expires, because a consumer can lag by any
+// time. Old ones are coalesced into one with the earliest `first_index` and the latest position.
 void merge_dependencies(MessageDependencies& dependencies, const MessageDependencies& added,
                         uint64_t first_index);
 

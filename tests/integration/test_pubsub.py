@@ -300,18 +300,7 @@ def test_messages_of_a_proxy_connection_keep_their_order_across_a_migration(
     assert read_payloads(subscriber, 2) == ["held", "sold"]
 
 
-@pytest.mark.parametrize(
-    "later_migration_count",
-    [
-        32,
-        pytest.param(
-            33,
-            marks=pytest.mark.xfail(
-                strict=True, raises=AssertionError, reason="see docs/known-issues.md"
-            ),
-        ),
-    ],
-)
+@pytest.mark.parametrize("later_migration_count", [32, 33])
 def test_messages_of_a_slot_keep_their_order_on_a_node_that_misses_many_migrations(
     start_cluster, subscribe, later_migration_count
 ):

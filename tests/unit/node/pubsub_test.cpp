@@ -513,24 +513,51 @@ class ShortBacklogPubSubTest : public PubSubTest {
     settings.replication.max_backlog_bytes = 64 * kKiB;
     return settings;
   }
+  void stall_replica_in_snapshot(Duration stall_duration) {
+    replica.pause_process(2s);
+    world.run_for(1s);
+    for (size_t index = 0; index < 200; ++index) {
+      ASSERT_EQ(client.run_command({"SET", make_key(index), std::string(30'000, 'v')}), "OK");
+    }
+    const ReplicatedLog& log = replica.get_services().log;
+    const auto is_serving = [&] { return log.get_serving_role() == ServingRole::kReplica; };
+    ASSERT_TRUE(world.run_until(
+        [&] { return replica.get_services().keyspace.get_memory_usage().served_bytes > kMiB; }, 5s,
+        20us));
+    replica.stall_disk(stall_duration);
+    ASSERT_FALSE(is_serving());
+  }
 };
 
 TEST_F(ShortBacklogPubSubTest, SubscriptionDuringASnapshotStartsAfterIt) {
-  replica.pause_process(2s);
-  world.run_for(1s);
-  for (size_t index = 0; index < 200; ++index) {
-    ASSERT_EQ(client.run_command({"SET", make_key(index), std::string(30'000, 'v')}), "OK");
-  }
-  const ReplicatedLog& log = replica.get_services().log;
-  const auto is_serving = [&] { return log.get_serving_role() == ServingRole::kReplica; };
-  ASSERT_TRUE(world.run_until(
-      [&] { return replica.get_services().keyspace.get_memory_usage().served_bytes > kMiB; }, 5s,
-      20us));
-  replica.stall_disk(200ms);
-  ASSERT_FALSE(is_serving());
+  ASSERT_NO_FATAL_FAILURE(stall_replica_in_snapshot(200ms));
   RecordingSubscriber subscriber(world, replica, "SUBSCRIBE news");
   ASSERT_EQ(client.run_transaction({{"PUBLISH", "news", "a"}}), "[0]");
   EXPECT_THAT(subscriber.take_texts(), ElementsAre("[message, news, a]"));
+}
+
+TEST_F(ShortBacklogPubSubTest, MemberThatReceivesASnapshotServesNoMessageWithoutItsDependencies) {
+  RecordingSubscriber subscriber(world, foreign_replica, "SUBSCRIBE orders");
+  network.isolate_machine(foreign_replica);
+  BlockingClient source_client = cluster.connect_to(foreign_primary);
+  ASSERT_EQ(source_client.run_command({"PUBLISH", "orders", "held"}), "0");
+  const std::string slot = std::to_string(kForeignSlot);
+  ASSERT_EQ(source_client.run_command({"CLUSTER", "MIGRATESLOTS", "SLOTSRANGE", slot, slot, "NODE",
+                                       format_node_id(primary)}),
+            "OK");
+  ASSERT_TRUE(
+      world.run_until([&] { return cluster.find_owner(make_slot(kForeignSlot)) == &primary; }, 1s));
+  ASSERT_EQ(client.run_command({"PUBLISH", "orders", "sold"}), "0");
+  world.run_for(100ms);
+  ASSERT_NO_FATAL_FAILURE(stall_replica_in_snapshot(3s));
+
+  network.restore_link(foreign_replica, replica);
+  network.restore_link(replica, foreign_replica);
+  EXPECT_THAT(subscriber.take_texts(2500ms), IsEmpty());
+  network.restore_all_links();
+  // The only reachable member of the target has reported a gap.
+  EXPECT_THAT(subscriber.take_texts(3s), ElementsAre("[message, orders, held]"));
+  EXPECT_FALSE(subscriber.get_socket().is_open());
 }
 
 }  // namespace

@@ -325,5 +325,34 @@ TEST_F(ShardRemovalTest, LostMessageClosesOnlyThePresentSubscribers) {
   EXPECT_TRUE(new_subscriber.get_socket().is_open());
 }
 
+TEST_F(HandoffOrderTest, SourceReplicaAwaitsACoalescedDependency) {
+  RecordingSubscriber subscriber(world, replica, "SUBSCRIBE orders");
+  network.isolate_machine(replica);
+  publish_on_owner(kForeignSlot, "opened");  // This answers the replica's pending request.
+  publish_around_migration();
+  for (size_t slot_index = 2; slot_index < 42; ++slot_index) {
+    move_slot(slot_index);
+  }
+  network.restore_link(replica, foreign_primary);
+  network.restore_link(foreign_primary, replica);
+  EXPECT_THAT(subscriber.take_texts(4s), ElementsAre("[message, orders, opened]"));
+  network.restore_all_links();
+  EXPECT_THAT(subscriber.take_texts(2s), match_both_messages());
+}
+
+TEST_F(HandoffOrderTest, CycleOfCoalescedDependenciesClosesTheSubscriber) {
+  RecordingSubscriber subscriber(world, replica, "SUBSCRIBE orders");
+  network.isolate_machine(replica);
+  publish_on_owner(1, "first");
+  for (int count = 0; count < 80; ++count) {
+    move_slot(1);
+    publish_on_owner(1, std::to_string(count));
+    world.run_for(20ms);
+  }
+  network.restore_all_links();
+  EXPECT_THAT(subscriber.take_texts(3s), ElementsAre("[message, orders, first]"));
+  EXPECT_FALSE(subscriber.get_socket().is_open());
+}
+
 }  // namespace
 }  // namespace slotkv::simulation
