@@ -1,6 +1,6 @@
 # Figures of earlier builds
 
-The manual published these until the final build of 0.4.0 was measured. The sections from "One hot shard" on were not repeated on it.
+The manual published these until the final build of 0.4.0 was measured. The sections from "One hot shard" on were not repeated on it with their method.
 
 ## Many lightly loaded shards
 

@@ -138,3 +138,11 @@ and p99 rises to 8 to 14 s. These runs found [a bug in the order of checkpoints]
 
 One of them, on a host with heavy steal time, ended with a violation whose text our script had cut off. A tester then found a false `backward_read` in the generator with the same
 signature, and fixed it. That this was the same violation is not proven.
+
+## Six busy shards
+
+With default settings, six shards served only 1.32 to 1.49 million of 1.5 million operations/s in runs of 6 s, because each host has one server. That is worse than 0.3.0, with its process for
+each node. We expected the agents to split the servers. In runs of 40 s the backlog did end after 10 to 20 s, but the CPU time stayed at 2 µs, which is about three cores, so
+little can have been split. We did not look at the agents' logs. The manual now advises `--servers`.
+
+With every checkout across 120 shards, four connections of each kind served 1.31 to 1.36 million operations/s, and eight no more. So the proxy's window of 4,096 requests is not the limit.
