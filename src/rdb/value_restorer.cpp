@@ -11,6 +11,10 @@ namespace {
 constexpr size_t kMaxEffectBytes = 256 * kMiB;
 constexpr size_t kElementOverheadBytes = 32;
 
+size_t compute_effect_bytes(std::string_view key, const RdbElement& element) {
+  return kElementOverheadBytes + key.size() + element.text.size() + element.field_value.size();
+}
+
 class ValueRestorer final : public RdbHandler {
  public:
   ValueRestorer(KeyWriter& writer, const SlotKey& key, FormatVersion format_version)
@@ -30,8 +34,7 @@ class ValueRestorer final : public RdbHandler {
   }
 
   Status add_element(const RdbElement& element) override {
-    effect_bytes_ += kElementOverheadBytes + key_.get_name().size() + element.text.size() +
-                     element.field_value.size();
+    effect_bytes_ += compute_effect_bytes(key_.get_name(), element);
     if (effect_bytes_ > kMaxEffectBytes) {
       return error_ = make_error("ERR the restored value exceeds {} bytes", kMaxEffectBytes);
     }
@@ -72,6 +75,14 @@ Status restore_dump_payload(KeyWriter& writer, const SlotKey& key, std::string_v
   ValueRestorer restorer(writer, key, format_version);
   const RdbKey rdb_key{.name = key.get_name(), .deadline = deadline};
   return read_dump_payload(payload, rdb_key, restorer) ? Status{} : restorer.get_error();
+}
+
+bool exceeds_restore_limit(const Entry& entry) {
+  size_t effect_bytes = 0;
+  visit_rdb_elements(entry, [&](const RdbElement& element) {
+    effect_bytes += compute_effect_bytes(entry.get_key(), element);
+  });
+  return effect_bytes > kMaxEffectBytes;
 }
 
 }  // namespace slotkv

@@ -11,4 +11,7 @@ namespace slotkv {
 Status restore_dump_payload(KeyWriter& writer, const SlotKey& key, std::string_view payload,
                             UnixTime deadline, FormatVersion format_version = kLatestFormatVersion);
 
+// Whether restore_dump_payload would refuse the payload of `entry` for the size of its effects.
+bool exceeds_restore_limit(const Entry& entry);
+
 }  // namespace slotkv

@@ -1,6 +1,7 @@
 """`slotkv mirror` keeps a fenced target current, and `slotkv promote` switches to it."""
 
 import itertools
+import subprocess
 
 import pytest
 
@@ -15,7 +16,7 @@ from harness.datasets import (
 )
 from harness.imports import run_import, unfence_source
 from harness.operations import run_operation
-from harness.programs import REPOSITORY_ROOT, run_program
+from harness.programs import REPOSITORY_ROOT, get_program, run_program
 from harness.reference_servers import form_reference_cluster
 from harness.transfers import get_migration_states, resume_handoffs, set_paused_slots
 
@@ -287,6 +288,43 @@ def test_standby_is_copied_again_after_a_forced_recovery(start_cluster, start_mi
     wait_until(lambda: target.execute("GET", "order") == "1", "the key is sent again")
 
 
+def test_interrupted_promotion_is_refused_after_a_forced_recovery(
+    start_cluster, start_mirror, cleanup
+):
+    source, target = start_cluster(1), start_cluster(1, host_count=0)
+    *lost_nodes, survivor = target.nodes
+    for spare in target.start_spare_nodes(2):
+        run_operation(target, "add-spare", spare.address)
+    mirror = start_mirror(source, target)
+    mirror.wait_until_current()
+    target.wait_until_replicated()
+    survivor.terminate()
+    source.execute("SET", "order", 1)
+    mirror.wait_until_current()
+    mirror.wait_until_current()  # This position has no commands.
+    for node in lost_nodes:
+        node.execute("CLIENT", "PAUSE", 600_000, "WRITE")  # Blocks the copy of the libraries.
+    command = [get_program("slotkv"), "promote", "--dir", mirror.directory]
+    promotion = cleanup.enter_context(subprocess.Popen([*command, "--to", lost_nodes[0].address]))
+    cleanup.callback(promotion.kill)
+    wait_until(
+        lambda: "no" in lost_nodes[0].execute("CONFIG", "GET", "read-only"), "the fence is lifted"
+    )
+    promotion.kill()
+    promotion.wait()
+    for node in lost_nodes:
+        node.kill()
+    survivor.start()
+    run_program("slotkv", "cluster", "recover", "--seed", survivor.address, "--fenced")
+    assert target.execute("GET", "order") is None
+
+    arguments = ["--dir", mirror.directory, "--to", survivor.address]
+    result = run_program("slotkv", "promote", *arguments, check=False)
+
+    assert result.returncode == 1, result.stdout
+    assert "may have lost writes during the promotion" in result.stderr
+
+
 def test_standby_replaces_a_hash_with_field_deadlines_atomically(start_cluster, start_mirror):
     source, target = start_cluster(1), start_cluster(1)
     field_count = 2000
@@ -300,9 +338,10 @@ def test_standby_replaces_a_hash_with_field_deadlines_atomically(start_cluster, 
         repeat_in_background(lambda: source.execute("HINCRBY", "holds", 0, 1)),
         repeat_in_background(lambda: lengths.add(target.execute("HLEN", "holds"))),
     ):
+        wait_until(lambda: lengths, "HLEN has returned")
         mirror.wait_until_current()
 
-    assert lengths <= {field_count}
+    assert lengths == {field_count}
 
 
 def test_planned_switch_waits_for_a_committing_import(
@@ -318,7 +357,10 @@ def test_planned_switch_waits_for_a_committing_import(
     wait_until(lambda: get_migration_states(source.shards[0]), "the commit pulls slot 0")
     run_program("slotkv", "config", "set", "--seed", receiver_address, "read-only", "yes")
 
-    assert mirror.run_promote("--timeout", 2, check=False).returncode == 1
+    result = mirror.run_promote("--timeout", 2, check=False)
+
+    assert result.returncode == 1
+    assert "the mirror has not ended within 2 s" in result.stderr
 
     resume_handoffs(source.shards[0])
     run.wait_for_exit()

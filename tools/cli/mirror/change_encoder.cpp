@@ -5,6 +5,7 @@
 #include "protocol/request_parser.h"
 #include "rdb/entry_elements.h"
 #include "rdb/rdb_writer.h"
+#include "rdb/value_restorer.h"
 
 namespace slotkv::cli {
 namespace {
@@ -41,8 +42,7 @@ std::vector<client::Command> encode_elements(const std::string& key, const Entry
 }
 
 Result<std::vector<client::Command>> encode_entry(KeyReader& reader, const std::string& key,
-                                                  const Entry& entry,
-                                                  bool restores_field_deadlines) {
+                                                  const Entry& entry, bool is_slotkv_target) {
   const UnixTime deadline = entry.get_key_deadline();
   std::vector<client::Command> commands;
   if (entry.get_type() == ValueType::kString) {
@@ -52,7 +52,14 @@ Result<std::vector<client::Command>> encode_entry(KeyReader& reader, const std::
     }
     return commands;
   }
-  if (entry.is_expiring_hash() && !restores_field_deadlines) {
+  if (entry.is_expiring_hash() && !is_slotkv_target) {
+    return encode_elements(key, entry);
+  }
+  if (is_slotkv_target && exceeds_restore_limit(entry)) {
+    if (entry.get_type() == ValueType::kStream) {
+      return make_error("stream '{}' exceeds the size limit of the target's RESTORE. Trim it",
+                        sanitize_text(key));
+    }
     return encode_elements(key, entry);
   }
   const ByteBuffer payload = encode_dump_payload(reader, entry);
@@ -80,9 +87,8 @@ uint64_t compute_command_digest(const KeyHasher& hasher,
 
 }  // namespace
 
-ChangeEncoder::ChangeEncoder(const std::vector<std::string>& target_keys,
-                             bool restores_field_deadlines)
-    : restores_field_deadlines_(restores_field_deadlines) {
+ChangeEncoder::ChangeEncoder(const std::vector<std::string>& target_keys, bool is_slotkv_target)
+    : is_slotkv_target_(is_slotkv_target) {
   for (const std::string& key : target_keys) {
     digests_[compute_slot(key).value].try_emplace(key);
   }
@@ -152,7 +158,7 @@ Status ChangeEncoder::encode_key(KeyReader& reader, const std::string& key, cons
     return {};
   }
   SLOTKV_ASSIGN_OR_RETURN(std::vector<client::Command> commands,
-                          encode_entry(reader, key, *entry, restores_field_deadlines_));
+                          encode_entry(reader, key, *entry, is_slotkv_target_));
   const uint64_t digest = compute_command_digest(reader.get_keyspace().get_hasher(), commands);
   if (std::exchange(digests[key], digest) != digest) {
     std::ranges::move(commands, std::back_inserter(output));

@@ -13,9 +13,9 @@ namespace slotkv::cli {
 class ChangeEncoder {
  public:
   // `target_keys` are all keys of the target. Their values are unknown. With
-  // `restores_field_deadlines`, its RESTORE accepts slotkv's payload of a hash with field
-  // deadlines.
-  ChangeEncoder(const std::vector<std::string>& target_keys, bool restores_field_deadlines);
+  // `is_slotkv_target`, its RESTORE accepts slotkv's payload of a hash with field deadlines, and
+  // limits the size of its effects.
+  ChangeEncoder(const std::vector<std::string>& target_keys, bool is_slotkv_target);
 
   // The encoder then assumes that the target has applied the result.
   Result<std::vector<client::Command>> encode_changes(const FeedPosition& position);
@@ -34,7 +34,7 @@ class ChangeEncoder {
   Status encode_key(KeyReader& reader, const std::string& key, const Entry* entry,
                     std::vector<client::Command>& output);
 
-  const bool restores_field_deadlines_;
+  const bool is_slotkv_target_;
   // For each slot, the digests of the commands by key.
   std::vector<boost::unordered_flat_map<std::string, std::optional<uint64_t>>> digests_{kSlotCount};
 };

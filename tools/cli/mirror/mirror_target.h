@@ -17,7 +17,7 @@ class MirrorTarget {
   struct Identity {
     // Changes whenever the target may have lost a write of the mirror, or accepted another one.
     std::string text;
-    // The prefix of `text` that does not depend on the fence.
+    // The prefix of `text` that does not depend on the fence. It covers lost writes.
     std::string stable_prefix;
     bool is_fenced = false;
   };

@@ -41,14 +41,15 @@ class SlotkvTarget final : public MirrorTarget {
         latest = setting;
       }
     }
-    std::string text =
-        format_text("{} {} {}", get_name(), latest.sequence, map.get_removed_shard_ids().size());
+    std::string stable_prefix =
+        format_text("{} {}", get_name(), map.get_removed_shard_ids().size());
     for (const auto& [shard_id, shard] : map.get_shards()) {
       if (const RecoveryEpoch epoch = get_recovery_epoch(shard.term); epoch.value > 0) {
-        text += format_text(" {}:{}", format_identifier(shard_id), epoch.value);
+        stable_prefix += format_text(" {}:{}", format_identifier(shard_id), epoch.value);
       }
     }
-    return Identity{std::move(text), get_name(),
+    stable_prefix += ';';  // No list of epochs is then a prefix of another.
+    return Identity{stable_prefix + std::to_string(latest.sequence), stable_prefix,
                     equals_ignoring_case(latest.value.value_or(""), "yes")};
   }
 

@@ -110,7 +110,7 @@ class Mirror {
         print_warning("the target may have lost writes, so all keys are sent again");
       }
       encoder_.emplace(*keys,
-                       /*restores_field_deadlines=*/static_cast<bool>(target_.get_cluster_id()));
+                       /*is_slotkv_target=*/static_cast<bool>(target_.get_cluster_id()));
       state_.target_identity = identity->text;
       is_first_position_ = true;
       pending_slots_ = {};

@@ -50,20 +50,23 @@ Status run_on_unchanged_target(MirrorTarget& target, const MirrorState& state, D
 
 // An interrupted run may have lifted the fence of some nodes, or of all.
 Status finish_promotion(MirrorTarget& target, const MirrorState& state, Duration timeout) {
-  MirrorTarget::Identity identity;
-  const auto refresh_identity = [&]() -> Status {
-    SLOTKV_ASSIGN_OR_RETURN(identity, target.refresh_identity());
-    return {};
+  Status identity_status;
+  const auto check_identity = [&]() -> Status {
+    SLOTKV_ASSIGN_OR_RETURN(const MirrorTarget::Identity identity, target.refresh_identity());
+    if (!state.target_identity.starts_with(identity.stable_prefix)) {
+      identity_status =
+          Error{"--to is not the mirror's target, or may have lost writes during the promotion"};
+    }
+    return identity_status;
   };
-  SLOTKV_RETURN_IF_ERROR(retry_until_success(timeout, refresh_identity));
-  if (!state.target_identity.starts_with(identity.stable_prefix)) {
-    return Error{"--to is not the mirror's target, or may have lost writes during the promotion"};
-  }
-  SLOTKV_RETURN_IF_ERROR(target.set_fenced(false));
-  return retry_until_success(timeout, [&]() -> Status {
-    SLOTKV_RETURN_IF_ERROR(refresh_identity());
+  const auto get_identity_status = [&] { return identity_status; };
+  const auto replace_libraries = [&]() -> Status {
+    SLOTKV_RETURN_IF_ERROR(check_identity());
     return target.replace_libraries(state.libraries);
-  });
+  };
+  SLOTKV_RETURN_IF_ERROR(retry_until_success(timeout, check_identity, get_identity_status));
+  SLOTKV_RETURN_IF_ERROR(target.set_fenced(false));
+  return retry_until_success(timeout, replace_libraries, get_identity_status);
 }
 
 // Returns the locked directory once the mirror has ended.
