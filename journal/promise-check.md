@@ -421,28 +421,27 @@ There was no violation in 19.8 million on-sale operations, in the 93,690 writes 
 of field TTLs, bitmaps and HyperLogLogs. None of 1.3 million messages and events was uncommitted or repeated. As a control, a power
 loss of all machines under `--durability replicated` made all checkers report lost writes.
 
-## Before 0.4.0, on commit f945af62
+## Before 0.4.0, on commit 038c3a65
 
 A language model that wrote none of the code checked P1 to P7, cross-shard strict serializability, blocking pops, streams, tracking,
 subscribers and backups. Six network namespaces in three zones of one loaded machine ran three shards, beside two proxies.
 The recorder is not in the repository. Reboots removed markers but dropped no unsynced write, so P7 is only partly checked.
 
-| Run of 170 s | Faults | Operations |
+| Run of 80 s | Faults | Operations |
 |---|---|---|
-| Processes, links, disks, clocks | 125 | 998,810 |
-| The same without clocks, with 8 backups | 119 | 1,046,415 |
-| Overlapping host and zone faults, old disks, lost witnesses | 18 sequences | 799,946 |
+| Processes, links, disks, clocks | 49 | 622,278 |
+| The same without clocks, with 4 backups | 60 | 581,695 |
+| Overlapping host and zone faults, old disks | 7 sequences | 458,497 |
 
-**There was no violation**, including in 55,966 further multi-key transactions, 31,556 pops, 31,695 stream entries, 41,145 cached
-values and 1.85 million messages. The runs had 966 migrations and 215 imports from Valkey. Shards resumed within 1.3 s where promised.
-Two unanswered pops lost their elements, as documented.
+**There was no violation**, also in 32,633 further multi-key transactions. The runs had 502 migrations and 118 imports from Valkey.
+Shards resumed within 1.1 s where promised. Longer runs on f945af62 and d06f8a68 (5.4 million operations, 28 sequences) had no violation either.
 
-Sixteen earlier runs (11.6 million operations, 177 sequences) lost no write. Two sequences needed `cluster recover`, as documented. They found
-two [open issues](../docs/known-issues.md):
+Sixteen earlier runs (11.6 million operations, 177 sequences) lost no write. Two sequences needed `cluster recover`, and some unanswered
+pops lost their elements, both as documented. The runs found two bugs:
 
-- A subscriber paused for 32 s received a migrated slot's messages out of order, because a shard keeps only 32 superseded
-  dependencies. Merging them could make feeds wait in a cycle, so a fix needs a marker that closes such subscribers.
-- `add-spare` accepts an emptied voter.
+- A subscriber paused for 32 s received a migrated slot's messages out of order, because a shard kept only 32 superseded
+  dependencies. 812b7d4e [fixes that](bugs/lost-message-dependencies.md).
+- `add-spare` accepts an emptied voter, which is a [known issue](../docs/known-issues.md).
 
 The checker detected all 19 corruptions of a record, and 298 lost writes when a seeded bug let one of two witnesses vouch.
 The suspension tests detect that bug. `random_faults_test` does not, and misses vouching without any witness both before and after its change.
