@@ -12,7 +12,8 @@ inline constexpr FormatVersion kFormatVersion1 = 1;
 inline constexpr FormatVersion kFormatVersion2 = 2;
 inline constexpr FormatVersion kFormatVersion3 = 3;
 inline constexpr FormatVersion kFormatVersion4 = 4;
-inline constexpr FormatVersion kLatestFormatVersion = kFormatVersion4;
+inline constexpr FormatVersion kFormatVersion5 = 5;
+inline constexpr FormatVersion kLatestFormatVersion = kFormatVersion5;
 // The program links to no older peer, and a primary raises its shard to at least this version
 // before it serves. Only stored data can be older.
 inline constexpr FormatVersion kMinPeerFormatVersion = kFormatVersion3;

@@ -17,7 +17,7 @@
 //
 // A struct grows only at its end. With `static constexpr size_t kVersion1FieldCount = N`, version 1
 // has only its first N fields, and decoding that version leaves the others at their defaults.
-// `kVersion2FieldCount` and `kVersion3FieldCount` do the same for the versions up to 2 and 3. A
+// `kVersion2FieldCount` to `kVersion4FieldCount` do the same for the versions up to 2, 3 and 4. A
 // whole message or record of a version after 1 starts with a prefix, which every earlier version
 // rejects.
 
@@ -50,6 +50,11 @@ inline constexpr std::string_view kVersionPrefix = "\xff\xff\xff\xff\xff\xff\xff
 // Returns the version that added the field at `index` to `Struct`.
 template <typename Struct>
 constexpr FormatVersion get_field_version([[maybe_unused]] size_t index) {
+  if constexpr (requires { Struct::kVersion4FieldCount; }) {
+    if (index >= Struct::kVersion4FieldCount) {
+      return kFormatVersion5;
+    }
+  }
   if constexpr (requires { Struct::kVersion3FieldCount; }) {
     if (index >= Struct::kVersion3FieldCount) {
       return kFormatVersion4;
