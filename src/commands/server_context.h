@@ -17,6 +17,7 @@
 
 namespace slotkv {
 
+class ChangeHistory;
 class ClusterMap;
 class ClusterSettings;
 class EventDemand;
@@ -121,6 +122,7 @@ struct NodeServices {
   std::weak_ptr<BackupCopier> backup;  // Owned by the session that reads it.
   std::vector<std::weak_ptr<BackupCopier>> continuous_backups;  // The same.
   ReplyHistory* replies = nullptr;
+  ChangeHistory* changes = nullptr;
   LoadProfile* load_profile = nullptr;                // Set by the Executor.
   const ClusterSettings* cluster_settings = nullptr;  // Set by the ShardManager.
   ProcessControl* process = nullptr;                  // Null in a simulation.

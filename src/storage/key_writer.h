@@ -42,6 +42,8 @@ class KeyWriter : public KeyReader {
     max_total_bytes_ = get_total_bytes() + limits.max_total_bytes;
     initial_served_bytes_ = get_served_bytes();
   }
+  // The size of the open batch's effects at the last begin_unit.
+  size_t get_unit_effect_offset() const { return max_effect_bytes_ - kMaxUnitEffectBytes; }
   // Calls `write`, and unwinds it from the first primitive that exceeds a limit of the unit. The
   // caller must then roll the unit back. One command can otherwise allocate a multiple of the
   // machine's memory, since each of its elements may copy the key.

@@ -47,6 +47,7 @@ inline constexpr Feature kCrossShardFeature{"cross-shard transactions", kFormatV
 inline constexpr Feature kHotSlotsFeature{"automatic moves of hot slots", kFormatVersion4};
 inline constexpr Feature kStreamsFeature{"streams", kFormatVersion4};
 inline constexpr Feature kContinuousBackupFeature{"continuous backups", kFormatVersion4};
+inline constexpr Feature kResumableBackupFeature{"resumable continuous backups", kFormatVersion5};
 
 // This one depends on the version of a link.
 inline constexpr Feature kSharedLinksFeature{"links shared by nodes", kFormatVersion4};
