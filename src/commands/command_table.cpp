@@ -119,19 +119,28 @@ const CommandSpec* find_subcommand(const CommandNameIndex::Bucket& container,
   return nullptr;
 }
 
-// Returns the keys of XREAD or XREADGROUP.
-[[gnu::noinline]] Arguments find_stream_keys(Arguments arguments) {
+// Returns the index of the option `name` of XREAD or XREADGROUP, or zero if it is absent.
+size_t find_stream_option(Arguments arguments, std::string_view name) {
   for (size_t index = 1; index < arguments.size(); ++index) {
     const std::string_view option = arguments[index];
+    if (equals_ignoring_case(option, name)) {
+      return index;
+    }
     if (equals_ignoring_case(option, "streams")) {
-      const Arguments operands = arguments.subspan(index + 1);
-      return operands.first(operands.size() % 2 == 0 ? operands.size() / 2 : 0);
+      break;
     }
     if (!equals_ignoring_case(option, "noack")) {
       index += equals_ignoring_case(option, "group") ? 2 : 1;
     }
   }
-  return {};
+  return 0;
+}
+
+// Returns the keys of XREAD or XREADGROUP.
+[[gnu::noinline]] Arguments find_stream_keys(Arguments arguments) {
+  const size_t index = find_stream_option(arguments, "streams");
+  const Arguments operands = arguments.subspan(index + 1);
+  return operands.first(index != 0 && operands.size() % 2 == 0 ? operands.size() / 2 : 0);
 }
 
 // Appends every `step`th of `names` to `keys`. Returns false at one that is too long.
@@ -187,10 +196,7 @@ Error describe_unknown_command(Arguments arguments) {
 
 }  // namespace
 
-bool Request::has_block_option() const {
-  return std::ranges::any_of(
-      arguments, [](std::string_view argument) { return equals_ignoring_case(argument, "block"); });
-}
+bool Request::has_block_option() const { return find_stream_option(arguments, "block") != 0; }
 
 std::span<const CommandSpec> get_command_table() { return get_table().get_rows(); }
 

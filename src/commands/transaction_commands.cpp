@@ -7,8 +7,8 @@ namespace slotkv {
 namespace {
 
 void execute_unwatch(ServerContext& context, ReplyWriter& reply) {
-  // Inside EXEC the watches must survive, because the transaction may have to run again.
-  if (!context.session.transaction.is_open()) {
+  // Inside EXEC or TXN the watches must survive, because the transaction may have to run again.
+  if (context.can_wait) {
     context.session.transaction.clear_watches();
   }
   reply.write_ok();

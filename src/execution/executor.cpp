@@ -309,6 +309,8 @@ ExecutionResult Executor::execute_watch(const Request& request, Attempt& attempt
   if (result.wait_reason == WaitReason::kNone && !result.is_refused) {
     result.watch_generation =
         session.transaction.watch_keys(get_reader(), request.keys, queued_bytes_);
+  } else if (unit.outcome.refusal && session.transaction.count_watches() > 0) {
+    session.transaction.fail_watch();  // A pipelined EXEC must not rely on the earlier keys alone.
   }
   return result;
 }

@@ -202,6 +202,8 @@ class Executor {
   // executor_proxy.cpp
   Admission admit_in_view(const AdmissionRequirements& requirements, Session& session) const;
   Admission admit_proxied_command(const Request& request, const Unit& unit, Attempt& attempt) const;
+  // Whether `request` asks for the subscribers of shard channels that another shard may own.
+  bool counts_foreign_channels(const Request& request) const;
   bool has_other_shards() const;
   // Whether a proxy has chosen this shard among several for the keyspace-wide commands of an EXEC.
   bool runs_on_arbitrary_shard(const Unit& unit) const;

@@ -100,6 +100,11 @@ Admission Executor::admit_proxied_command(const Request& request, const Unit& un
   if (!writer_ && (counts_subscribers || command.name.starts_with("wait"))) {
     return {.refusal = redirect_to_primary(admission_state_, std::nullopt)};
   }
+  if (unit.requirements.is_transaction && counts_foreign_channels(request)) {
+    return {.refusal = make_error(
+                "CROSSSLOT '{}' covers one shard in a transaction or script; send it on its own",
+                command.name)};
+  }
   const std::optional<Slot> slot =
       command.flags.has_slot_argument ? parse_slot(request.arguments[2]) : std::nullopt;
   if (!slot || keyspace_.get_slot_state(*slot) != SlotState::kAbsent) {
@@ -113,6 +118,15 @@ Admission Executor::admit_proxied_command(const Request& request, const Unit& un
     attempt.session.refused_slots.insert_slot(*slot);
   }
   return admission;
+}
+
+bool Executor::counts_foreign_channels(const Request& request) const {
+  if (request.command->name == "pubsub|shardnumsub") {
+    return std::ranges::any_of(request.arguments.subspan(2), [this](std::string_view channel) {
+      return keyspace_.get_slot_status(compute_slot(channel)).state == SlotState::kAbsent;
+    });
+  }
+  return request.command->name == "pubsub|shardchannels" && has_other_shards();
 }
 
 bool Executor::has_other_shards() const {

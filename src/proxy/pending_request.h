@@ -23,7 +23,8 @@ struct WatchState {
   std::string first_key;
   Slot slot;
   uint64_t circuit_number = 0;  // Of the ShardCircuit that holds them. Zero before the first reply.
-  bool is_refused = false;      // The first WATCH has failed, so no key is watched.
+  bool is_confirmed = false;    // A WATCH has succeeded, so only the client can end the watch.
+  bool is_refused = false;      // The client got an error for each WATCH, so no key is watched.
   bool is_lost = false;         // The transaction must fail as if a key had changed.
   ShardIndex shard_index = 0;   // Of that circuit.
   std::shared_ptr<WatchState> next;  // Of another shard.

@@ -262,14 +262,6 @@ void RequestPipeline::handle_reply(PendingRequest& request, std::string_view las
       reply.substr(1).starts_with(kUnknownOutcomeError)) [[unlikely]] {
     return handle_lost_reply(request, reply);
   }
-  if (request.watch && !request.ends_watch && reply.starts_with("-OOM")) [[unlikely]] {
-    // As on a node, the watch begins, and its keys count as changed.
-    request.watch->circuit_number = circuit.number;
-    request.watch->is_lost = true;
-  }
-  if (request.watch && request.watch->circuit_number == 0 && reply.front() == '-') [[unlikely]] {
-    return fail_request(request, reply);
-  }
   if (request.loads_scripts && reply.front() != '-') {
     proxy_.scripts.mark_loaded(request.script_digests, circuit.link);
   }
@@ -455,6 +447,9 @@ void RequestPipeline::finish_request(PendingRequest& request, std::string_view r
   if (request.shard != nullptr && reply.starts_with("-UNKNOWN")) [[unlikely]] {
     shards_[request.shard->index].has_unknown_write = true;
   }
+  if (request.watch && !request.ends_watch) [[unlikely]] {
+    record_watch_reply(request, reply);
+  }
   if (request.capture != nullptr) [[unlikely]] {
     request.capture->shard = request.circuit != nullptr ? &request.circuit->shard : nullptr;
     request.capture->bytes.append(*request.capture->available_bytes > 0
@@ -481,13 +476,21 @@ void RequestPipeline::finish_request(PendingRequest& request, std::string_view r
 
 void RequestPipeline::fail_request(PendingRequest& request, std::string_view reply) {
   finish_request(request, reply);
-  if (!request.watch) {
-    return;
-  }
-  request.watch->is_refused |= !request.ends_watch && request.watch->circuit_number == 0;
-  for (WatchState* watch = request.watch.get(); watch != nullptr;
-       watch = request.ends_watch ? watch->next.get() : nullptr) {
+  for (WatchState* watch = request.watch.get(); watch != nullptr && request.ends_watch;
+       watch = watch->next.get()) {
     discard_watch(*watch);
+  }
+}
+
+// Any error loses the watch, because the client sees the reply of only one piece of its WATCH.
+void RequestPipeline::record_watch_reply(const PendingRequest& request, std::string_view reply) {
+  WatchState& watch = *request.watch;
+  const bool is_accepted = reply.starts_with('+');
+  // As on a node, a WATCH that gets OOM begins the watch, and its keys count as changed.
+  watch.is_confirmed |= is_accepted || request.discards_reply || reply.starts_with("-OOM");
+  watch.is_refused = !watch.is_confirmed;
+  if (!is_accepted) {
+    discard_watch(watch);
   }
 }
 

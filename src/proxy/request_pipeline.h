@@ -275,6 +275,7 @@ class RequestPipeline {
     are_reservations_current_ = false;
   }
   void fail_request(PendingRequest& request, std::string_view reply);
+  void record_watch_reply(const PendingRequest& request, std::string_view reply);
   // Makes the watch count as changed, and its circuit close.
   void discard_watch(WatchState& watch);
   std::string take_reply(PendingRequest& request);

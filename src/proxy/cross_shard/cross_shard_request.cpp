@@ -46,7 +46,7 @@ CrossShardRequest::CrossShardRequest(ProxyServices& proxy, RequestPipeline& pipe
   ++proxy.statistics.cross_shard_request_count;
 }
 
-CrossShardRequest::~CrossShardRequest() { end_attempt(phase_ == Phase::kDeciding); }
+CrossShardRequest::~CrossShardRequest() { end_attempt(); }
 
 // The pipeline orders and retries the request like one that has only the decider's keys.
 void CrossShardRequest::set_route() {
@@ -246,7 +246,8 @@ void CrossShardRequest::advance_phase() {
       vote_time_ = proxy_.now;
       return;
     } else if (phase_ == Phase::kValidating) {
-      end_attempt(/*keeps_locks=*/true);
+      outcome_ = DecisionOutcome::kCommitted;
+      end_attempt();
       phase_ = Phase::kFinished;
       return;
     } else if (!part_states_[kDeciderIndex].is_sent) {
@@ -280,6 +281,7 @@ void CrossShardRequest::merge_replies(std::string_view decider_replies) {
 
 std::string_view CrossShardRequest::encode_decision() {
   phase_ = Phase::kDeciding;
+  outcome_ = DecisionOutcome::kUnknown;
   PartHeader header = make_header(PartKind::kDecide);
   header.holds_no_locks = parts_.size() == 1;
   if (request_.next != nullptr && !is_contended_) {
@@ -291,13 +293,13 @@ std::string_view CrossShardRequest::encode_decision() {
 
 void CrossShardRequest::finish_with_reply(std::string_view reply) {
   const bool is_decided = phase_ == Phase::kDeciding;
-  if (is_decided && is_array_reply(reply)) [[likely]] {
+  if (is_decided) [[likely]] {
+    outcome_ = classify_decision_reply(reply);
+  }
+  if (outcome_ == DecisionOutcome::kCommitted) [[likely]] {
     merge_replies(reply.substr(reply.find('\n') + 1));
-    end_attempt(/*keeps_locks=*/true);
+    end_attempt();
     phase_ = Phase::kFinished;
-  } else if (is_decided && reply.starts_with("-UNKNOWN")) {
-    end_attempt(/*keeps_locks=*/true);
-    fail_request(reply);
   } else if (is_decided && reply.starts_with("-CROSSSLOT") && !command_error_.empty()) {
     fail_request(command_error_);  // Only the exports of handle_failed_command have caused it.
   } else if (phase_ != Phase::kFinished) {
@@ -312,14 +314,16 @@ void CrossShardRequest::suspend_attempt() {
   pipeline_.defer_advance();
 }
 
-void CrossShardRequest::end_attempt(bool keeps_locks) {
+void CrossShardRequest::end_attempt() {
+  const bool is_aborted =
+      std::exchange(outcome_, DecisionOutcome::kAborted) == DecisionOutcome::kAborted;
   for (size_t index = 0; index < part_states_.size(); ++index) {
     PartCircuit& part = parts_[index];
     const std::string_view reply = part.get_reply();
     const bool may_hold_keys = part.is_awaiting_reply() || reply.empty() || is_array_reply(reply) ||
                                reply.starts_with("-UNKNOWN");
     part.close_circuit();
-    if (!keeps_locks && part_states_[index].is_sent && may_hold_keys) {
+    if (is_aborted && part_states_[index].is_sent && may_hold_keys) {
       proxy_.cross_shard.releases.send_release(part.get_shard(), id_,
                                                pipeline_.make_frame_header());
     }

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "proxy/cross_shard/decision_outcome.h"
 #include "proxy/cross_shard/key_layout.h"
 #include "proxy/cross_shard/part_circuit.h"
 #include "transaction/part_protocol.h"
@@ -90,8 +91,8 @@ class CrossShardRequest final : public AutoUnlinkHook, private PartObserver {
   void send_prepares();
   void advance_phase();
   void merge_replies(std::string_view decider_replies);
-  // Closes the circuits. Unless `keeps_locks`, it also releases the participants.
-  void end_attempt(bool keeps_locks = false);
+  // Closes the circuits. If `outcome_` is kAborted, it also releases the participants.
+  void end_attempt();
   bool admit_reply_bytes(size_t byte_count) override;
   void handle_part_end() override;
 
@@ -133,6 +134,7 @@ class CrossShardRequest final : public AutoUnlinkHook, private PartObserver {
 
   // The present attempt.
   Phase phase_ = Phase::kIdle;
+  DecisionOutcome outcome_ = DecisionOutcome::kAborted;
   TransactionId id_;
   MonotonicTime vote_time_;
   // Both are indexed like the parts of `plan_`.

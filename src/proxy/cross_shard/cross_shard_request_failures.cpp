@@ -166,6 +166,7 @@ void CrossShardRequest::handle_export_limit(ShardIndex shard_index) {
 }
 
 void CrossShardRequest::handle_refused_decision(std::string_view error) {
+  outcome_ = DecisionOutcome::kAborted;
   if (is_retryable(error)) {
     return schedule_retry(parts_[kDeciderIndex].get_shard(), error);
   }

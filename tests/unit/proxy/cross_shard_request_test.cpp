@@ -567,5 +567,24 @@ TEST_F(CrossShardRequestTest, ClientCannotSendAPart) {
   EXPECT_THAT(application.run_command({"TXN", "", ""}), HasSubstr("not available through a proxy"));
 }
 
+TEST_F(CrossShardRequestTest, NamesThatEqualBlockDoNotMakeAStreamReadBlocking) {
+  for (const std::string& name : {key, foreign_key}) {
+    ASSERT_EQ(application.run_command({"XGROUP", "CREATE", name, "block", "0", "MKSTREAM"}), "OK");
+  }
+  EXPECT_EQ(application.run_command(
+                {"XREADGROUP", "GROUP", "block", "BLOCK", "STREAMS", key, foreign_key, ">", ">"}),
+            "nil");
+}
+
+TEST_F(CrossShardRequestTest, TransactionCountsNoShardChannelsOfOtherShards) {
+  for (const Command& command :
+       {Command{"PUBSUB", "SHARDNUMSUB", key, foreign_key}, Command{"PUBSUB", "SHARDCHANNELS"}}) {
+    EXPECT_THAT(application.run_transaction({{"GET", key}, command}), StartsWith("-CROSSSLOT"));
+    EXPECT_THAT(application.run_command(command), StartsWith("["));
+  }
+  EXPECT_EQ(application.run_transaction({{"GET", key}, {"PUBSUB", "SHARDNUMSUB", key}}),
+            format_text("[nil, [{}, 0]]", key));
+}
+
 }  // namespace
 }  // namespace slotkv::simulation
