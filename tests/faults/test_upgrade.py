@@ -21,7 +21,8 @@ from harness.transfers import (
 )
 from harness.upgrades import (
     LATEST_VERSION,
-    PREVIOUS_VERSION,
+    MIN_PEER_VERSION,
+    UPGRADABLE_VERSIONS,
     find_previous_release,
     get_shard_version,
     upgrade_node,
@@ -31,10 +32,24 @@ from harness.upgrades import (
 REFUSAL = "finish the upgrade first"
 
 
+# The tests without this mark are about what format version 3 lacks.
+from_each_release = pytest.mark.parametrize("old_version", UPGRADABLE_VERSIONS, ids="from{}".format)
+
+
 @pytest.fixture
-def old_cluster(start_cluster):
-    """Two shards of the previous release, without agents."""
-    return start_cluster(2, LOG_SETTINGS, program_directory=find_previous_release(), host_count=0)
+def old_version():
+    return MIN_PEER_VERSION
+
+
+@pytest.fixture
+def old_programs(old_version):
+    return find_previous_release(old_version)
+
+
+@pytest.fixture
+def old_cluster(start_cluster, old_programs):
+    """Two shards of an earlier release, without agents."""
+    return start_cluster(2, LOG_SETTINGS, program_directory=old_programs, host_count=0)
 
 
 def make_primary(shard: Shard, node: Node) -> None:
@@ -61,14 +76,17 @@ def finish_upgrade(shard: Shard) -> None:
 
 
 @pytest.mark.parametrize("order", ["by_host", "by_shard"])
-def test_rolling_upgrade_under_load_and_transfers(old_cluster, start_load, choose_size, order):
+@from_each_release
+def test_rolling_upgrade_under_load_and_transfers(
+    old_cluster, start_load, choose_size, order, old_version
+):
     load = start_load(old_cluster)
     steps = [(index, shard) for shard in old_cluster.shards for index in range(3)]
     if order == "by_host":
         steps.sort(key=lambda step: step[0])
 
     for index, shard in steps:
-        assert get_shard_version(shard.nodes[0]) == PREVIOUS_VERSION
+        assert get_shard_version(shard.nodes[0]) == old_version
         upgrade_node(shard, shard.nodes[index])
         # A mixed shard serves under a primary of either version.
         for primary in (shard.nodes[2], shard.nodes[0]):
@@ -88,10 +106,11 @@ def install_program(program, directory):
     (directory / "new").rename(directory / program.name)
 
 
+@from_each_release
 def test_cluster_restart_upgrades_agents_and_nodes_behind_proxies(
-    start_cluster, start_proxy, start_load, tmp_path
+    start_cluster, start_proxy, start_load, tmp_path, old_programs
 ):
-    directory = shutil.copytree(find_previous_release(), tmp_path / "bin")
+    directory = shutil.copytree(old_programs, tmp_path / "bin")
     cluster = start_cluster(2, LOG_SETTINGS, program_directory=directory, host_count=3)
     proxies = [start_proxy(cluster, program=directory / "slotkv-proxy") for _ in range(2)]
     load = start_load(cluster, proxies=proxies)
@@ -115,12 +134,11 @@ def test_cluster_restart_upgrades_agents_and_nodes_behind_proxies(
 
 
 @pytest.mark.parametrize("is_proxy_old", [True, False], ids=["old_proxy", "new_proxy"])
+@from_each_release
 def test_proxy_of_either_release_serves_throughout_the_upgrade(
-    old_cluster, start_proxy, is_proxy_old
+    old_cluster, start_proxy, is_proxy_old, old_version, old_programs
 ):
-    program = (
-        find_previous_release() / "slotkv-proxy" if is_proxy_old else get_program("slotkv-proxy")
-    )
+    program = old_programs / "slotkv-proxy" if is_proxy_old else get_program("slotkv-proxy")
     proxy = start_proxy(old_cluster, "--retry-timeout-ms=20000", program=program)
     keys = [make_key(shard.get_slots()[0], "seat") for shard in old_cluster.shards]
     with proxy.connect() as client:
@@ -142,7 +160,7 @@ def test_proxy_of_either_release_serves_throughout_the_upgrade(
         check_requests()
         migrate_slots(*old_cluster.shards, [0])
         check_requests()
-    if is_proxy_old:
+    if is_proxy_old and old_version == MIN_PEER_VERSION:
         with pytest.raises(ConnectionError), proxy.connect() as subscriber:
             subscriber.execute("SUBSCRIBE", "news")
             subscriber.read_reply()
@@ -280,6 +298,7 @@ def test_open_import_continues_after_the_upgrade(start_cluster):
     assert primary.execute("GET", make_key(0)) == "sold"
 
 
+@from_each_release
 def test_mixed_shard_survives_crashes_and_an_empty_disk(old_cluster, start_load):
     load = start_load(old_cluster)
     for upgraded_count, shard in enumerate(old_cluster.shards, start=1):
@@ -299,7 +318,8 @@ def test_mixed_shard_survives_crashes_and_an_empty_disk(old_cluster, start_load)
     load.finish()
 
 
-def test_released_program_refuses_an_upgraded_directory(old_cluster):
+@from_each_release
+def test_released_program_refuses_an_upgraded_directory(old_cluster, old_programs, old_version):
     shard = old_cluster.shards[0]
     old_cluster.execute("SET", "{b}seat", "sold")
     node = shard.nodes[1]
@@ -307,7 +327,7 @@ def test_released_program_refuses_an_upgraded_directory(old_cluster):
     node.terminate()
 
     result = run_program(
-        find_previous_release() / "slotkv-server",
+        old_programs / "slotkv-server",
         "--config",
         node.config_path,
         check=False,
@@ -316,7 +336,7 @@ def test_released_program_refuses_an_upgraded_directory(old_cluster):
     assert result.returncode == 1
     assert (
         f"has format version {LATEST_VERSION}, but this server reads only "
-        f"up to version {PREVIOUS_VERSION}"
+        f"up to version {old_version}"
     ) in result.stderr
     node.start()
     shard.wait_until_replicated()
@@ -324,13 +344,16 @@ def test_released_program_refuses_an_upgraded_directory(old_cluster):
 
 
 @pytest.mark.parametrize("is_program_old", [True, False], ids=["old_program", "new_program"])
-def test_backup_of_a_half_upgraded_cluster_restores(old_cluster, cluster, tmp_path, is_program_old):
+@from_each_release
+def test_backup_of_a_half_upgraded_cluster_restores(
+    old_cluster, cluster, tmp_path, is_program_old, old_programs
+):
     values = {make_key(0): "a" * 2**21, make_key(16383): "b" * 2**21}
     for key, value in values.items():
         old_cluster.execute("SET", key, value)
     finish_upgrade(old_cluster.shards[0])
     seed = old_cluster.shards[0].wait_for_primary().address
-    program = find_previous_release() / "slotkv" if is_program_old else "slotkv"
+    program = old_programs / "slotkv" if is_program_old else "slotkv"
 
     run_program(program, "backup", "--seed", seed, "--dir", tmp_path)
 
@@ -340,6 +363,7 @@ def test_backup_of_a_half_upgraded_cluster_restores(old_cluster, cluster, tmp_pa
 
 @pytest.mark.parametrize("survivor_index", [0, 1], ids=["new_survivor", "old_survivor"])
 @pytest.mark.parametrize("is_other_shard_upgraded", [True, False], ids=["beside_new", "beside_old"])
+@from_each_release
 def test_recover_works_during_the_upgrade(old_cluster, survivor_index, is_other_shard_upgraded):
     shard, other_shard = old_cluster.shards
     old_cluster.execute("SET", make_key(0), "sold")
@@ -367,10 +391,13 @@ def test_recover_works_during_the_upgrade(old_cluster, survivor_index, is_other_
     assert_healthy(old_cluster)
 
 
-def test_spare_of_the_previous_release_is_reported_as_outdated(start_cluster):
+@from_each_release
+def test_spare_of_the_previous_release_is_reported_as_outdated(
+    start_cluster, old_programs, old_version
+):
     cluster = start_cluster(1, host_count=0)
     [spare] = cluster.start_spare_nodes(1)
-    spare.program = find_previous_release() / "slotkv-server"
+    spare.program = old_programs / "slotkv-server"
     spare.terminate()
     spare.wipe_disk()
     spare.start()
@@ -378,10 +405,11 @@ def test_spare_of_the_previous_release_is_reported_as_outdated(start_cluster):
 
     result = run_program("slotkv", "cluster", "add-spare", *seed, spare.address)
 
-    assert f"format_version={PREVIOUS_VERSION}" in result.stderr
+    assert f"format_version={old_version}" in result.stderr
     assert "outdated" in run_program("slotkv", "cluster", "list-spares", *seed).stdout
 
 
+@from_each_release
 def test_upgrade_ends_once_a_dead_member_is_replaced(old_cluster):
     shard = old_cluster.shards[0]
     *nodes, dead_node = shard.nodes

@@ -33,7 +33,7 @@ from harness.transfers import ImportSource, migrate_slots
 from harness.waiting import has_reply, wait_until
 
 # The archives format_v1 and format_v2 hold disks of the simulator, for disk_format_test.cpp.
-ARCHIVE_NAMES = {1: "format_v1_local", 2: "format_v2_local", 3: "format_v3"}
+ARCHIVE_NAMES = {1: "format_v1_local", 2: "format_v2_local", 3: "format_v3", 4: "format_v4"}
 # A shard's log holds the ports of its members, so an archive needs fixed ones.
 FIRST_PORT = 17000
 SHARD_COUNT = 2
@@ -134,7 +134,7 @@ def _send_until_killed(cluster: Cluster) -> None:
 def _kill_after_last_writes(cluster: Cluster) -> None:
     """Loads the nodes so that they share their agents' logs, writes LAST_KEYS and kills them."""
     owners = dict(zip(LAST_KEYS, (s.wait_for_primary() for s in cluster.shards), strict=True))
-    processes = [*cluster.nodes, *cluster.agents]
+    processes = [*(cluster.servers or cluster.nodes), *cluster.agents]
     with ThreadPoolExecutor() as executor:
         try:
             executor.submit(_send_until_killed, cluster)
@@ -150,7 +150,9 @@ def _kill_after_last_writes(cluster: Cluster) -> None:
 
 
 def _is_sharing(node: Node) -> bool:
-    return bool(node.get_info("agent")["agent_shared_writes"] > 10)
+    # From format version 4, a server's common log takes every write, and INFO has no such field.
+    write_count = node.get_info("agent").get("agent_shared_writes")
+    return write_count is None or bool(write_count > 10)
 
 
 def write_archive(program_directory: Path, output_path: Path) -> None:

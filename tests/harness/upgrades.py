@@ -8,13 +8,15 @@ from harness.operations import get_node_state
 from harness.programs import REPOSITORY_ROOT, get_program, skip_outside_ci
 from harness.waiting import wait_until
 
-LATEST_VERSION = 4
-PREVIOUS_VERSION = 3
+LATEST_VERSION = 5
+MIN_PEER_VERSION = 3
+# The format versions of the releases that upgrade while they serve.
+UPGRADABLE_VERSIONS = range(MIN_PEER_VERSION, LATEST_VERSION)
 
 
-def find_previous_release() -> Path:
+def find_previous_release(format_version: int = MIN_PEER_VERSION) -> Path:
     """Returns the directory of its programs. If that is missing, skips, or fails in CI."""
-    directory = REPOSITORY_ROOT / f"build/environments/format-{PREVIOUS_VERSION}/bin"
+    directory = REPOSITORY_ROOT / f"build/environments/format-{format_version}/bin"
     if not directory.exists():
         skip_outside_ci(f"{directory} is missing: scripts/build_release.sh needs the git history")
     return directory

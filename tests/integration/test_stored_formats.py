@@ -18,7 +18,7 @@ from harness.frozen_clusters import (
 )
 from harness.operations import assert_healthy, get_node_state
 from harness.transfers import get_import_status, migrate_slots
-from harness.upgrades import PREVIOUS_VERSION, get_shard_version, wait_for_latest_version
+from harness.upgrades import MIN_PEER_VERSION, get_shard_version, wait_for_latest_version
 
 
 @pytest.fixture(params=ARCHIVE_NAMES, ids="version{}".format)
@@ -64,14 +64,18 @@ def test_directories_open_whole(stored_cluster, stored_version, archive_director
     assert_healthy(cluster)
 
 
-def test_stored_import_is_not_repeated(stored_cluster, archive_directory):
+def test_stored_import_is_not_repeated(stored_cluster, stored_version, archive_directory):
     assert stored_cluster.execute("DEL", IMPORTED_KEY) == 1
     seed = stored_cluster.get_seed().address
 
     command = ["slotkv", "import", "--from", archive_directory / "source", "--to", seed]
+    # From format version 4, the slots have a record of the run.
+    expected_error = (
+        "an import by an earlier release" if stored_version < 4 else "nothing was copied"
+    )
     for flags in ([], ["--replace"], ["--merge", "--resume"]):
         result = run_program(*command, *flags, check=False)
-        assert result.returncode == 1 and "an import by an earlier release" in result.stderr
+        assert result.returncode == 1 and expected_error in result.stderr
 
     assert stored_cluster.execute("GET", IMPORTED_KEY) is None
     run_program(*command, "--restart", "--merge")
@@ -101,4 +105,4 @@ def test_shard_that_lacks_a_member_opens_through_a_recovery(start_cluster, archi
     run_program("slotkv", "shard", "recover", "--fenced", "--node", list_waiting_nodes()[0].address)
 
     assert [cluster.execute("GET", key) for key in LAST_KEYS] == ["sold", "sold"]
-    assert min(map(get_shard_version, nodes)) >= PREVIOUS_VERSION
+    assert min(map(get_shard_version, nodes)) >= MIN_PEER_VERSION

@@ -4,6 +4,7 @@
 
 #include "storage/keyspace.h"
 #include "topology/cluster_map.h"
+#include "util/features.h"
 #include "util/slot_tags.h"
 
 namespace slotkv::simulation {
@@ -38,7 +39,7 @@ Cluster::Cluster(const ClusterOptions& options)
       if (options.has_two_zones) {
         machine.get_startup_settings().profile.zone = format_text("zone{}", count % 2);
       }
-      if (host != nullptr && machine.get_format_version() == kLatestFormatVersion) {
+      if (host != nullptr && kSharedLinksFeature.is_enabled(machine.get_format_version())) {
         machine.select_server(&host->get_shared_servers().front());
       }
       shard.machines.push_back(&machine);

@@ -53,9 +53,7 @@ DataClient::DataClient(Cluster& cluster, Duration end_time, History& history,
       next_connection_number_((client_index + 1) * 1'000'000),
       routes_(history.groups.size(), &cluster.get_machines().front()) {
   if (history.groups.front().is_table_driven) {
-    generator_.emplace(
-        world_, history.groups.front(),
-        features.contains(Feature::kUpgrade) ? kMinPeerFormatVersion : kLatestFormatVersion);
+    generator_.emplace(world_, history.groups.front(), features.get_initial_format_version());
   }
 }
 

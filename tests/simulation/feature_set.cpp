@@ -77,6 +77,7 @@ constexpr auto kFeatures = std::to_array<FeatureSpec>({
     {kCorruptCommonLog, "corrupt-common-log"},
     {kResetBesideDeadPeer, "reset-beside-dead-peer", 0.25},
     {kCrossShard, "cross-shard", 0.3},
+    {kUpgradeFromFormat4, "upgrade-from-format-4", 0},
 });
 static_assert(kFeatures.size() == static_cast<size_t>(kCount));
 
@@ -129,13 +130,23 @@ FeatureSet::FeatureSet(const FeatureSelection& selection, Random& random) {
     if (requires_shared_servers(feature)) {
       features_.set(static_cast<size_t>(kSharedServers));
     }
+    if (feature == kUpgradeFromFormat4) {
+      features_.set(static_cast<size_t>(kUpgrade));
+    }
   }
   for (const FeatureSpec& spec : kFeatures) {
-    if (random.draw_boolean(spec.probability) && selection.draws_others &&
+    if (spec.probability > 0 && random.draw_boolean(spec.probability) && selection.draws_others &&
         std::ranges::count(selection.excluded, spec.feature) == 0 && is_compatible(spec.feature)) {
       features_.set(static_cast<size_t>(spec.feature));
     }
   }
+}
+
+FormatVersion FeatureSet::get_initial_format_version() const {
+  if (contains(kUpgradeFromFormat4)) {
+    return kFormatVersion4;
+  }
+  return contains(kUpgrade) ? kMinPeerFormatVersion : kLatestFormatVersion;
 }
 
 std::string FeatureSet::format_names() const {

@@ -5,6 +5,7 @@
 #include <string>
 #include <vector>
 
+#include "util/format_version.h"
 #include "util/random.h"
 #include "util/result.h"
 
@@ -34,6 +35,7 @@ enum class Feature : uint8_t {
   kSlotGroup,
   kTracking,
   kUpgrade,
+  kUpgradeFromFormat4,  // Implies kUpgrade, which otherwise starts from kMinPeerFormatVersion.
 
   // Faults.
   kKillProcess,
@@ -101,6 +103,7 @@ class FeatureSet {
   FeatureSet(const FeatureSelection& selection, Random& random);
 
   bool contains(Feature feature) const { return features_.test(static_cast<size_t>(feature)); }
+  FormatVersion get_initial_format_version() const;
   std::string format_names() const;
 
  private:

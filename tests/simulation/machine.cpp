@@ -1,6 +1,7 @@
 #include "simulation/machine.h"
 
 #include "simulation/socket.h"
+#include "util/features.h"
 #include "util/log.h"
 
 namespace slotkv::simulation {
@@ -287,7 +288,8 @@ std::optional<FormatVersion> Machine::find_peer_version(const Endpoint& peer) co
 }
 
 bool Machine::is_link_shared(const Endpoint& peer) const {
-  return server_->count_machines() > 1 && find_peer_version(peer) == kLatestFormatVersion;
+  return server_->count_machines() > 1 &&
+         kSharedLinksFeature.is_enabled(find_peer_version(peer).value_or(kMinPeerFormatVersion));
 }
 
 void Machine::submit_request(DiskRequest request) {

@@ -86,9 +86,7 @@ ClusterOptions draw_cluster_options(Random& random, const FeatureSet& features) 
   options.has_two_zones = features.contains(Feature::kResetBesideDeadPeer) &&
                           !features.contains(Feature::kRepair) &&
                           !features.contains(Feature::kSharedServers);
-  if (features.contains(Feature::kUpgrade)) {
-    settings.replication.initial_format_version = kMinPeerFormatVersion;
-  }
+  settings.replication.initial_format_version = features.get_initial_format_version();
   if (features.contains(Feature::kCrossShard)) {
     options.shard_count = 2 + random.draw_below(2);
   }

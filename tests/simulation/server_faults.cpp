@@ -1,6 +1,7 @@
 // The faults of FaultInjector that need servers with several nodes and a log directory.
 
 #include "simulation/fault_injector.h"
+#include "util/features.h"
 #include "util/log.h"
 
 namespace slotkv::simulation {
@@ -16,7 +17,7 @@ void replace_directory(MemoryFileSystem& directory, const MemoryFileSystem& copy
 void FaultInjector::select_random_server(Machine& machine) {
   std::deque<Server>& servers = machine.get_host().get_shared_servers();
   if (!machine.is_running() && !servers.empty() &&
-      machine.get_format_version() == kLatestFormatVersion) {
+      kSharedLinksFeature.is_enabled(machine.get_format_version())) {
     machine.select_server(random_.draw_boolean(0.2) ? nullptr : &world_.draw_element(servers));
     log_info("{} will run in {}", machine.get_name(), machine.get_server().get_name());
   }

@@ -40,6 +40,7 @@ TEST(ScenarioTest, SelectedFeaturesTakeEffect) {
   EXPECT_GT(measure_coverage({kProxy, kQueue}).delivered_job_count, 0);
   EXPECT_GT(measure_coverage({kCrossShard}).cross_shard_transaction_count, 100);
   EXPECT_GT(measure_coverage({kUpgrade}).upgraded_shard_count, 0);
+  EXPECT_GT(measure_coverage({kUpgradeFromFormat4}).upgraded_shard_count, 0);
   EXPECT_GT(measure_coverage({kForcedRecovery}).forced_recovery_count, 0);
 }
 

@@ -384,7 +384,7 @@ TEST_F(DamagedDirectoryTest, NewerFormatVersionIsFatalAndChangesNothing) {
     const MemoryFileSystem newer_disk = file_system;
 
     EXPECT_EQ(restart_process().get_error().message,
-              name + " has format version 5, but this server reads only up to version 4");
+              name + " has format version 6, but this server reads only up to version 5");
     for (const std::string& path : newer_disk.list_paths()) {
       EXPECT_EQ(file_system.get_contents(path), newer_disk.get_contents(path));
     }
