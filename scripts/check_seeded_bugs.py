@@ -60,8 +60,8 @@ SEEDED_BUGS = (
     SeededBug(
         "acknowledge-without-sync",
         "src/wal/segment_writer.cpp",
-        "if (options_.durability == Durability::kFsync || requires_sync || is_overwriting_tail) {",
-        "if (false) {",
+        "options_.durability == Durability::kFsync || requires_sync || is_overwriting_tail;",
+        "false;",
     ),
     SeededBug(
         "read-without-quorum-round",

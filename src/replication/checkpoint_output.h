@@ -24,6 +24,7 @@ class CheckpointOutput {
   const CheckpointMetadata& get_metadata() const { return metadata_; }
 
   bool poll_turn(bool is_due) { return disk_.poll_checkpoint_turn(is_due); }
+  bool is_checkpoint_required() const { return disk_.is_checkpoint_required(); }
   uint64_t count_other_log_bytes() const { return disk_.count_other_log_bytes(); }
   void begin_file();
   void append_chunk(ByteBuffer chunk);

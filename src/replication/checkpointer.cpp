@@ -35,7 +35,7 @@ bool Checkpointer::poll_start() {
   }
   const std::vector<Member>& members = log_.get_committed_membership().members;
   const auto member = std::ranges::find(members, log_.get_node_id(), &Member::id);
-  if (requested_index_ > active_index) {
+  if (requested_index_ > active_index || output_.is_checkpoint_required()) {
     return true;
   }
   const CheckpointSchedule::Inputs inputs{

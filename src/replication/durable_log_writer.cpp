@@ -33,6 +33,7 @@ void DurableLogWriter::handle_completion(const Status& status, bool is_hard_stat
     }
     complete_write(request, status, now);
   } else if (status) {
+    durable_index_ = request.last_index.value_or(durable_index_);
     activation_.reset();
   } else {
     if (!activation_->backoff.has_failed()) {
@@ -59,8 +60,16 @@ void DurableLogWriter::complete_write(const InflightRequest& write, const Status
   durable_index_ = write.last_index.value_or(durable_index_);
 }
 
+// Only that checkpoint may be able to free the space, or to close the gap, that fails the writes.
+// Its entries are committed, and it supersedes every entry that this node has acknowledged.
+bool DurableLogWriter::can_replace_unwritten_entries() const {
+  return write_backoff_.has_failed() && !activation_->request.discards_log &&
+         durable_index_ < activation_->required_index;
+}
+
 MonotonicTime DurableLogWriter::get_activation_time() const {
-  const bool is_ready = activation_ && durable_index_ >= activation_->required_index;
+  const bool is_ready = activation_ && (durable_index_ >= activation_->required_index ||
+                                        can_replace_unwritten_entries());
   // The hard state comes first, so that no checkpoint on disk has a later term than it.
   return is_ready && is_hard_state_durable() ? activation_->backoff.get_retry_time()
                                              : MonotonicTime::max();
@@ -83,7 +92,12 @@ void DurableLogWriter::submit_next_request(MonotonicTime now) {
   }
   if (now >= get_activation_time()) {
     inflight_ = InflightRequest{.start_time = now, .is_activation = true};
-    disk_.submit_request(activation_->request);
+    ActivateCheckpoint request = activation_->request;
+    if (can_replace_unwritten_entries()) {
+      request.discards_log = true;
+      inflight_->last_index = activation_->required_index;
+    }
+    disk_.submit_request(request);
   } else if (now >= get_write_time()) {
     submit_write(now);
   }

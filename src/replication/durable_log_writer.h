@@ -30,7 +30,8 @@ class DurableLogWriter {
   // The entries after `index` are being replaced.
   void handle_truncation(LogIndex index);
 
-  // Submits `request` once the log is durable through `required_index`.
+  // Submits `request` once the log is durable through `required_index`. If log writes fail before
+  // that index, the checkpoint replaces the written log instead.
   void request_activation(ActivateCheckpoint request, LogIndex required_index);
   bool has_pending_activation() const { return activation_.has_value(); }
 
@@ -64,6 +65,7 @@ class DurableLogWriter {
     std::optional<LogIndex> last_index;  // Absent if it has no entries.
   };
 
+  bool can_replace_unwritten_entries() const;
   MonotonicTime get_activation_time() const;
   MonotonicTime get_write_time() const;
   void submit_write(MonotonicTime now);

@@ -12,6 +12,7 @@ class ObservedDiskQueue final : public DiskQueue {
 
   void submit_request(DiskRequest request) override;
   bool poll_checkpoint_turn(bool is_due) override { return disk_.poll_checkpoint_turn(is_due); }
+  bool is_checkpoint_required() const override { return disk_.is_checkpoint_required(); }
   uint64_t count_other_log_bytes() const override { return disk_.count_other_log_bytes(); }
   void record_completion(const DiskCompletion& completion);
   void collect_problems(std::vector<HealthProblem>& problems) const {

@@ -50,6 +50,14 @@ const Partition* PartitionSource::find_partition(PartitionId id) const {
   return found != partitions.end() ? &*found : nullptr;
 }
 
+uint64_t PartitionSource::count_bytes() const {
+  uint64_t byte_count = 0;
+  for (const Partition& partition : partitions) {
+    byte_count += partition.byte_count;
+  }
+  return byte_count;
+}
+
 CommonLog::CommonLog(FileSystem& file_system, std::string path, DirectoryOpener open_directory,
                      LogOptions options, uint64_t random_seed)
     : file_system_(file_system),
@@ -84,6 +92,7 @@ void CommonLog::unload_log() {
 
 Status CommonLog::read_files() {
   writer_.reset();
+  has_gap_ = false;
   pool_.emplace(file_system_, options_, random_());
   // The previous process may have died between a directory operation and its sync.
   SLOTKV_RETURN_IF_ERROR(file_system_.sync_directory());
@@ -164,7 +173,7 @@ PartitionSource CommonLog::copy_partitions(std::span<const PartitionReference> r
 
 // A batch is readable only after all its predecessors.
 Status CommonLog::sync_partitions(const PartitionSource& source) {
-  const std::scoped_lock lock(state_mutex_);  // No segment is released meanwhile.
+  const std::scoped_lock lock(state_mutex_);
   const bool is_synced = std::ranges::all_of(source.partitions, [&](const Partition& partition) {
     return partition.descriptor.end_batch_count.value_or(UINT64_MAX) <=
            state_store_.get_state().inherited_batch_count;
@@ -172,16 +181,10 @@ Status CommonLog::sync_partitions(const PartitionSource& source) {
   if (is_synced || options_.durability == Durability::kFsync) {
     return {};
   }
-  std::unique_lock index_lock(index_mutex_);
-  const std::deque<Segment> segments = segments_;
-  index_lock.unlock();
-  for (const Segment& segment : segments) {
-    SLOTKV_ASSIGN_OR_RETURN(
-        const std::unique_ptr<File> file,
-        file_system_.open_file(format_file_name(kSegmentFile, segment.start.segment_number), {}));
-    SLOTKV_RETURN_IF_ERROR(file->sync_data());
-  }
-  return {};
+  const std::scoped_lock writer_lock(writer_mutex_);
+  Status status = writer_->sync_batches();
+  has_gap_ = writer_->has_gap();
+  return status;
 }
 
 Result<uint64_t> CommonLog::open_partition(PartitionId id, const std::string& owner_path,
@@ -262,6 +265,7 @@ Status CommonLog::seal_partitions(const std::string& owner_path) {
 }
 
 Status CommonLog::append_batch(std::span<PartitionWrite> writes, bool requires_sync) {
+  const std::scoped_lock writer_lock(writer_mutex_);
   header_buffer_.clear();
   header_sizes_.clear();
   for (PartitionWrite& write : writes) {
@@ -280,7 +284,12 @@ Status CommonLog::append_batch(std::span<PartitionWrite> writes, bool requires_s
       parts_.push_back(entry.get_encoded());
     }
   }
-  SLOTKV_ASSIGN_OR_RETURN(const LogCursor start, writer_->append_batch(parts_, requires_sync));
+  const Result<LogCursor> appended = writer_->append_batch(parts_, requires_sync);
+  if (!appended) {
+    has_gap_ = writer_->has_gap();
+    return appended.get_error();
+  }
+  const LogCursor& start = *appended;
 
   const std::scoped_lock lock(index_mutex_);
   batch_count_ = start.batch_count + 1;
@@ -301,6 +310,29 @@ Status CommonLog::append_batch(std::span<PartitionWrite> writes, bool requires_s
   return {};
 }
 
+bool CommonLog::take_maintenance_request() {
+  const std::scoped_lock lock(writer_mutex_);
+  return has_gap_ || writer_->take_maintenance_request();
+}
+
+Status CommonLog::close_gap() {
+  const std::scoped_lock writer_lock(writer_mutex_);
+  std::unique_lock index_lock(index_mutex_);
+  if (std::ranges::any_of(partitions_,
+                          [](const auto& entry) { return !entry.second.extents.empty(); })) {
+    return {};
+  }
+  index_lock.unlock();
+  SLOTKV_ASSIGN_OR_RETURN(const LogCursor start, writer_->prepare_empty_log());
+  index_lock.lock();
+  segments_ = {{start}};
+  index_lock.unlock();
+  SLOTKV_RETURN_IF_ERROR(write_state(state_store_.get_state()));
+  writer_->close_gap();
+  has_gap_ = false;
+  return {};
+}
+
 Status CommonLog::maintain_files(bool should_recycle) {
   const std::scoped_lock lock(maintenance_mutex_);
   Status truncation;
@@ -309,7 +341,9 @@ Status CommonLog::maintain_files(bool should_recycle) {
     std::unique_lock index_lock(index_mutex_);
     const uint64_t first_number = find_first_used_segment()->start.segment_number;
     index_lock.unlock();
-    if (first_number != state_store_.get_state().start.segment_number) {
+    if (has_gap_) {
+      truncation = close_gap();
+    } else if (first_number != state_store_.get_state().start.segment_number) {
       truncation = write_state(state_store_.get_state());
     }
   }
@@ -343,14 +377,14 @@ std::vector<PartitionOwnerPath> CommonLog::list_pinning_owners() {
   for (const auto& [tag, partition] : partitions_) {
     needed_bytes += std::max(partition.byte_count, partition.byte_count_at_release);
   }
-  if (100 * log_bytes <= options_.max_log_percent * needed_bytes) {
+  if (!has_gap_ && 100 * log_bytes <= options_.max_log_percent * needed_bytes) {
     return {};
   }
   std::set<PartitionOwnerPath> owners;
   for (const auto& [tag, partition] : partitions_) {
     const bool is_oldest = !partition.extents.empty() && partition.extents.front().segment_number ==
                                                              first_segment->start.segment_number;
-    if (is_oldest || !partition.is_owner_running) {
+    if (is_oldest || !partition.is_owner_running || (has_gap_ && !partition.extents.empty())) {
       owners.insert({resolve_relative_path(path_, partition.descriptor.owner_path),
                      partition.is_owner_running});
     }

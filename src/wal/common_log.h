@@ -23,6 +23,7 @@ struct PartitionWrite {
 // The partitions of one node, as far as a log has them.
 struct PartitionSource {
   const Partition* find_partition(PartitionId id) const;
+  uint64_t count_bytes() const;
 
   FileSystem* file_system = nullptr;
   std::shared_ptr<FileSystem> foreign_file_system;  // Owns `file_system` for another server's log.
@@ -39,8 +40,8 @@ struct PartitionOwnerPath {
 // The write-ahead log of all nodes of one server. A node has a partition for each of its runs, and
 // releases the writes that a checkpoint or an export supersedes. See docs/internals/formats.md.
 //
-// All functions may be called concurrently, except that there is one append_batch at a time. No
-// other function delays that by any I/O.
+// All functions may be called concurrently. Only the recovery from a disk fault and sync_partitions
+// delay append_batch by any I/O.
 class CommonLog {
  public:
   // `file_system` is locked, and has the canonical `path`. That is a node's data directory only if
@@ -75,10 +76,10 @@ class CommonLog {
   // Reports that the node at `owner_path` has left, although it may still have partitions.
   Status seal_partitions(const std::string& owner_path);
 
-  // Fills in each WriteHeader::entry_bytes.
+  // Fills in each WriteHeader::entry_bytes. See Partition::add_record for a repeated write.
   Status append_batch(std::span<PartitionWrite> writes, bool requires_sync);
-  // On the thread of append_batch. Returns true if maintain_files is due.
-  bool take_maintenance_request() { return writer_->take_maintenance_request(); }
+  // Returns true if maintain_files is due.
+  bool take_maintenance_request();
   // Of all records that this process has appended.
   uint64_t get_appended_bytes() const { return appended_bytes_; }
 
@@ -91,7 +92,7 @@ class CommonLog {
   // Frees space on a disk that may be full.
   void keep_fewer_segments();
   // Returns the nodes whose entries must be exported, because they make the log much longer than
-  // its partitions need.
+  // its partitions need, or because it has a gap.
   std::vector<PartitionOwnerPath> list_pinning_owners();
 
  private:
@@ -103,6 +104,8 @@ class CommonLog {
   Status read_files();
   Status create_files();
   Status begin_run(IndexedLog log);
+  // Requires `state_mutex_`. Starts the log after its gap, once no partition has a record.
+  Status close_gap();
   // Requires `state_mutex_`. Stores the partitions, and drops the segments that they do not need.
   Status write_state(CommonLogState state);
   // Requires `index_mutex_`.
@@ -116,22 +119,24 @@ class CommonLog {
   std::mutex maintenance_mutex_;  // Serializes the pool's I/O. Taken before `state_mutex_`.
   std::optional<SegmentPool> pool_;
 
-  std::mutex state_mutex_;  // Guards the members below. Taken before `index_mutex_`.
+  std::mutex state_mutex_;  // Guards the members below. Taken before `writer_mutex_`.
   Random random_;
   StateStore<CommonLogState> state_store_;
   bool is_loaded_ = false;
+
+  std::mutex writer_mutex_;  // Guards the members below. Taken before `index_mutex_`.
+  std::optional<SegmentWriter> writer_;
+  ByteBuffer header_buffer_;
+  std::vector<size_t> header_sizes_;
+  std::vector<std::string_view> parts_;
 
   std::mutex index_mutex_;  // Guards the members below. Never held during I/O.
   PartitionsByTag partitions_;
   std::deque<Segment> segments_;  // Never empty. The last one has the last batch.
   uint64_t batch_count_ = 0;
 
-  // For append_batch.
-  std::optional<SegmentWriter> writer_;
-  ByteBuffer header_buffer_;
-  std::vector<size_t> header_sizes_;
-  std::vector<std::string_view> parts_;
   std::atomic<uint64_t> appended_bytes_ = 0;
+  std::atomic<bool> has_gap_ = false;  // See SegmentWriter.
 };
 
 // Removes the files of a log that no node needs, if there are any.

@@ -343,7 +343,7 @@ void DataDirectory::commit_writes(CommonLog& log, std::span<const GroupWrite> wr
     }
     completion->status = status ? directory->update_marker() : status;
   }
-  writes.front().completion->needs_maintenance = status && log.take_maintenance_request();
+  writes.front().completion->needs_maintenance = log.take_maintenance_request();
 }
 
 Status DataDirectory::append_writes(CommonLog& log, std::span<const GroupWrite> writes) {

@@ -129,6 +129,8 @@ class DiskQueue {
   // time, in the order in which they became due. A node loses its position when it is no longer
   // due.
   virtual bool poll_checkpoint_turn(bool is_due) { return is_due; }
+  // Whether only a checkpoint can release this node's entries, because their export has failed.
+  virtual bool is_checkpoint_required() const { return false; }
   // The running total of the entries that the other nodes of this server have written.
   virtual uint64_t count_other_log_bytes() const { return 0; }
 };

@@ -150,6 +150,11 @@ void DiskScheduler::start_write(NodeDiskQueue& queue, const WriteLog& write) {
 
 void DiskScheduler::complete_request(NodeDiskQueue& queue, DiskLane lane) {
   NodeDiskQueue::Lane& state = queue.get_queue(lane);
+  if (state.completion.status &&
+      std::holds_alternative<ActivateCheckpoint>(state.requests.front())) {
+    queue.is_checkpoint_required_ = false;
+    queue.next_export_log_bytes_ = 0;
+  }
   state.requests.pop_front();
   if (!queue.is_leaving_) {
     queue.handle_completion_(state.completion);
@@ -211,7 +216,8 @@ void DiskScheduler::request_exports() {
     }
     for (NodeDiskQueue* queue : queues_) {
       if (owner.is_running && queue->directory_.get_path() == owner.path &&
-          queue->export_phase_ == NodeDiskQueue::ExportPhase::kNone) {
+          queue->export_phase_ == NodeDiskQueue::ExportPhase::kNone &&
+          log_bytes_ >= queue->next_export_log_bytes_) {
         queue->export_phase_ = NodeDiskQueue::ExportPhase::kRequested;
         advance_node(*queue);
       }
@@ -231,36 +237,49 @@ void DiskScheduler::request_exports() {
 void DiskScheduler::start_export_copy(NodeDiskQueue& queue) {
   queue.export_phase_ = NodeDiskQueue::ExportPhase::kRunning;
   queue.export_ = queue.directory_.plan_export();
-  executor_.start_task({DiskTaskKind::kExport,
-                        [&queue] {
-                          log_export_failure(queue.directory_.get_path(),
-                                             queue.directory_.copy_entries(queue.export_));
-                        },
-                        [this, &queue] {
-                          queue.export_phase_ = NodeDiskQueue::ExportPhase::kCopied;
-                          advance_node(queue);
-                        }});
+  executor_.start_task(
+      {DiskTaskKind::kExport,
+       [&queue] { queue.export_status_ = queue.directory_.copy_entries(queue.export_); },
+       [this, &queue] {
+         queue.export_phase_ = NodeDiskQueue::ExportPhase::kCopied;
+         advance_node(queue);
+       }});
 }
 
+// Entries that cannot be exported must not pin the log either.
 void DiskScheduler::start_export_activation(NodeDiskQueue& queue) {
   queue.export_phase_ = NodeDiskQueue::ExportPhase::kRunning;
   queue.get_queue(DiskLane::kLog).is_busy = true;
-  const DiskTask cleanup{DiskTaskKind::kExport,
-                         [&queue] { std::ignore = queue.directory_.remove_unused_entry_files(); },
-                         [this, &queue] {
-                           queue.export_phase_ = NodeDiskQueue::ExportPhase::kNone;
-                           advance_node(queue);
-                         }};
-  executor_.start_task({DiskTaskKind::kState,
-                        [&queue] {
-                          log_export_failure(queue.directory_.get_path(),
-                                             queue.directory_.activate_export(queue.export_));
-                        },
-                        [this, &queue, cleanup] {
-                          queue.get_queue(DiskLane::kLog).is_busy = false;
-                          executor_.start_task(cleanup);
+  const auto activate_or_relocate = [this, &queue] {
+    DataDirectory& directory = queue.directory_;
+    if (queue.export_status_) {
+      queue.export_status_ = directory.activate_export(queue.export_);
+    }
+    log_export_failure(directory.get_path(), queue.export_status_);
+    if (const Status status =
+            queue.export_status_ ? Status() : relocate_writes(log_, directory.plan_export());
+        !status) {
+      log_warning("cannot relocate the log entries of {}: {}", directory.get_path(),
+                  status.get_error().message);
+    }
+  };
+  executor_.start_task({DiskTaskKind::kState, activate_or_relocate,
+                        [this, &queue] { finish_export_activation(queue); }});
+}
+
+void DiskScheduler::finish_export_activation(NodeDiskQueue& queue) {
+  queue.is_checkpoint_required_ = !queue.export_status_;
+  if (queue.is_checkpoint_required_) {
+    queue.next_export_log_bytes_ = log_bytes_ + log_.get_options().max_segment_bytes;
+  }
+  queue.get_queue(DiskLane::kLog).is_busy = false;
+  executor_.start_task({DiskTaskKind::kExport,
+                        [&queue] { std::ignore = queue.directory_.remove_unused_entry_files(); },
+                        [this, &queue] {
+                          queue.export_phase_ = NodeDiskQueue::ExportPhase::kNone;
                           advance_node(queue);
                         }});
+  advance_node(queue);
 }
 
 void DiskScheduler::start_removal(NodeDiskQueue& queue) {

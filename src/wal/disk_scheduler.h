@@ -21,6 +21,7 @@ class NodeDiskQueue final : public DiskQueue {
 
   void submit_request(DiskRequest request) override;
   bool poll_checkpoint_turn(bool is_due) override;
+  bool is_checkpoint_required() const override { return is_checkpoint_required_; }
   uint64_t count_other_log_bytes() const override;
 
  private:
@@ -45,6 +46,9 @@ class NodeDiskQueue final : public DiskQueue {
   bool is_leaving_ = false;
   ExportPhase export_phase_ = ExportPhase::kNone;
   LogExport export_;
+  Status export_status_;
+  bool is_checkpoint_required_ = false;
+  uint64_t next_export_log_bytes_ = 0;  // The scheduler's `log_bytes_` at which it may be retried.
   Status removal_status_;
 };
 
@@ -81,6 +85,7 @@ class DiskScheduler {
   void request_exports();
   void start_export_copy(NodeDiskQueue& queue);
   void start_export_activation(NodeDiskQueue& queue);
+  void finish_export_activation(NodeDiskQueue& queue);
   void start_removal(NodeDiskQueue& queue);
 
   CommonLog& log_;

@@ -1,6 +1,7 @@
 #include "wal/log_export.h"
 
 #include <algorithm>
+#include <deque>
 #include <tuple>
 
 #include "wal/entry_file.h"
@@ -10,16 +11,38 @@ namespace {
 
 std::vector<EntryFile> select_merged_files(const std::vector<EntryFile>& files,
                                            const PartitionSource& source) {
-  uint64_t byte_count = 0;
-  for (const Partition& partition : source.partitions) {
-    byte_count += partition.byte_count;
-  }
+  uint64_t byte_count = source.count_bytes();
   auto first = files.end();
   // The header and the metadata of a file must not keep tiny exports from being merged.
   while (first != files.begin() && first[-1].byte_count <= 2 * byte_count + kKiB) {
     byte_count += (--first)->byte_count;
   }
   return {first, files.end()};
+}
+
+using WriteHandler = std::function<Status(const WriteHeader&, std::vector<LogEntry>&)>;
+
+// Fails unless all writes of `log_export` are intact.
+Status read_exported_writes(const CommonLog& log, const PartitionSource& source,
+                            const LogExport& log_export, const WriteHandler& handle_write) {
+  uint64_t next_write = log_export.first_write;
+  for (const PartitionReference& reference : log_export.partitions) {
+    const uint64_t end_write = reference.end_write.value_or(log_export.end_write);
+    if (const Partition* partition = source.find_partition(reference.id);
+        partition != nullptr && next_write < end_write) {
+      SLOTKV_RETURN_IF_ERROR(read_partition_writes(
+          *source.file_system, *partition, next_write,
+          [&](const WriteHeader& header, std::vector<LogEntry>& entries) -> Result<bool> {
+            SLOTKV_RETURN_IF_ERROR(handle_write(header, entries));
+            return ++next_write < end_write;
+          }));
+    }
+    if (next_write < end_write) {
+      return make_error("the log in {} lacks an intact write {} of partition {:x}", log.get_path(),
+                        next_write, reference.id.value);
+    }
+  }
+  return {};
 }
 
 Status copy_entries(FileSystem& file_system, CommonLog& log, LogExport& log_export) {
@@ -32,23 +55,10 @@ Status copy_entries(FileSystem& file_system, CommonLog& log, LogExport& log_expo
   for (const EntryFile& file : log_export.merged_files) {
     SLOTKV_RETURN_IF_ERROR(read_entry_file(file_system, file, /*reads_ahead=*/false, append_write));
   }
-  uint64_t next_write = log_export.first_write;
-  for (const PartitionReference& reference : log_export.partitions) {
-    const uint64_t end_write = reference.end_write.value_or(log_export.end_write);
-    if (const Partition* partition = source.find_partition(reference.id);
-        partition != nullptr && next_write < end_write) {
-      SLOTKV_RETURN_IF_ERROR(read_partition_writes(
-          *source.file_system, *partition, next_write,
-          [&](const WriteHeader& /*header*/, std::vector<LogEntry>& entries) -> Result<bool> {
-            SLOTKV_RETURN_IF_ERROR(append_write(entries));
-            return ++next_write < end_write;
-          }));
-    }
-    if (next_write < end_write) {
-      return make_error("the log in {} lacks an intact write {} of partition {:x}", log.get_path(),
-                        next_write, reference.id.value);
-    }
-  }
+  SLOTKV_RETURN_IF_ERROR(read_exported_writes(
+      log, source, log_export, [&](const WriteHeader& /*header*/, std::vector<LogEntry>& entries) {
+        return append_write(entries);
+      }));
   SLOTKV_ASSIGN_OR_RETURN(log_export.file, writer.finish_file());
   return {};
 }
@@ -66,6 +76,25 @@ Status write_export_file(FileSystem& file_system, CommonLog& log, LogExport& log
     std::ignore = file_system.remove_file(format_file_name(kEntryFile, log_export.file_number));
   }
   return status;
+}
+
+// The batch is synced, because the log releases the former records without waiting for a sync.
+Status relocate_writes(CommonLog& log, const LogExport& log_export) {
+  constexpr uint64_t kMaxSegmentCount = 8;  // Bounds the memory, and the delay of other writes.
+  const PartitionSource source = log.copy_partitions(log_export.partitions);
+  if (const uint64_t max_bytes = kMaxSegmentCount * log.get_options().max_segment_bytes;
+      source.count_bytes() > max_bytes) {
+    return make_error("its {} bytes in the log exceed {}", source.count_bytes(), max_bytes);
+  }
+  std::deque<std::vector<LogEntry>> entry_lists;
+  std::vector<PartitionWrite> writes;
+  SLOTKV_RETURN_IF_ERROR(read_exported_writes(
+      log, source, log_export, [&](WriteHeader header, std::vector<LogEntry>& entries) {
+        header.entry_bytes = 0;
+        writes.push_back({header, entry_lists.emplace_back(std::exchange(entries, {}))});
+        return Status();
+      }));
+  return log.append_batch(writes, /*requires_sync=*/true);
 }
 
 }  // namespace slotkv

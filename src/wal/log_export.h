@@ -25,5 +25,8 @@ struct LogExport {
 
 // Sets `log_export.file`. Removes the file after a failure.
 Status write_export_file(FileSystem& file_system, CommonLog& log, LogExport& log_export);
+// Appends the writes of `log_export` to the log again, so that they no longer pin old segments. It
+// needs no write to the node's directory. They must be all of its writes, until this returns.
+Status relocate_writes(CommonLog& log, const LogExport& log_export);
 
 }  // namespace slotkv

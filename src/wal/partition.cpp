@@ -145,6 +145,9 @@ void append_write_header(ByteBuffer& output, const WriteHeader& header) {
 
 void Partition::add_record(uint64_t write_number, uint64_t segment_number, uint64_t offset,
                            uint64_t record_bytes) {
+  if (!extents.empty() && write_number < extents.back().end_write) [[unlikely]] {
+    release_writes_before(UINT64_MAX);
+  }
   if (extents.empty() || extents.back().segment_number != segment_number) {
     extents.push_back({segment_number});
   }

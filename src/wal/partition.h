@@ -35,6 +35,8 @@ struct PartitionExtent {
 
 // Where the records of a partition are.
 struct Partition {
+  // A repeated `write_number` begins a relocation, whose batch has all unreleased writes. It
+  // replaces the earlier records.
   void add_record(uint64_t write_number, uint64_t segment_number, uint64_t offset,
                   uint64_t record_bytes);
   // Drops the extents that have only earlier writes.

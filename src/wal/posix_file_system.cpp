@@ -95,11 +95,20 @@ class PosixFile : public File {
   }
 
  protected:
+  // A range that repeatedly fails with EIO is as lost as one with a wrong checksum.
   Status read_at_least(uint64_t offset, std::span<char> destination, size_t min_bytes) {
+    constexpr int kMaxAttemptCount = 3;
+    int failure_count = 0;
     for (size_t filled_bytes = 0; filled_bytes < min_bytes;) {
       const ssize_t byte_count =
           ::pread(descriptor_.get(), destination.data() + filled_bytes,
                   destination.size() - filled_bytes, static_cast<off_t>(offset + filled_bytes));
+      if (byte_count < 0 && errno == EIO) {
+        if (++failure_count < kMaxAttemptCount) {
+          continue;
+        }
+        return make_corruption_error(path_, offset + filled_bytes, "each read fails with EIO");
+      }
       if (byte_count < 0) {
         return make_path_error("read", path_);
       }
@@ -107,6 +116,7 @@ class PosixFile : public File {
         return make_error("cannot read {}: it ends before offset {}", path_, offset + min_bytes);
       }
       filled_bytes += byte_count;
+      failure_count = 0;
     }
     return {};
   }

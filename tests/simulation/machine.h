@@ -160,6 +160,9 @@ class Machine final : public SocketServer, PeerSender, DiskQueue, ProcessMonitor
   bool poll_checkpoint_turn(bool is_due) override {
     return run_->disk_queue->poll_checkpoint_turn(is_due);
   }
+  bool is_checkpoint_required() const override {
+    return run_->disk_queue->is_checkpoint_required();
+  }
   uint64_t count_other_log_bytes() const override {
     return run_->disk_queue->count_other_log_bytes();
   }

@@ -48,6 +48,14 @@ class MemoryFileSystem::MemoryFile final : public File {
   }
 
   Status sync_data() override {
+    if (DiskFaults& faults = file_system_.faults_; faults.failing_sync_count > 0) {
+      --faults.failing_sync_count;
+      file_system_.write_back_blocks(get_inode(), 0);
+      if (faults.evicts_after_failed_sync) {
+        drop_cache();
+      }
+      return make_error("simulated writeback error");
+    }
     const bool has_process_died = file_system_.faults_.remaining_operation_count == 0;
     Status status = file_system_.inject_fault();
     if (!has_process_died) {

@@ -15,7 +15,10 @@ namespace slotkv {
 struct DiskFaults {
   bool is_full = false;          // Creating or extending a file fails.
   double error_probability = 0;  // Of each write, sync and directory operation.
-  // How many more of those operations succeed. All later ones fail, as if the process had died.
+  // How many of the next syncs of a file fail, and write none of its dirty blocks.
+  size_t failing_sync_count = 0;
+  bool evicts_after_failed_sync = false;  // Those blocks then lose their contents at once.
+  // How many more of these operations succeed. All later ones fail, as if the process had died.
   uint64_t remaining_operation_count = UINT64_MAX;
 };
 

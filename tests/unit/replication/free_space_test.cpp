@@ -86,6 +86,21 @@ TEST_F(FreeSpaceTest, LowSpaceReleasesEvenAShortLogAtALimitedRate) {
   EXPECT_EQ(replica.get_checkpoint_start_count(), 2);
 }
 
+TEST_F(FreeSpaceTest, CheckpointReplacesTheEntriesThatCannotBeWritten) {
+  replica.set_log_writes_failing(true);
+  shard.commit_writes(10);
+  shard.run_for(100ms);
+  const LogIndex index = primary.get_log().get_commit_index();
+  replica.run_iteration([](ReplicatedLog& log) { log.request_checkpoint(); });
+  ASSERT_TRUE(shard.run_until([&] { return replica.get_log().get_checkpoint_index() == index; }));
+  replica.set_log_writes_failing(false);
+  shard.commit_writes(10);
+  shard.run_for(1s);  // Until the next retry of the write.
+  replica.kill_process();
+  replica.start_process();
+  EXPECT_EQ(replica.get_log().get_last_position(), primary.get_log().get_last_position());
+}
+
 TEST_F(FreeSpaceTest, CriticalReplicaReceivesNoEntriesUntilItHasSpace) {
   report_free_bytes(replica, kMiB);
   shard.run_for(200ms);

@@ -166,7 +166,11 @@ void TestNode::deliver_inputs() {
   }
   for (std::deque<PendingRequest>& lane : process_->lanes) {
     while (!lane.empty() && std::max(lane.front().completion_time, stall_end_time_) <= now) {
-      const DiskCompletion completion = process_->directory.execute_request(lane.front().request);
+      const DiskRequest& request = lane.front().request;
+      const DiskCompletion completion =
+          are_log_writes_failing_ && std::holds_alternative<WriteLog>(request)
+              ? DiskCompletion{.status = make_error("simulated failure of a log write")}
+              : process_->directory.execute_request(request);
       lane.pop_front();
       log.handle_disk_completion(completion);
     }

@@ -53,6 +53,7 @@ class TestNode final : private PeerSender, private DiskQueue {
   void wipe_disk() { restore_disk(MemoryFileSystem(index_)); }
   // No request completes for `duration`.
   void stall_disk(Duration duration);
+  void set_log_writes_failing(bool is_failing) { are_log_writes_failing_ = is_failing; }
   // Overrides TestShardOptions::disk_latency.
   void set_disk_latency(Duration latency) { disk_latency_ = latency; }
   void set_wall_clock_offset(Milliseconds offset) { wall_clock_offset_ = offset; }
@@ -123,6 +124,7 @@ class TestNode final : private PeerSender, private DiskQueue {
   uint64_t log_write_count_ = 0;
   uint64_t checkpoint_start_count_ = 0;
   bool is_other_checkpoint_open_ = false;
+  bool are_log_writes_failing_ = false;
   // Outlives a process, so that a delayed message can reach the next one.
   std::multimap<MonotonicTime, IncomingMessage> inbox_;
   std::unique_ptr<Process> process_;

@@ -1,5 +1,4 @@
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "support/test_host.h"
@@ -258,11 +257,95 @@ TEST_F(CommonLogTest, SlowNodeDoesNotPinTheLogAndMergesItsEntryFiles) {
   EXPECT_THAT(get_directory(kSecond).list_paths(), Not(Contains(StartsWith("entries"))));
 }
 
-// Expected to fail: see docs/known-issues.md.
 TEST_F(CommonLogTest, IdleNodeThatCannotExportDoesNotPinTheLog) {
-  get_directory(kSecond).get_faults().is_full = true;
+  restart_server();
+  load_node(kFirst);
+  load_node(kSecond);
+  write_entries(kSecond, 3, 3);  // Its writes are in two partitions.
+  get_directory(kSecond).get_faults().error_probability = 1;
+  write_many_segments([&] { expect_short_log(); });
+  EXPECT_TRUE(server_->find_node(kSecond)->queue.is_checkpoint_required());
+
+  server_.reset();
+  get_directory(kSecond).get_faults() = {};
+  get_directory(kLogPath).lose_power();
+  restart_server();
+  const RecordingLoader& loaded = load_node(kSecond);
+  EXPECT_THAT(loaded.contents.payloads, ElementsAre("1", "2", "3"));
+  EXPECT_EQ(loaded.trust, DiskTrust::kVerified);
+}
+
+TEST_F(CommonLogTest, CorruptWriteRequiresACheckpointThatReleasesIt) {
+  ASSERT_TRUE(server_->run_request(kSecond, make_write(3, {"corruptible"})));
+  MemoryFileSystem& directory = get_directory(kLogPath);
+  for (const std::string& name : directory.list_paths()) {
+    std::string contents = directory.get_contents(name);
+    if (const size_t offset = contents.find("corruptible"); offset != std::string::npos) {
+      const std::unique_ptr<File> file = *directory.open_file(name, {});
+      ASSERT_TRUE(file->write_at(offset, "C"));
+    }
+  }
   write_many_segments();
-  EXPECT_NONFATAL_FAILURE(expect_short_log(), "count_used_bytes");
+  const NodeDiskQueue& queue = server_->find_node(kSecond)->queue;
+  ASSERT_TRUE(queue.is_checkpoint_required());
+  activate_checkpoint(kSecond, 3);
+  EXPECT_FALSE(queue.is_checkpoint_required());
+  ASSERT_TRUE(server_->run_request(
+      kSecond, MaintainFiles{.removes_unused_files = true, .is_space_scarce = true}));
+  expect_short_log();
+}
+
+// The first node has unsynced writes in several segments, and then one sync fails.
+class FailedSyncTest : public CommonLogTest {
+ protected:
+  static constexpr uint64_t kSyncedIndex = 41;
+
+  void SetUp() override {
+    options.durability = Durability::kReplicated;
+    CommonLogTest::SetUp();
+    write_entries(kFirst, 3, kSyncedIndex - 1);
+    get_directory(kLogPath).get_faults().failing_sync_count = 1;
+  }
+
+  Status write_synced_entry() {
+    WriteLog write = make_write(kSyncedIndex, {"synced"});
+    write.requires_sync = true;
+    return server_->run_request(kFirst, std::move(write));
+  }
+
+  void restart_after_power_loss() {
+    server_.reset();
+    lose_power();
+    restart_server();
+  }
+};
+
+TEST_F(FailedSyncTest, RetryMakesAllEarlierWritesDurable) {
+  ASSERT_FALSE(write_synced_entry());
+  ASSERT_TRUE(write_synced_entry());
+  restart_after_power_loss();
+  EXPECT_EQ(load_node(kFirst).contents.get_last_index(), kSyncedIndex);
+  expect_complete_node(kSecond, DiskTrust::kUnverified);
+}
+
+TEST_F(FailedSyncTest, CrashBeforeTheRetryLosesNoEarlierWrite) {
+  ASSERT_FALSE(write_synced_entry());
+  restart_server();
+  EXPECT_GE(load_node(kFirst).contents.get_last_index(), kSyncedIndex - 1);
+  expect_complete_node(kSecond);
+}
+
+TEST_F(FailedSyncTest, EvictedWritesFailTheLogUntilCheckpointsReplaceThem) {
+  get_directory(kLogPath).get_faults().evicts_after_failed_sync = true;
+  ASSERT_FALSE(write_synced_entry());
+  ASSERT_FALSE(write_synced_entry());
+  EXPECT_TRUE(server_->find_node(kFirst)->queue.is_checkpoint_required());
+  activate_checkpoint(kFirst, kSyncedIndex - 1);
+  ASSERT_TRUE(write_synced_entry());
+  restart_after_power_loss();
+  EXPECT_EQ(load_node(kFirst).contents,
+            (LogContents{.checkpoint_index = kSyncedIndex - 1, .payloads = {"synced"}}));
+  expect_complete_node(kSecond, DiskTrust::kUnverified);
 }
 
 TEST_F(CommonLogTest, SnapshotCancelsAnExportInProgress) {

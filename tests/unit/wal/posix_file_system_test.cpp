@@ -69,5 +69,16 @@ INSTANTIATE_TEST_SUITE_P(Modes, PosixWriteTest,
                                          OpenOptions{.should_create = true,
                                                      .is_sequential = true}));
 
+// Each read of the unmapped address 0 fails with EIO, as that of an unreadable sector does.
+TEST(UnreadableFileTest, RepeatedReadErrorIsCorruption) {
+  const auto directory = open_posix_directory("/proc/self", DirectoryAccess::kUnlocked);
+  const Result<std::unique_ptr<File>> file = (*directory)->open_file("mem", {});
+  ASSERT_TRUE(file);
+  std::string bytes(8, 'x');
+  const Status status = (*file)->read_at(0, bytes);
+  ASSERT_FALSE(status);
+  EXPECT_EQ(status.get_error().code, ErrorCode::kCorruption);
+}
+
 }  // namespace
 }  // namespace slotkv
