@@ -109,7 +109,11 @@ def test_cluster_stays_fenced_after_a_failover(cluster, start_reference, name):
     [
         ("valkey", ["--rename-command", "CONFIG", ""], "unknown command"),
         ("redis", ["--user", "default", "on", "nopass", "~*", "+@all", "-config|set"], "NOPERM"),
-        ("redis6", [], "scripts ignore min-replicas-to-write"),
+        (
+            "redis6",
+            ["--user", "default", "on", "nopass", "~*", "+@all", "-acl"],
+            "scripts ignore min-replicas-to-write",
+        ),
     ],
 )
 def test_pause_is_held_if_the_source_cannot_be_fenced(

@@ -132,6 +132,7 @@ def test_log_of_an_application_arrives_exactly(cluster, start_reference, name):
         reference = start_reference(
             "valkey", "--dir", source.directory, "--dbfilename", "final.rdb"
         )
+        (source.directory / "final.rdb").unlink()  # It would be newer than the log.
     expected = read_contents(reference)
 
     assert len(expected) == 14
@@ -327,7 +328,10 @@ def test_keys_of_several_snapshots_are_reported(cluster, start_reference):
     first.execute_script("RPUSH {a}list 1; SET {a}first 1")
     second.execute_script("RPUSH {a}list 2; SET {a}second 1")
 
-    result = run_import(cluster, first.save_snapshot(), second.save_snapshot())
+    paths = [first.save_snapshot(), second.save_snapshot()]
+    assert "--allow-incomplete" in run_failing_import(cluster, *paths)
+
+    result = run_import(cluster, *paths, "--allow-incomplete")
 
     assert "replaces 1 keys of earlier files, such as '{a}list'" in result.stderr
     assert cluster.execute("LRANGE", "{a}list", 0, -1) == ["2"]

@@ -76,3 +76,11 @@ def test_log_of_a_reference_server_is_imported_without_its_flush(
     snapshot_path = source.directory / "dump.rdb"
     assert "is neither" in run_failing_import(cluster, snapshot_path, "--until", seconds)
     assert "need files" in run_failing_import(cluster, source.url, "--until", seconds)
+
+
+def test_resumed_run_refuses_another_point_in_time(cluster: Cluster, tmp_path: Path) -> None:
+    path = write_annotated_log(tmp_path / "log.aof", "#TS:100; SET b 1; SET a 1; #TS:102; DEL a b")
+    path.write_bytes(path.read_bytes() + b"#TS:104\r\n")
+    run_import(cluster, path, "--until", 103, "--slots", "0-8191")
+
+    assert "with other content" in run_failing_import(cluster, path, "--until", 101, "--resume")

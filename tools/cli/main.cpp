@@ -610,8 +610,9 @@ class CommandLine {
         ->capture_default_str()
         ->needs(follow);
     command
-        .add_flag("--confirm-primary", import_.is_primary_confirmed,
-                  "Confirm that no unreachable replica of a standalone source accepts writes")
+        .add_flag(
+            "--confirm-primary", import_.is_primary_confirmed,
+            "Confirm that no former or unreachable replica of a standalone source takes writes")
         ->needs(follow);
     command
         .add_flag("--allow-volatile-fence", import_.allows_volatile_fence,

@@ -1,5 +1,7 @@
 // The subcommands of XGROUP.
 
+#include <utility>
+
 #include "commands/data/stream_support.h"
 #include "util/features.h"
 
@@ -9,14 +11,26 @@ namespace {
 struct GroupOptions {
   bool creates_stream = false;
   int64_t read_count = kUnknownReadCount;
+  // An import replays the ENTRIESREAD of Redis 8, which limits the count, as CLAMPEDENTRIESREAD.
+  bool is_clamped = false;
+
+  int64_t get_read_count(const StreamView& stream) const {
+    const uint64_t added_count = stream.get_summary().added_count;
+    return is_clamped && std::cmp_greater(read_count, added_count)
+               ? static_cast<int64_t>(added_count)
+               : read_count;
+  }
 };
 
-Result<GroupOptions> parse_group_options(Arguments arguments, bool accepts_mkstream) {
+Result<GroupOptions> parse_group_options(const WriteContext& context, bool accepts_mkstream) {
+  const Arguments arguments = context.arguments;
   GroupOptions options;
   for (OptionReader reader(arguments, 5); reader.has_more();) {
     if (accepts_mkstream && reader.consume_keyword("mkstream")) {
       options.creates_stream = true;
-    } else if (reader.consume_keyword("entriesread", 1)) {
+    } else if (options.is_clamped =
+                   context.is_replay && reader.consume_keyword("clampedentriesread", 1);
+               options.is_clamped || reader.consume_keyword("entriesread", 1)) {
       SLOTKV_ASSIGN_OR_RETURN(options.read_count, parse_integer(reader.consume_argument()));
       if (options.read_count < kUnknownReadCount) {
         return Error{"ERR value for ENTRIESREAD must be positive or -1"};
@@ -46,7 +60,7 @@ void change_group(WriteContext& context, ReplyWriter& reply,
 void execute_create(WriteContext& context, ReplyWriter& reply) {
   const Arguments arguments = context.arguments;
   SLOTKV_ASSIGN_OR_REPLY(const auto options,
-                         parse_group_options(arguments, /*accepts_mkstream=*/true), reply);
+                         parse_group_options(context, /*accepts_mkstream=*/true), reply);
   SLOTKV_ASSIGN_OR_REPLY(
       const Entry* entry,
       options.creates_stream ? find_stream(context) : find_existing_stream(context), reply);
@@ -62,7 +76,8 @@ void execute_create(WriteContext& context, ReplyWriter& reply) {
   if (stream.find_group(arguments[3])) {
     return reply.write_error("BUSYGROUP Consumer Group name already exists");
   }
-  stream.create_group(arguments[3], {.last_delivered_id = id, .read_count = options.read_count});
+  stream.create_group(arguments[3],
+                      {.last_delivered_id = id, .read_count = options.get_read_count(stream)});
   context.writer.record_event(KeyEvent::kXgroupCreate, context.keys[0]);
   reply.write_ok();
 }
@@ -70,7 +85,7 @@ void execute_create(WriteContext& context, ReplyWriter& reply) {
 // XGROUP SETID key group id | $ [ENTRIESREAD count]
 void execute_setid(WriteContext& context, ReplyWriter& reply) {
   SLOTKV_ASSIGN_OR_REPLY(const auto options,
-                         parse_group_options(context.arguments, /*accepts_mkstream=*/false), reply);
+                         parse_group_options(context, /*accepts_mkstream=*/false), reply);
   change_group(context, reply, [&](StreamEditor& stream, StreamGroup& group) {
     if (context.arguments.size() > 7) {
       return reply.write_error(make_subcommand_syntax_error(context.arguments));
@@ -81,7 +96,7 @@ void execute_setid(WriteContext& context, ReplyWriter& reply) {
                            : text.size() == 1 ? parse_range_start(text)
                                               : parse_stream_id(text),
                            reply);
-    group.read_count = options.read_count;
+    group.read_count = options.get_read_count(stream);
     stream.update_group(group);
     context.writer.record_event(KeyEvent::kXgroupSetid, context.keys[0]);
     reply.write_ok();

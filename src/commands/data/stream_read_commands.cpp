@@ -188,6 +188,9 @@ struct EntryDeliverer {
   StreamGroup& group;
   StreamConsumer& consumer;
   ReplyWriter& reply;
+  bool is_replay;  // Its reply is discarded, so an overflow does not fail the command.
+
+  bool has_failed() const { return reply.has_overflowed() && !is_replay; }
 
   void deliver_new_entries() const {
     const IndexRange range = find_entries_after(stream, group.last_delivered_id, request.max_count);
@@ -198,9 +201,9 @@ struct EntryDeliverer {
                          [this, &ids](const StreamEntry& entry) {
                            write_stream_entry(entry, reply);
                            ids.push_back(entry.id);
-                           return !reply.has_overflowed();
+                           return !has_failed();
                          });
-    if (reply.has_overflowed()) {
+    if (has_failed()) {
       return;
     }
     for (const StreamId id : ids) {
@@ -265,7 +268,7 @@ void execute_group_read(WriteContext& context, const ReadRequest& request, const
                                                     request.consumer_name, to_unix_ms(context.now));
   if (is_reported) {
     write_stream_header(key, reply);
-    const EntryDeliverer deliverer{request, stream, read.group, consumer, reply};
+    const EntryDeliverer deliverer{request, stream, read.group, consumer, reply, context.is_replay};
     read.position == kMaxStreamId ? deliverer.deliver_new_entries()
                                   : deliverer.repeat_pending_entries(read.position.get_next());
   }

@@ -171,11 +171,15 @@ bool may_claim_deleted_entries(const SourceFile& file) {
 }
 
 Status replay_file(ImportContext& context, SourceFile& file, const KeyHashSet& named_keys,
-                   ReplayedServer& server) {
+                   bool has_clamped_counts, ReplayedServer& server) {
   NamedKeyLoader loader(named_keys, server);
   server.begin_file();
   const bool has_legacy_claims = may_claim_deleted_entries(file);
+  std::vector<std::string_view> translated_arguments;
   SLOTKV_RETURN_IF_ERROR(file.read_log(context, loader, [&](Arguments arguments) -> Status {
+    if (has_clamped_counts) {
+      arguments = translate_read_count(arguments, translated_arguments);
+    }
     if (const auto reset = has_legacy_claims ? make_claim_reset(arguments) : std::nullopt) {
       SLOTKV_RETURN_IF_ERROR(server.replay_command(*reset));
     }
@@ -200,8 +204,11 @@ Result<ReplayOutcome> replay_append_only_file(ImportContext& context, std::span<
         file.add_path(collect_named_keys(context, file, &file == &files.back(), named_keys)));
   }
   ReplayedServer server;
+  auto fields = files.front().read_auxiliary_fields();
+  const bool has_clamped_counts = clamps_read_count(fields["redis-ver"], fields["valkey-ver"]);
   for (SourceFile& file : files) {
-    SLOTKV_RETURN_IF_ERROR(file.add_path(replay_file(context, file, named_keys, server)));
+    SLOTKV_RETURN_IF_ERROR(
+        file.add_path(replay_file(context, file, named_keys, has_clamped_counts, server)));
   }
   SLOTKV_RETURN_IF_ERROR(files.back().add_path(server.export_state(handler)));
   if (SourceFile& base = files.front(); base.starts_with_snapshot()) {

@@ -21,11 +21,7 @@ Milliseconds get_short_pause(const ImportOptions& options) {
 
 Status Cutover::verify_source() {
   SLOTKV_RETURN_IF_ERROR(verify_finished_slots());
-  SLOTKV_RETURN_IF_ERROR(members_.prepare_cutover());
-  // The run that has published slots has already chosen this primary.
-  const bool is_resumed = std::ranges::any_of(
-      finished_, [](const FinishedSlots& finished) { return !finished.slots.is_empty(); });
-  return is_resumed ? Status{} : members_.check_no_former_replica();
+  return members_.prepare_cutover();
 }
 
 void Cutover::observe_source() {
@@ -85,7 +81,7 @@ Status Cutover::verify_finished_slots() {
       if (!reader.get_shard().slots.overlaps(finished.slots)) {
         continue;
       }
-      if (const Status status = reader.verify_no_writes_since(finished.drained_offsets); !status) {
+      if (const Status status = reader.verify_no_writes_since(finished, target_); !status) {
         cause = reader.add_endpoint(status).get_error().message;
         stale_slots.insert_set(intersect_slots(finished.slots, reader.get_shard().slots));
       }
@@ -144,6 +140,8 @@ Status Cutover::finish_cutover() {
   SLOTKV_RETURN_IF_ERROR(authorize_commit({{kAllSlots}}));
   SLOTKV_RETURN_IF_ERROR(members_.fence_members());
   SLOTKV_RETURN_IF_ERROR(confirm_final_state());
+  SLOTKV_RETURN_IF_ERROR(run_on_readers(
+      [this](ShardReader& reader) { return reader.verify_late_deletions(target_); }));
   print_line("Cut-over: finished {} ms after the pause began",
              (read_monotonic_clock() - *pause_time_) / 1ms);
   if (options_.skips_fence) {

@@ -16,9 +16,10 @@ namespace slotkv::cli {
 // ends a fence, and sets none until only its commits remain.
 class Cutover {
  public:
-  Cutover(const ImportOptions& options, std::deque<ShardReader>& readers, SourceMembers members,
-          std::vector<FinishedSlots> finished)
+  Cutover(const ImportOptions& options, TargetCluster& target, std::deque<ShardReader>& readers,
+          SourceMembers members, std::vector<FinishedSlots> finished)
       : options_(options),
+        target_(target),
         readers_(readers),
         members_(std::move(members)),
         finished_(std::move(finished)) {}
@@ -57,6 +58,7 @@ class Cutover {
                         const SlotSet& slots = {{kAllSlots}});
 
   const ImportOptions& options_;
+  TargetCluster& target_;
   std::deque<ShardReader>& readers_;
   SourceMembers members_;
   std::vector<FinishedSlots> finished_;

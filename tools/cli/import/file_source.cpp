@@ -179,21 +179,16 @@ class SourceMerger final : public RdbKeyRouter {
     return {};
   }
 
-  // Unlike a snapshot, a log has no replication offset that would show which one is later.
+  // The files whose order is known have already been omitted.
   Status report_duplicates(const FileSource& source) {
     const MergeConflicts duplicates = duplicate_finder_.take_duplicates();
     if (duplicates.key_count == 0) {
       return {};
     }
-    const std::string message =
-        format_text("{} replaces {} keys of earlier files, such as {}", source.path.string(),
-                    duplicates.key_count, format_key_samples(duplicates));
-    if (source.is_append_only && has_read_log_) {
-      return context_.report_incomplete(
-          message + ". It may be the log of a lagging replica or of an unfinished slot migration");
-    }
-    print_warning("{}", message);
-    return {};
+    return context_.report_incomplete(format_text(
+        "{} replaces {} keys of earlier files, such as {}, and nothing shows which file is newer. "
+        "It may be that of a lagging replica or of an unfinished slot migration",
+        source.path.string(), duplicates.key_count, format_key_samples(duplicates)));
   }
 
   // A key that MIGRATE has moved between the saves of two nodes can be in neither file.

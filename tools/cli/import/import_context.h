@@ -1,5 +1,7 @@
 #pragma once
 
+#include <shared_mutex>
+
 #include "cli/import/command_spool.h"
 #include "cli/import/import_options.h"
 #include "cli/import/replication_offsets.h"
@@ -57,6 +59,8 @@ struct ImportContext {
   ImportCounters counters;
   ConflictReport conflicts;
   SourceLibraries libraries;
+  // Held exclusively while the source has counted a synchronization, but not yet its marker.
+  std::shared_mutex synchronization_mutex;
   TaskGroup tasks;
 };
 

@@ -3,11 +3,13 @@
 #include <sstream>
 
 #include "cli/import/source_commands.h"
+#include "util/slot_tags.h"
 
 namespace slotkv::cli {
 namespace {
 
 constexpr size_t kPipelinedKeyCount = 128;
+constexpr SourceVersion kMinFunctionVersion{7, 0};
 
 // Returns the time of a reply to TIME, in milliseconds.
 int64_t parse_time_reply(const client::Reply& reply) {
@@ -30,7 +32,33 @@ std::optional<UnixTime> compute_deadline(std::span<const client::Reply> replies)
   return make_unix_time(base_ms + time_ms);
 }
 
+void queue_transaction(client::Connection& connection, std::span<const char* const> names,
+                       const std::string& key) {
+  for (const char* name : names) {
+    const bool has_key = !is_one_of(name, {"MULTI", "TIME", "EXEC"});
+    connection.queue_command(has_key ? client::Command{name, key} : client::Command{name});
+  }
+}
+
 }  // namespace
+
+Status KeyFetcher::check_permissions() {
+  SLOTKV_ASSIGN_OR_RETURN(version_, node_.fetch_version());
+  SLOTKV_ASSIGN_OR_RETURN(auto connection,
+                          client::Connection::open(node_.get_endpoint(), node_.get_options()));
+  const std::string key =
+      format_text("{{{}}}slotkv-import", get_slot_hash_tag(source_slots_.list_slots().front()));
+  queue_transaction(connection, get_transaction(), key);
+  for (const char* name : get_transaction()) {
+    SLOTKV_ASSIGN_OR_RETURN(const client::Reply reply, connection.read_reply());
+    // The user may be limited to the selected keys, which do not include `key`.
+    if (reply.has_error_code("NOPERM") && reply.text.find("to access") == std::string::npos) {
+      return make_error("the cut-over needs {}, which the source refused: {}", name,
+                        sanitize_text(reply.text));
+    }
+  }
+  return {};
+}
 
 Status KeyFetcher::fetch_keys(std::span<const std::string> keys) {
   // This also reopens an idle connection that the source has closed.
@@ -44,10 +72,7 @@ Status KeyFetcher::fetch_keys(std::span<const std::string> keys) {
     }
     const std::span<const char* const> names = get_transaction();
     for (const std::string& key : batch) {
-      for (const char* name : names) {
-        const bool has_key = !is_one_of(name, {"MULTI", "TIME", "EXEC"});
-        connection->queue_command(has_key ? client::Command{name, key} : client::Command{name});
-      }
+      queue_transaction(*connection, names, key);
     }
     for (std::string& key : std::exchange(batch, {})) {
       SLOTKV_ASSIGN_OR_RETURN(const auto replies, read_transaction(*connection, names, key));
@@ -163,6 +188,12 @@ Status KeyFetcher::check_unscanned_data() {
   }
   SLOTKV_ASSIGN_OR_RETURN(const client::Reply libraries,
                           node_.run_command({"FUNCTION", "LIST", "WITHCODE"}));
+  SLOTKV_ASSIGN_OR_RETURN(const SourceVersion version, node_.fetch_version());
+  if (libraries.is_error() && version >= kMinFunctionVersion) {
+    return context_.report_unsupported(
+        "the source", format_text("unreadable function libraries (FUNCTION LIST answers: {})",
+                                  sanitize_text(libraries.text)));
+  }
   for (const client::Reply& library : libraries.elements) {
     SLOTKV_RETURN_IF_ERROR(
         context_.libraries.add_library(library.get_field("library_code").text, context_));

@@ -9,10 +9,15 @@ namespace slotkv::cli {
 class KeyFetcher {
  public:
   KeyFetcher(ImportContext& context, SourceNode& node, const SlotSet& source_slots)
-      : context_(context), node_(node), spooler_(context, source_slots, DuplicateKeys::kPossible) {}
+      : context_(context),
+        node_(node),
+        source_slots_(source_slots),
+        spooler_(context, source_slots, DuplicateKeys::kPossible) {}
 
   // Replaces whatever the spool has for `keys`, which must be in imported slots.
   Status fetch_keys(std::span<const std::string> keys);
+  // Fails if the source would refuse the commands of fetch_keys.
+  Status check_permissions();
   // Fetches the keys that SCAN returns.
   Status scan_keyspace();
 
@@ -28,6 +33,7 @@ class KeyFetcher {
 
   ImportContext& context_;
   SourceNode& node_;
+  const SlotSet& source_slots_;
   ValueSpooler spooler_;
   SourceVersion version_;
   bool uses_watch_ = false;  // The source has refused a queued read with OOM.

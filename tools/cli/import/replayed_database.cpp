@@ -56,8 +56,10 @@ std::vector<std::string_view> move_fields_to_end(std::string_view name, Argument
 }
 
 std::string describe_logged_result(std::string_view command, const Error& cause) {
-  return format_text("the result of a logged {} ({}; BGREWRITEAOF logs values instead)", command,
-                     sanitize_text(cause.message));
+  return format_text(
+      "the result of a logged {} ({}; BGREWRITEAOF with aof-use-rdb-preamble yes logs values "
+      "instead)",
+      command, sanitize_text(cause.message));
 }
 
 }  // namespace
@@ -128,6 +130,9 @@ Status ReplayedDatabase::execute_command(std::string_view name, Arguments argume
                                          const CommandKeys& keys) {
   if (name == "pfcount" && arguments.size() == 2) {
     return store_cardinality(arguments[1]);
+  }
+  if (is_one_of(name, {"xcfgset", "xidmprecord"})) {
+    return {};  // They change only the IDMP state, which is not imported.
   }
   if (is_move_command(name, arguments)) {
     return replay_move_command(values_, name, arguments);

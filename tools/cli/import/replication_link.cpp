@@ -33,6 +33,11 @@ Result<std::string> ReplicationLink::send_psync(const std::string& replication_i
     settings.push_back(make_sync_marker());
   }
   SLOTKV_RETURN_IF_ERROR(connection_->run_pipeline(settings));
+  // Only a standalone source is asked for its count, and it has one shard.
+  std::unique_lock lock(context_.synchronization_mutex, std::defer_lock);
+  if (replication_id != "?" && context_.followed_shard_slots.size() == 1) {
+    lock.lock();
+  }
   connection_->queue_command({"PSYNC", replication_id, std::to_string(offset)});
   last_input_time_ = read_monotonic_clock();
   parser_.reset();

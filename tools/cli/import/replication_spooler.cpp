@@ -67,9 +67,10 @@ void ReplicationSpooler::set_source_version(const std::string& info) {
   claims_deleted_entries_ =
       parse_source_version(client::find_info_field(info, "redis_version").value_or("")) <
       kMinClaimCleanupVersion;
-  logs_increment_as_hset_ =
-      logs_increment_as_hset(client::find_info_field(info, "redis_version").value_or(""),
-                             client::find_info_field(info, "valkey_version").value_or(""));
+  const auto redis_version = client::find_info_field(info, "redis_version").value_or("");
+  const auto valkey_version = client::find_info_field(info, "valkey_version").value_or("");
+  logs_increment_as_hset_ = logs_increment_as_hset(redis_version, valkey_version);
+  clamps_read_count_ = clamps_read_count(redis_version, valkey_version);
 }
 
 Status ReplicationSpooler::handle_command(Arguments arguments) {
@@ -78,6 +79,9 @@ Status ReplicationSpooler::handle_command(Arguments arguments) {
   }
   std::vector<std::string_view> translated_arguments;
   arguments = translate_bitmap_command(arguments, translated_arguments);
+  if (clamps_read_count_) {
+    arguments = translate_read_count(arguments, translated_arguments);
+  }
   const std::string name = to_lower_case(arguments[0]);
   if (name == "select") {
     database_index_ = arguments.back();
@@ -97,7 +101,10 @@ Status ReplicationSpooler::handle_command(Arguments arguments) {
       (name == "swapdb" && std::ranges::count(arguments, imported_database_) == 1)) {
     return make_error("the source ran {}, which --follow cannot apply", to_upper_case(name));
   }
-  if (changes_function_libraries(name, arguments, context_.libraries.has_libraries())) {
+  // Applications repeat FUNCTION LOAD REPLACE at each start.
+  if (changes_function_libraries(name, arguments, context_.libraries.has_libraries()) &&
+      !(equals_ignoring_case(arguments[1], "load") &&
+        context_.libraries.has_library(arguments.back()))) {
     return context_.report_unsupported("the source",
                                        "a change of a function library during the import");
   }
@@ -107,6 +114,9 @@ Status ReplicationSpooler::handle_command(Arguments arguments) {
   const std::string_view destination_database =
       find_destination_database(name, arguments).value_or(database_index_);
   if (database_index_ == imported_database_ && destination_database == imported_database_) {
+    if (has_final_state_ && may_pass_fence_) {
+      late_deletions_.add_command(arguments, context_.options.slots, selection_);
+    }
     return handle_write(name, arguments);
   }
   if (destination_database == imported_database_) {
@@ -256,6 +266,10 @@ bool ReplicationSpooler::can_replay_arguments(const std::string& name, Arguments
       may_name_expired_field(name, arguments) || has_oversized_stream_name(name, arguments)) {
     return false;
   }
+  // Redis 8.10 also lowers the groups' read counts to ENTRIESADDED.
+  if (clamps_read_count_ && name == "xsetid" && arguments.size() > 3) {
+    return false;
+  }
   if (is_one_of(name, {"setbit", "bitfield", "setrange"})) {
     return can_replay_offsets(arguments);
   }
@@ -306,6 +320,7 @@ Status ReplicationSpooler::mark_dirty(std::string_view key) {
 }
 
 Status ReplicationSpooler::fetch_dirty_keys() {
+  has_final_state_ = true;
   return fetcher_.fetch_keys(std::vector(dirty_keys_.begin(), dirty_keys_.end()));
 }
 

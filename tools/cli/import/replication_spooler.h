@@ -4,6 +4,7 @@
 #include <map>
 #include <set>
 
+#include "cli/import/fenced_deletions.h"
 #include "cli/import/key_fetcher.h"
 #include "cli/import/local_database.h"
 
@@ -34,6 +35,8 @@ class ReplicationSpooler {
   Status handle_command(Arguments arguments);
   // The source must be paused, and all its commands handled.
   Status fetch_dirty_keys();
+  // Those after fetch_dirty_keys.
+  const FencedDeletions& get_late_deletions() const { return late_deletions_; }
   WriteCounts get_write_counts() const { return write_counts_; }
 
  private:
@@ -58,6 +61,7 @@ class ReplicationSpooler {
 
   bool logs_increment_as_hset_ = true;
   bool claims_deleted_entries_ = false;
+  bool clamps_read_count_ = false;
   const KeySelection& selection_ = context_.options.keys;
   std::string imported_database_ = std::to_string(selection_.get_database_index());
   std::string database_index_ = "0";
@@ -73,6 +77,8 @@ class ReplicationSpooler {
   std::unique_ptr<LocalDatabase> empty_database_;
   std::unique_ptr<LocalDatabase> string_database_;
   WriteCounts write_counts_;
+  bool has_final_state_ = false;
+  FencedDeletions late_deletions_;
   bool may_pass_fence_ = false;  // Of the current command.
   std::vector<SlotKey> keys_;    // Of the current command.
 };

@@ -36,6 +36,7 @@ class RunClaims {
   client::Command make_commit_arguments(const std::vector<FinishedSlots>& parts) const;
   // Each commit that the server has not rolled back keeps release_claims from restoring records.
   void count_commit(int increment) const { possible_commit_count_ += increment; }
+  bool may_have_published() const { return possible_commit_count_ > 0; }
 
  private:
   // Receives the records of one owner, and returns their replacement, if any.

@@ -194,7 +194,16 @@ Status ShardReader::check_follow_support() {
                       version.first, version.second);
   }
   // Reports a missing permission before the copy instead of after it.
-  return context_.options.is_dry_run ? Status{} : node_.pause_writes(0ms);
+  SLOTKV_RETURN_IF_ERROR(KeyFetcher(context_, node_, shard_.slots).check_permissions());
+  if (!context_.options.is_dry_run) {
+    return node_.pause_writes(0ms);
+  }
+  // The invalid timeout changes nothing, and the source checks permissions first.
+  SLOTKV_ASSIGN_OR_RETURN(const client::Reply reply,
+                          node_.run_command({"CLIENT", "PAUSE", "invalid", "WRITE"}));
+  return reply.text.starts_with("ERR timeout")
+             ? Status{}
+             : make_error("the source refused CLIENT PAUSE: {}", sanitize_text(reply.text));
 }
 
 Status ShardReader::follow_stream(const std::atomic<bool>& should_stop) {
@@ -218,7 +227,8 @@ Result<std::pair<std::string, int64_t>> ShardReader::fetch_replication_offset() 
   return std::pair{std::string(*replication_id), *offset};
 }
 
-Status ShardReader::verify_no_writes_since(const ReplicationOffsets& drained_offsets) {
+Status ShardReader::verify_no_writes_since(const FinishedSlots& finished, TargetCluster& target) {
+  const ReplicationOffsets& drained_offsets = finished.drained_offsets;
   SLOTKV_ASSIGN_OR_RETURN(const auto current, fetch_replication_offset());
   const auto& [replication_id, end_offset] = current;
   const auto drained = drained_offsets.find(replication_id);
@@ -232,17 +242,26 @@ Status ShardReader::verify_no_writes_since(const ReplicationOffsets& drained_off
   const bool is_fenced = is_source_fenced();
   ReplicationLink link(context_, shard_.endpoint, connection_options_);
   SLOTKV_RETURN_IF_ERROR(link.request_backlog(replication_id, drained->second));
+  FencedDeletions deletions;
   while (link.get_offset() < end_offset) {
     SLOTKV_RETURN_IF_ERROR(link.poll_commands([&](Arguments arguments) -> Status {
       const std::string name = to_lower_case(arguments[0]);
-      if (is_replicated_write(name) && !(is_fenced && may_pass_fence(name))) {
+      if (is_fenced && may_pass_fence(name)) {
+        deletions.add_command(arguments, finished.slots, context_.options.keys);
+      } else if (is_replicated_write(name)) {
         return make_error("the source accepted {} after the drained offset {}",
                           sanitize_text(to_upper_case(arguments[0])), drained->second);
       }
       return {};
     }));
   }
-  return {};
+  const std::scoped_lock lock(node_mutex_);
+  return deletions.verify_expired(context_, node_, target);
+}
+
+Status ShardReader::verify_late_deletions(TargetCluster& target) {
+  const std::scoped_lock lock(stream_mutex_, node_mutex_);
+  return stream_.get_late_deletions().verify_expired(context_, node_, target);
 }
 
 Result<WriteCounts> ShardReader::drain_stream() {

@@ -24,8 +24,9 @@ class ShardReader {
   // Prefixes an error with the shard's endpoint.
   Status add_endpoint(Status status) const;
 
-  // Succeeds only if the source's backlog shows no write after its entry in `drained_offsets`.
-  Status verify_no_writes_since(const ReplicationOffsets& drained_offsets);
+  // Succeeds only if the source's backlog shows no write, other than expiries, after its entry in
+  // the drained offsets of `finished`.
+  Status verify_no_writes_since(const FinishedSlots& finished, TargetCluster& target);
 
   // One thread calls these two in order.
   Status spool_snapshot();
@@ -42,6 +43,8 @@ class ShardReader {
   // Fails if a client may have written a selected key after spool_final_state, if the fence has
   // ended, or if a selected slot has another owner.
   Status confirm_final_state();
+  // Follows the last commit and confirm_final_state, which accepts deletions behind the fence.
+  Status verify_late_deletions(TargetCluster& target);
   // The replication ID and offset that spool_final_state has reached.
   ReplicationOffsets::value_type get_final_offset() const {
     return {link_.get_replication_id(), final_offset_};

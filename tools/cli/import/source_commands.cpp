@@ -42,6 +42,15 @@ bool has_key_pattern(Arguments options) {
   return std::ranges::adjacent_find(options, is_key_pattern) != options.end();
 }
 
+// Returns zeros for an unknown version.
+std::array<int, 3> parse_full_version(std::string_view text) {
+  std::array<int, 3> version{};
+  char separator = 0;
+  std::istringstream(std::string(text)) >> version[0] >> separator >> version[1] >> separator >>
+      version[2];
+  return version;
+}
+
 }  // namespace
 
 bool is_one_of(std::string_view name, std::initializer_list<std::string_view> names) {
@@ -75,6 +84,25 @@ Arguments translate_bitmap_command(Arguments arguments, std::vector<std::string_
   } else {
     return arguments;
   }
+  return storage;
+}
+
+bool clamps_read_count(std::string_view redis_version, std::string_view valkey_version) {
+  return valkey_version.empty() &&
+         (redis_version.empty() || parse_full_version(redis_version) >= std::array{8, 2, 2});
+}
+
+// XGROUP CREATE | SETID key group id [option ...]
+Arguments translate_read_count(Arguments arguments, std::vector<std::string_view>& storage) {
+  constexpr size_t kOptionIndex = 5;
+  if (arguments.size() <= kOptionIndex || !equals_ignoring_case(arguments[0], "xgroup")) {
+    return arguments;
+  }
+  storage.assign(arguments.begin(), arguments.end());
+  std::ranges::replace_if(
+      std::span(storage).subspan(kOptionIndex),
+      [](std::string_view option) { return equals_ignoring_case(option, "entriesread"); },
+      "CLAMPEDENTRIESREAD");
   return storage;
 }
 
@@ -130,10 +158,7 @@ bool depends_on_written_fields(std::string_view name, Arguments arguments) {
 }
 
 bool logs_increment_as_hset(std::string_view redis_version, std::string_view valkey_version) {
-  std::array<int, 3> version{};
-  char separator = 0;
-  std::istringstream(std::string(valkey_version.empty() ? redis_version : valkey_version)) >>
-      version[0] >> separator >> version[1] >> separator >> version[2];
+  const auto version = parse_full_version(valkey_version.empty() ? redis_version : valkey_version);
   if (!valkey_version.empty()) {
     return version < std::array{9, 0, 2};
   }

@@ -26,6 +26,11 @@ bool may_pass_fence(std::string_view name);
 // Returns `arguments`, or the equivalent in `storage` of a command for the compressed bitmaps of
 // Redis 8.12, which slotkv stores as strings.
 Arguments translate_bitmap_command(Arguments arguments, std::vector<std::string_view>& storage);
+// Whether a server limits the ENTRIESREAD of XGROUP to the stream's added entries, although it
+// replicates the command as it was sent. True if both versions are unknown.
+bool clamps_read_count(std::string_view redis_version, std::string_view valkey_version);
+// Returns `arguments`, or the equivalent in `storage` of an XGROUP command of such a server.
+Arguments translate_read_count(Arguments arguments, std::vector<std::string_view>& storage);
 // Before version 7.0, a claim of a deleted entry keeps its pending entry. Later versions remove it,
 // as slotkv does, and log the same XCLAIM. Returns the XACK that must precede an XCLAIM of an
 // earlier version, whose FORCE option then creates the pending entry again.

@@ -3,6 +3,7 @@
 #include <sstream>
 
 #include "cli/console.h"
+#include "cli/import/script_permissions.h"
 #include "cli/import/source_replicas.h"
 
 namespace slotkv::cli {
@@ -91,26 +92,34 @@ Result<std::string> predict_volatility_cause(SourceNode& node, bool may_rewrite)
   if (client::find_info_field(info.text, "config_file").value_or("").empty()) {
     return std::string("it has no configuration file");
   }
-  if (!may_rewrite) {
-    return std::string();
-  }
   // The invalid value changes nothing, and the node checks permissions first.
   SLOTKV_ASSIGN_OR_RETURN(const client::Reply reply,
                           node.run_command({"CONFIG", "SET", kFenceSettings.front(), "invalid"}));
-  return reply.has_error_code("NOPERM") ? sanitize_text(reply.text) : rewrite_configuration(node);
+  if (reply.has_error_code("NOPERM")) {
+    return sanitize_text(reply.text);
+  }
+  return may_rewrite ? rewrite_configuration(node) : "";
 }
 
 Result<NodeFence> fence_node(SourceNode& node, bool may_hold_pause) {
   SLOTKV_ASSIGN_OR_RETURN(const SourceVersion version, node.fetch_version());
+  const bool fences_scripts = version >= kMinScriptFenceVersion;
   const Status status = set_fence_offset(node, kFenceOffset);
+  const Status revocation =
+      status && !fences_scripts && may_hold_pause ? revoke_script_permissions(node) : Status{};
   const std::string cause = status ? rewrite_configuration(node) : status.get_error().message;
-  if (status && version >= kMinScriptFenceVersion) {
+  if (status && fences_scripts) {
     return NodeFence{.volatility_cause = cause};
   }
   const NodeFence fence{.holds_pause = true,
                         .volatility_cause = status ? kUnfencedScriptsCause : cause};
   if (!may_hold_pause) {
     return Error{fence.volatility_cause};
+  }
+  if (!status || !revocation) {
+    print_warning("a failover of {} also ends its fence, which is only a pause: {}",
+                  format_endpoint(node.get_endpoint()),
+                  status ? revocation.get_error().message : cause);
   }
   SLOTKV_RETURN_IF_ERROR(node.pause_writes(kIndefinitePause));
   SLOTKV_RETURN_IF_ERROR(status ? restart_pause(node) : Status{});
@@ -147,6 +156,13 @@ Status unfence_node(SourceNode& node) {
     print_warning("{} may still be fenced by {}: {}", address, kFenceSettings.front(),
                   readable_value.get_error().message);
   } else if (count_fenced_settings(node) > 0) {
+    SLOTKV_ASSIGN_OR_RETURN(const SourceVersion version, node.fetch_version());
+    if (const Status status =
+            version < kMinScriptFenceVersion ? restore_script_permissions(node) : Status{};
+        !status) {
+      print_warning("the users of {} may still lack EVAL and EVALSHA: {}", address,
+                    status.get_error().message);
+    }
     SLOTKV_RETURN_IF_ERROR(set_fence_offset(node, 0));
     if (const std::string cause = rewrite_configuration(node);
         !cause.empty() && !client::find_info_field(info.text, "config_file").value_or("").empty()) {

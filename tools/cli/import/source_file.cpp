@@ -127,7 +127,9 @@ Result<SourceFile> SourceFile::open_file(const std::filesystem::path& path) {
 }
 
 std::string SourceFile::compute_content_digest() const {
-  return format_text("{} {:016x};", digested_bytes_, XXH3_64bits_digest(digest_state_.get()));
+  const bool is_limited = size_ && *size_ < digested_bytes_;
+  return format_text("{} {:016x}{};", digested_bytes_, XXH3_64bits_digest(digest_state_.get()),
+                     is_limited ? format_text(" {}", *size_) : "");
 }
 
 Status SourceFile::add_path(Status status) const {
@@ -150,6 +152,26 @@ std::map<std::string, std::string> SourceFile::read_auxiliary_fields() const {
   RdbInput input(first_bytes_);
   std::ignore = read_rdb_snapshot(input, collector);  // read_snapshot reports any damage.
   return collector.fields;
+}
+
+bool SourceFile::is_snapshot_without_keys() const {
+  struct KeyDetector final : NullRdbHandler {
+    Status begin_value(const RdbKey& /*key*/, ValueType /*type*/) override { return Error{}; }
+    Status handle_unsupported(const RdbKey* key, std::string_view /*description*/) override {
+      return key == nullptr ? Status{} : Error{};
+    }
+  } detector;
+  std::string block(kInspectedBytes, '\0');
+  off_t offset = 0;
+  RdbInput input([&]() -> Result<std::string_view> {
+    const ssize_t byte_count = ::pread(file_.get(), block.data(), block.size(), offset);
+    if (byte_count < 0) {
+      return make_system_error("read");
+    }
+    offset += byte_count;
+    return std::string_view(block.data(), byte_count);
+  });
+  return static_cast<bool>(read_rdb_snapshot(input, detector));
 }
 
 Result<std::string_view> SourceFile::read_block(ImportContext& context, ByteBuffer& buffer) {

@@ -18,7 +18,7 @@ class SourceFile {
 
   const std::filesystem::path& get_path() const { return path_; }
   uint64_t get_size() const { return size_.value_or(0); }
-  // A digest of the bytes that have been read.
+  // A digest of the bytes that have been read, and of any limit_size within them.
   std::string compute_content_digest() const;
   bool is_pipe() const { return !size_; }
   // Prefixes an error with the path.
@@ -28,6 +28,8 @@ class SourceFile {
   // Both inspect the first bytes, and find nothing in a pipe until it has been read.
   bool starts_with_commands() const;
   std::map<std::string, std::string> read_auxiliary_fields() const;
+  // Whether it is an RDB file without any key, such as one of `valkey-cli --functions-rdb`.
+  bool is_snapshot_without_keys() const;
 
   // Reads the snapshot at the start of the file. Returns whether any bytes follow it.
   Result<bool> read_snapshot(ImportContext& context, RdbHandler& handler);

@@ -1,11 +1,68 @@
 #include "cli/import/source_libraries.h"
 
+#include <ranges>
+
 #include "cli/console.h"
 #include "cli/import/import_context.h"
 #include "cli/import/target_cluster.h"
+#include "cli/retry.h"
 #include "commands/scripts/script.h"
+#include "rdb/function_payload.h"
 
 namespace slotkv::cli {
+namespace {
+
+// `command` must be idempotent. Retries it until the reply is a success, or an error with the code
+// ERR, which refuses its arguments.
+Result<client::Reply> run_library_command(const ImportContext& context, TargetCluster& target,
+                                          const client::Command& command) {
+  client::Reply reply;
+  SLOTKV_RETURN_IF_ERROR(retry_until_success(
+      context.timeout,
+      [&]() -> Status {
+        SLOTKV_ASSIGN_OR_RETURN(const auto owners, target.group_by_owner(context.options.slots));
+        SLOTKV_ASSIGN_OR_RETURN(client::Connection connection,
+                                target.connect_to_primary(owners.begin()->first));
+        SLOTKV_ASSIGN_OR_RETURN(reply, connection.run_command(command));
+        return !reply.is_error() || reply.has_error_code("ERR")
+                   ? Status{}
+                   : make_error("FUNCTION {} failed: {}", command[1], reply.text);
+      },
+      [&] { return context.tasks.check_cancellation(); }));
+  return reply;
+}
+
+Result<client::Reply> restore_libraries(const ImportContext& context, TargetCluster& target,
+                                        const std::vector<std::string>& sources) {
+  return run_library_command(
+      context, target,
+      {"FUNCTION", "RESTORE", std::string(encode_function_payload(sources).get_view()), "REPLACE"});
+}
+
+Result<std::map<std::string, std::string>> fetch_libraries(const ImportContext& context,
+                                                           TargetCluster& target) {
+  SLOTKV_ASSIGN_OR_RETURN(const client::Reply reply,
+                          run_library_command(context, target, {"FUNCTION", "LIST", "WITHCODE"}));
+  if (reply.is_error()) {
+    return make_error("cannot list the target's function libraries: {}", reply.text);
+  }
+  std::map<std::string, std::string> libraries;
+  for (const client::Reply& library : reply.elements) {
+    libraries[library.get_field("library_name").text] = library.get_field("library_code").text;
+  }
+  return libraries;
+}
+
+// Returns the target's reason to refuse a library, or an empty text. FUNCTION RESTORE compiles each
+// library before it checks the name, and always refuses a payload that repeats one.
+Result<std::string> find_load_error(const ImportContext& context, TargetCluster& target,
+                                    const std::string& name, const std::string& source) {
+  SLOTKV_ASSIGN_OR_RETURN(const client::Reply reply,
+                          restore_libraries(context, target, {source, source}));
+  return reply.text == format_text("ERR Library {} already exists", name) ? "" : reply.text;
+}
+
+}  // namespace
 
 Status SourceLibraries::add_library(std::string_view source, ImportContext& context) {
   const Result<std::string_view> name = parse_library_name(source);
@@ -26,45 +83,110 @@ bool SourceLibraries::has_libraries() {
   return !sources_.empty();
 }
 
-Status SourceLibraries::load_libraries(ImportContext& context, TargetCluster& target) {
+bool SourceLibraries::has_library(std::string_view source) {
+  const Result<std::string_view> name = parse_library_name(source);
   const std::scoped_lock lock(mutex_);
-  if (sources_.empty()) {
+  const auto library = name ? sources_.find(std::string(*name)) : sources_.end();
+  return library != sources_.end() && library->second == source;
+}
+
+Status SourceLibraries::plan_libraries(ImportContext& context, TargetCluster& target,
+                                       bool is_backup) {
+  std::unique_lock lock(mutex_);
+  const Libraries sources = sources_;
+  lock.unlock();
+  if (sources.empty()) {
     return {};
   }
-  SLOTKV_ASSIGN_OR_RETURN(const auto slots_by_owner, target.group_by_owner(context.options.slots));
-  SLOTKV_ASSIGN_OR_RETURN(client::Connection connection,
-                          target.connect_to_primary(slots_by_owner.begin()->first));
-  SLOTKV_ASSIGN_OR_RETURN(const client::Reply libraries,
-                          connection.run_checked_command({"FUNCTION", "LIST", "WITHCODE"}));
-  for (const client::Reply& library : libraries.elements) {
-    const std::string& name = library.get_field("library_name").text;
-    const auto entry = sources_.find(name);
-    if (entry == sources_.end() || entry->second == library.get_field("library_code").text ||
-        context.options.replaces_keys) {
+  const ImportOptions& options = context.options;
+  const bool is_partial =
+      !options.keys.patterns.empty() || options.slots.count_slots() < kSlotCount;
+  SLOTKV_ASSIGN_OR_RETURN(const Libraries existing, fetch_libraries(context, target));
+  for (const auto& [name, source] : sources) {
+    const auto library = existing.find(name);
+    const bool exists = library != existing.end();
+    if (exists && library->second == source) {
       continue;
     }
-    if (!context.options.merges_imports) {
-      return make_error(
-          "the target has another version of the function library '{}'. --replace overwrites it, "
-          "and --merge keeps it",
-          name);
+    if (is_partial && (exists || is_backup)) {
+      print_warning("the function library '{}' is not {}, because --match or --slots is given",
+                    name, exists ? "replaced" : "restored");
+      continue;
     }
-    print_warning("the target keeps its version of the function library '{}'", name);
-    sources_.erase(entry);
-  }
-  for (const auto& [name, source] : sources_) {
-    SLOTKV_ASSIGN_OR_RETURN(const client::Reply reply,
-                            connection.run_command({"FUNCTION", "LOAD", "REPLACE", source}));
-    if (reply.text == name) {
-      print_line("Loaded the function library '{}'", name);
-    } else if (reply.text.starts_with("ERR ")) {
+    if (exists && !options.replaces_keys) {
+      if (!options.merges_imports) {
+        return make_error(
+            "the target has another version of the function library '{}'. --replace overwrites "
+            "it, and --merge keeps it",
+            name);
+      }
+      print_warning("the target keeps its version of the function library '{}'", name);
+      continue;
+    }
+    SLOTKV_ASSIGN_OR_RETURN(const std::string error,
+                            find_load_error(context, target, name, source));
+    if (!error.empty()) {
       SLOTKV_RETURN_IF_ERROR(context.report_unsupported(
-          "the source", format_text("the function library '{}' ({})", name, reply.text)));
-    } else {
-      return make_error("cannot load the function library '{}': {}", name, reply.text);
+          "the source", format_text("the function library '{}' ({})", name, sanitize_text(error))));
+      continue;
+    }
+    planned_libraries_.emplace(name, source);
+    if (exists) {
+      replaced_libraries_.insert(*library);
     }
   }
   return {};
+}
+
+Status SourceLibraries::publish_libraries(const ImportContext& context, TargetCluster& target) {
+  if (planned_libraries_.empty()) {
+    return {};
+  }
+  const auto load_libraries = [&]() -> Status {
+    std::vector<std::string> sources;
+    std::ranges::copy(std::views::values(planned_libraries_), std::back_inserter(sources));
+    SLOTKV_ASSIGN_OR_RETURN(const client::Reply reply, restore_libraries(context, target, sources));
+    if (reply.is_error()) {
+      return make_error("cannot load the function libraries: {}", sanitize_text(reply.text));
+    }
+    for (const std::string& name : std::views::keys(planned_libraries_)) {
+      print_line("Loaded the function library '{}'", name);
+    }
+    return {};
+  };
+  std::call_once(publication_flag_, [&] { publication_status_ = load_libraries(); });
+  return *publication_status_;
+}
+
+// The run is cancelled, so each command gets one attempt.
+void SourceLibraries::revert_libraries(const ImportContext& context, TargetCluster& target) {
+  if (!publication_status_) {
+    return;
+  }
+  const Result<Libraries> existing = fetch_libraries(context, target);
+  // The deletions come first, because a new library can have a function of a replaced one.
+  std::vector<std::string> previous_sources;
+  bool is_reverted = static_cast<bool>(existing);
+  for (const auto& [name, source] : existing ? *existing : Libraries()) {
+    const auto planned = planned_libraries_.find(name);
+    if (planned == planned_libraries_.end() || planned->second != source) {
+      continue;
+    }
+    if (const auto replaced = replaced_libraries_.find(name);
+        replaced != replaced_libraries_.end()) {
+      previous_sources.push_back(replaced->second);
+    } else {
+      const auto reply = run_library_command(context, target, {"FUNCTION", "DELETE", name});
+      is_reverted &= reply && !reply->is_error();
+    }
+  }
+  if (!previous_sources.empty()) {
+    const auto reply = restore_libraries(context, target, previous_sources);
+    is_reverted &= reply && !reply->is_error();
+  }
+  if (!is_reverted) {
+    print_warning("the target may keep function libraries of the source: see FUNCTION LIST");
+  }
 }
 
 }  // namespace slotkv::cli

@@ -2,6 +2,7 @@
 
 #include <map>
 #include <mutex>
+#include <optional>
 
 #include "util/result.h"
 
@@ -10,18 +11,34 @@ namespace slotkv::cli {
 struct ImportContext;
 class TargetCluster;
 
-// The function libraries of all nodes or files of the source. Thread-safe.
+// The function libraries of all nodes or files of the source. They reach the target together,
+// directly before the first commit. Thread-safe.
 class SourceLibraries {
  public:
-  // Reports a library that slotkv cannot load, or that differs from an earlier one of its name.
+  // Reports a library without a valid name, or one that differs from an earlier one of its name.
   Status add_library(std::string_view source, ImportContext& context);
-  // Loads those that the target lacks. One that differs there needs --replace or --merge.
-  Status load_libraries(ImportContext& context, TargetCluster& target);
   bool has_libraries();
+  bool has_library(std::string_view source);
+
+  // Selects the libraries to publish, and changes nothing. Reports those that the target cannot
+  // load. One that differs there needs --replace or --merge. A run that selects keys or slots
+  // replaces no library, and adds none of a backup.
+  Status plan_libraries(ImportContext& context, TargetCluster& target, bool is_backup);
+  // Precedes each commit. Only the first call has an effect.
+  Status publish_libraries(const ImportContext& context, TargetCluster& target);
+  // Follows a failure that has published no slot.
+  void revert_libraries(const ImportContext& context, TargetCluster& target);
 
  private:
+  using Libraries = std::map<std::string, std::string>;  // Sources by name.
+
   std::mutex mutex_;
-  std::map<std::string, std::string> sources_;  // By name.
+  Libraries sources_;
+  // Not under `mutex_`, which would stop the followers of the source while the target is silent.
+  Libraries planned_libraries_;
+  Libraries replaced_libraries_;  // The target's versions of `planned_libraries_`.
+  std::once_flag publication_flag_;
+  std::optional<Status> publication_status_;
 };
 
 }  // namespace slotkv::cli

@@ -11,6 +11,28 @@ namespace {
 
 using Path = std::filesystem::path;
 
+// Whether `path` is an RDB file other than the base of an append-only file.
+bool is_standalone_snapshot(const Path& path) {
+  const Result<SourceFile> file = SourceFile::open_file(path);
+  auto fields = file ? file->read_auxiliary_fields() : std::map<std::string, std::string>();
+  return (path.extension() == ".rdb" || !fields.empty()) && fields["aof-base"] != "1";
+}
+
+// The replication ID and offset of a snapshot. The ID is empty if it is unknown.
+std::pair<std::string, int64_t> get_replication_position(const FileSource& source) {
+  auto fields = source.files.front().read_auxiliary_fields();
+  return {source.is_append_only ? "" : fields["repl-id"],
+          parse_int64(fields["repl-offset"]).value_or(0)};
+}
+
+// Every server writes its version, and a backup has none.
+bool is_backup_file(const FileSource& source) {
+  const SourceFile& file = source.files.front();
+  const auto fields = file.read_auxiliary_fields();
+  return !source.is_append_only && !file.is_pipe() && !fields.contains("redis-ver") &&
+         !fields.contains("valkey-ver");
+}
+
 class SourceLister {
  public:
   explicit SourceLister(const ImportContext& context) : context_(context) {}
@@ -21,9 +43,13 @@ class SourceLister {
                                  ? add_directory(path)
                                  : add_file(path));
     }
-    omit_superseded_snapshots();
+    SLOTKV_RETURN_IF_ERROR(omit_superseded_snapshots());
     SLOTKV_ASSIGN_OR_RETURN(std::string restore_point, describe_restore_point());
-    return SourceListing{std::move(sources_), std::move(slot_groups_), std::move(restore_point)};
+    const bool is_backup = std::ranges::all_of(sources_, is_backup_file);
+    return SourceListing{.sources = std::move(sources_),
+                         .slot_groups = std::move(slot_groups_),
+                         .restore_point = std::move(restore_point),
+                         .is_backup = is_backup};
   }
 
  private:
@@ -51,7 +77,7 @@ class SourceLister {
       SLOTKV_ASSIGN_OR_RETURN(const std::optional<Path> path, find_append_only_file(directory));
       if (path) {
         SLOTKV_RETURN_IF_ERROR(add_file(*path));
-        return check_no_later_snapshot(directory / "dump.rdb", sources_.back());
+        return check_no_later_snapshot(directory, sources_.back());
       }
     }
     SLOTKV_ASSIGN_OR_RETURN(const BackupManifest manifest, read_backup_manifest(directory));
@@ -62,14 +88,20 @@ class SourceLister {
     return {};
   }
 
-  // A server keeps its append-only file after `appendonly no`.
-  Status check_no_later_snapshot(const Path& snapshot_path, const FileSource& source) {
-    if (std::filesystem::last_write_time(snapshot_path, ignored_error_) >
-        std::filesystem::last_write_time(source.files.back().get_path(), ignored_error_)) {
-      return make_error(
-          "{} is newer than the append-only file {}, which may be stale. Give --from the one that "
-          "the server loads",
-          snapshot_path.string(), source.path.string());
+  // A server keeps its append-only file after `appendonly no`. Its snapshot can have any name.
+  Status check_no_later_snapshot(const Path& directory, const FileSource& source) {
+    const auto log_time =
+        std::filesystem::last_write_time(source.files.back().get_path(), ignored_error_);
+    for (const auto& entry : std::filesystem::directory_iterator(directory, ignored_error_)) {
+      const Path& path = entry.path();
+      if (entry.is_regular_file(ignored_error_) &&
+          entry.last_write_time(ignored_error_) > log_time && is_standalone_snapshot(path) &&
+          std::ranges::count(source.files, path, &SourceFile::get_path) == 0) {
+        return make_error(
+            "{} is newer than the append-only file {}, which may be stale. Give --from the one "
+            "that the server loads",
+            path.string(), source.path.string());
+      }
     }
     return {};
   }
@@ -120,26 +152,38 @@ class SourceLister {
 
   // The union of two states of one shard, such as those of its primary and of a lagging replica,
   // would have stale values and deleted keys.
-  void omit_superseded_snapshots() {
-    const auto get_position = [](const FileSource& source) {
-      auto fields = source.files.front().read_auxiliary_fields();
-      return std::pair{source.is_append_only ? "" : fields["repl-id"],
-                       parse_int64(fields["repl-offset"]).value_or(0)};
-    };
-    ReplicationOffsets latest_offsets;
-    for (const FileSource& source : sources_) {
-      const auto [replication_id, offset] = get_position(source);
-      latest_offsets[replication_id] = std::max(latest_offsets[replication_id], offset);
-    }
-    std::erase_if(sources_, [&](const FileSource& source) {
-      const auto [replication_id, offset] = get_position(source);
-      if (replication_id.empty() || offset == latest_offsets[replication_id]) {
-        return false;
+  Status omit_superseded_snapshots() {
+    // A file without keys may have been filtered, so it supersedes only files without keys.
+    using Rank = std::pair<bool, int64_t>;
+    std::map<std::string, std::pair<Rank, size_t>> latest_by_id;  // With the index of the source.
+    for (size_t index = 0; index < sources_.size(); ++index) {
+      if (const auto [id, offset] = get_replication_position(sources_[index]); !id.empty()) {
+        const Rank rank{!sources_[index].files.front().is_snapshot_without_keys(), offset};
+        auto& latest = latest_by_id.try_emplace(id, rank, index).first->second;
+        latest = rank > latest.first ? std::pair(rank, index) : latest;
       }
-      print_warning("omitting {}: another file has the same shard at replication offset {}, not {}",
-                    source.path.string(), latest_offsets[replication_id], offset);
-      return true;
-    });
+    }
+    std::vector<FileSource> selected_sources;
+    for (size_t index = 0; index < sources_.size(); ++index) {
+      const auto [id, offset] = get_replication_position(sources_[index]);
+      const std::string path = sources_[index].path;
+      if (id.empty() || latest_by_id[id].second == index) {
+        selected_sources.push_back(std::move(sources_[index]));
+      } else if (const int64_t latest_offset = latest_by_id[id].first.second;
+                 offset > latest_offset) {
+        SLOTKV_RETURN_IF_ERROR(context_.report_incomplete(format_text(
+            "{} has no keys, but is newer than another file of the same shard, which may thus be "
+            "stale. Omit it if it has only function libraries, which each snapshot includes",
+            path)));
+      } else {
+        print_warning(
+            "omitting {}: another file has the same shard at replication offset {}, and this one "
+            "at {}",
+            path, latest_offset, offset);
+      }
+    }
+    sources_ = std::move(selected_sources);
+    return {};
   }
 
   const ImportContext& context_;
@@ -166,7 +210,7 @@ Result<SourceListing> open_archive(const ImportOptions& options) {
     SLOTKV_ASSIGN_OR_RETURN(
         BackupManifest manifest,
         write_restored_files(options.sources.front(), point, options.slots, directory));
-    SourceListing listing{{}, std::move(manifest.slot_groups), point.description, true};
+    SourceListing listing{{}, std::move(manifest.slot_groups), point.description, true, true};
     for (const std::string& name : manifest.file_names) {
       FileSource& source = listing.sources.emplace_back(FileSource{.path = Path(directory) / name});
       SLOTKV_ASSIGN_OR_RETURN(source.files.emplace_back(), SourceFile::open_file(source.path));

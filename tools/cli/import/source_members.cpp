@@ -28,7 +28,7 @@ std::vector<Result<Value>> run_on_endpoints(const std::vector<Endpoint>& endpoin
 
 }  // namespace
 
-SourceMembers::SourceMembers(const ImportContext& context, const SourceTopology& topology,
+SourceMembers::SourceMembers(ImportContext& context, const SourceTopology& topology,
                              client::ConnectionOptions options)
     : context_(context), options_(std::move(options)), is_cluster_(!topology.nodes.empty()) {
   options_.reply_timeout = kMemberReplyTimeout;
@@ -82,27 +82,29 @@ Status SourceMembers::add_sentinel_servers() {
   return {};
 }
 
-Status SourceMembers::check_no_former_replica() const {
-  if (is_cluster_ || has_sentinel_) {
+Status SourceMembers::check_no_former_replica(const Endpoint& endpoint, std::string_view info) {
+  Member& member = members_[endpoint];
+  const int64_t synchronization_count = count_replica_synchronizations(info);
+  const int64_t replica_count = std::ranges::count_if(
+      members_, [&](const auto& entry) { return entry.second.upstream == endpoint; });
+  int64_t excess_count = synchronization_count - replica_count;
+  std::string cause;
+  if (member.is_followed && has_sentinel_) {
+    explained_synchronization_count_ = explained_synchronization_count_.value_or(excess_count);
+    excess_count -= *explained_synchronization_count_;
+  } else if (const std::string_view gap = find_statistics_gap(info);
+             member.is_followed && !gap.empty()) {
+    cause = format_text("{}, and does not know its earlier replicas", gap);
+  }
+  if (excess_count > 0) {
+    cause = format_text("has served {} synchronizations, but only {} replicas are known",
+                        synchronization_count, replica_count);
+  }
+  if (cause.empty() || std::exchange(member.has_former_replica, true)) {
     return {};
   }
-  for (const auto& [endpoint, member] : members_) {
-    if (member.is_ignored) {
-      continue;
-    }
-    SLOTKV_ASSIGN_OR_RETURN(const client::Reply info,
-                            SourceNode(endpoint, options_).run_checked_command({"INFO", "ALL"}));
-    const int64_t synchronization_count = count_replica_synchronizations(info.text);
-    const int64_t replica_count = std::ranges::count_if(
-        members_, [&](const auto& entry) { return entry.second.upstream == endpoint; });
-    if (synchronization_count > replica_count) {
-      SLOTKV_RETURN_IF_ERROR(report_unverified_replica(format_text(
-          "{} has served {} synchronizations, but only {} replicas are known, so a former one may "
-          "have been promoted",
-          sanitize_text(format_endpoint(endpoint)), synchronization_count, replica_count)));
-    }
-  }
-  return {};
+  return report_unverified_replica(format_text("{} {}, so a former one may have been promoted",
+                                               sanitize_text(format_endpoint(endpoint)), cause));
 }
 
 // The followed primaries come first, and each round finds the members of the next. A replica that
@@ -139,6 +141,9 @@ Result<SourceMembers::Inspection> SourceMembers::inspect_member(const Endpoint& 
   SourceNode node(endpoint, options_);
   SLOTKV_ASSIGN_OR_RETURN(SourceTopology topology, node.fetch_unchecked_topology());
   if (topology.nodes.empty()) {
+    const std::shared_lock lock(context_.synchronization_mutex);
+    SLOTKV_ASSIGN_OR_RETURN(client::Reply info, node.run_checked_command({"INFO", "ALL"}));
+    topology.info = std::move(info.text);
     return Inspection{std::move(topology), false, {}};
   }
   const Endpoint ip_endpoint = topology.nodes.front().ip_endpoint;
@@ -184,7 +189,7 @@ Status SourceMembers::verify_member(const Endpoint& endpoint,
     primary_info_ = topology.info;
   }
   add_connected_replicas(endpoint, topology);
-  return {};
+  return is_cluster_ ? Status{} : check_no_former_replica(endpoint, topology.info);
 }
 
 // A cluster node may not have heard of the others yet. A promoted replica remembers the replication

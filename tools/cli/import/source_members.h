@@ -15,17 +15,15 @@ namespace slotkv::cli {
 class SourceMembers {
  public:
   // `topology` is that of the start of the import.
-  SourceMembers(const ImportContext& context, const SourceTopology& topology,
+  SourceMembers(ImportContext& context, const SourceTopology& topology,
                 client::ConnectionOptions options);
 
   // Adds the servers that Sentinel knows, and runs verify_topology. Also fails if a restart would
   // end the fence of a member, unless the options allow that. It can take seconds.
   Status prepare_cutover();
-  // Fails if a standalone source without Sentinel has served more synchronizations than it has
-  // replicas, unless the options allow that. Call it after prepare_cutover.
-  Status check_no_former_replica() const;
   // Finds new members. Fails if one reports another owner of a followed slot, a migration, or its
-  // own promotion. Also fails if one cannot be asked, unless the options allow that.
+  // own promotion. Unless the options allow that, it also fails if one cannot be asked, or may have
+  // had a replica that is no member.
   Status verify_topology();
   // Adds the present direct and chained replicas of a standalone server, which lists none after its
   // promotion.
@@ -50,6 +48,7 @@ class SourceMembers {
     bool needs_fence = false;
     bool holds_pause = false;
     bool has_volatile_fence = false;  // The warning is printed.
+    bool has_former_replica = false;  // The warning is printed.
   };
   struct Inspection {
     SourceTopology topology;
@@ -64,6 +63,8 @@ class SourceMembers {
   // Fails if the server at the member's address may be an unrelated one.
   Status check_membership(const Member& member, const SourceTopology& topology) const;
   Status check_reported_topology(const Member& member, const Inspection& inspection) const;
+  // `info` is the reply of a standalone member to INFO ALL.
+  Status check_no_former_replica(const Endpoint& endpoint, std::string_view info);
   bool has_left_primary(std::string_view info) const;
   bool is_followed_primary(std::string_view id) const;
   void add_cluster_nodes(const std::vector<SourceClusterNode>& nodes);
@@ -78,7 +79,7 @@ class SourceMembers {
   Status report_member_failure(const Endpoint& endpoint, std::string_view action,
                                const Error& cause) const;
 
-  const ImportContext& context_;
+  ImportContext& context_;
   client::ConnectionOptions options_;
   bool is_cluster_;
   bool follows_all_shards_ = true;
@@ -88,7 +89,9 @@ class SourceMembers {
   std::set<Endpoint> listening_endpoints_;  // Plain and TLS, of the verified cluster nodes.
   bool has_sentinel_ = false;               // A Sentinel has listed its servers.
   bool has_sentinel_failure_ = false;       // It is reported.
-  std::string primary_info_;                // Of a standalone source.
+  // The primary's synchronizations beyond its replicas at the start, which its Sentinel explains.
+  std::optional<int64_t> explained_synchronization_count_;
+  std::string primary_info_;  // Of a standalone source.
 };
 
 }  // namespace slotkv::cli

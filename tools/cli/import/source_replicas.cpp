@@ -2,7 +2,9 @@
 
 #include <sstream>
 #include <thread>
+#include <utility>
 
+#include "commands/command_table.h"
 #include "util/text.h"
 
 namespace slotkv::cli {
@@ -75,6 +77,51 @@ Result<SentinelAnnouncement> receive_announcement(const SourceNode& node) {
   return SentinelAnnouncement{*sentinel, fields[4], *primary};
 }
 
+int64_t parse_info_integer(std::string_view info, std::string_view name) {
+  return parse_int64(client::find_info_field(info, name).value_or("")).value_or(0);
+}
+
+// `field_name` has a value of the form NAME=VALUE,NAME=VALUE.
+int64_t parse_info_counter(std::string_view info, std::string_view field_name,
+                           const std::string& counter) {
+  const std::string_view field = client::find_info_field(info, field_name).value_or("");
+  return parse_int64(parse_named_values(field, ',')[counter]).value_or(0);
+}
+
+// DEBUG POPULATE adds keys too.
+bool has_run_write_command(std::string_view info) {
+  constexpr std::string_view kPrefix = "cmdstat_";
+  std::istringstream lines{std::string(info)};
+  for (std::string line; std::getline(lines, line);) {
+    if (line.starts_with(kPrefix)) {
+      const std::string name = line.substr(kPrefix.size(), line.find(':') - kPrefix.size());
+      const CommandSpec* command = find_command(name);
+      if (name == "debug" || (command != nullptr && command->is_write())) {
+        return true;
+      }
+    }
+  }
+  return false;
+}
+
+// Redis 6.2 does not count loaded keys, and no version counts those of an append-only file's
+// commands. Other keys need a write command, and each counts as a change until the first save.
+bool has_loaded_keys(std::string_view info) {
+  using client::find_info_field;
+  const int64_t key_count = parse_info_counter(info, "db0", "keys");
+  if (parse_info_integer(info, "rdb_last_load_keys_loaded") > 0) {
+    return true;
+  }
+  if (find_info_field(info, "rdb_last_load_keys_loaded") ||
+      parse_info_integer(info, "total_forks") > 0 || find_info_field(info, "cmdstat_save") ||
+      find_info_field(info, "cmdstat_debug")) {
+    return key_count > 0 && !has_run_write_command(info);
+  }
+  return key_count > parse_info_integer(info, "rdb_changes_since_last_save") ||
+         (parse_info_integer(info, "aof_base_size") > 0 &&
+          parse_info_integer(info, "aof_last_rewrite_time_sec") < 0);
+}
+
 }  // namespace
 
 std::map<std::string, std::string> parse_named_values(std::string_view text, char separator) {
@@ -123,21 +170,34 @@ bool is_replica_of(std::string_view info, const Endpoint& primary, std::string_v
 client::Command make_sync_marker() { return {"PFSELFTEST", "slotkv-import"}; }
 
 int64_t count_replica_synchronizations(std::string_view info) {
-  const auto get_field = [&](std::string_view name) {
-    return client::find_info_field(info, name).value_or("");
-  };
-  const auto count_calls = [&](std::string_view field_name, const std::string& counter) {
-    return parse_int64(parse_named_values(get_field(field_name), ',')[counter]).value_or(0);
-  };
-  const int64_t import_count = count_calls("cmdstat_pfselftest", "rejected_calls") -
-                               count_calls("cmdstat_psync", "rejected_calls") -
-                               count_calls("cmdstat_psync", "failed_calls");
+  const int64_t import_count = parse_info_counter(info, "cmdstat_pfselftest", "rejected_calls") -
+                               parse_info_counter(info, "cmdstat_psync", "rejected_calls") -
+                               parse_info_counter(info, "cmdstat_psync", "failed_calls");
   // Tools such as `redis-cli --rdb` send SYNC. So does a dual-channel replica, which then counts
   // through its partial synchronization.
-  const int64_t sync_count =
-      count_calls("cmdstat_sync", "calls") - count_calls("cmdstat_sync", "failed_calls");
-  return parse_int64(get_field("sync_full")).value_or(0) - sync_count +
-         parse_int64(get_field("sync_partial_ok")).value_or(0) - std::max<int64_t>(import_count, 0);
+  const int64_t sync_count = parse_info_counter(info, "cmdstat_sync", "calls") -
+                             parse_info_counter(info, "cmdstat_sync", "failed_calls");
+  return parse_info_integer(info, "sync_full") - sync_count +
+         parse_info_integer(info, "sync_partial_ok") - std::max<int64_t>(import_count, 0);
+}
+
+std::string_view find_statistics_gap(std::string_view info) {
+  // Redis 6.2 does not count subcommands. Only a synchronization creates a backlog, whether the
+  // server serves it or, as the second replication ID then shows, has requested it.
+  const bool has_unexplained_backlog =
+      parse_info_integer(info, "repl_backlog_active") != 0 &&
+      parse_info_integer(info, "second_repl_offset") < 0 &&
+      parse_info_integer(info, "sync_full") + parse_info_integer(info, "sync_partial_ok") == 0;
+  if (client::find_info_field(info, "cmdstat_config|resetstat") || has_unexplained_backlog) {
+    return "has run CONFIG RESETSTAT";
+  }
+  // A server that has restarted from a replicated snapshot also has a second replication ID.
+  const bool has_inherited_history = parse_info_integer(info, "second_repl_offset") >= 0 &&
+                                     !client::find_info_field(info, "cmdstat_replicaof") &&
+                                     !client::find_info_field(info, "cmdstat_slaveof");
+  return has_loaded_keys(info) || has_inherited_history
+             ? "has loaded its keys at a restart, or from another server"
+             : "";
 }
 
 Result<std::set<Endpoint>> fetch_sentinel_servers(SourceNode& node) {
@@ -146,24 +206,38 @@ Result<std::set<Endpoint>> fetch_sentinel_servers(SourceNode& node) {
     return std::set<Endpoint>();
   }
   SLOTKV_ASSIGN_OR_RETURN(const SentinelAnnouncement announcement, receive_announcement(node));
-  const client::Command query{"SENTINEL", "REPLICAS", announcement.primary_name};
   client::ConnectionOptions options{
       .credentials = {.tls = node.get_options().credentials.tls},
       .reply_timeout = kSentinelReplyTimeout,
       .alternative_tls_name = node.get_options().alternative_tls_name};
+  const auto query_sentinel = [&](const char* subcommand) {
+    return SourceNode(announcement.sentinel, options)
+        .run_checked_command({"SENTINEL", subcommand, announcement.primary_name});
+  };
   // A Sentinel has its own password, which is often none or that of its servers.
-  Result<client::Reply> replicas =
-      SourceNode(announcement.sentinel, options).run_checked_command(query);
-  if (!replicas) {
+  Result<client::Reply> primary = query_sentinel("MASTER");
+  if (!primary) {
     options.credentials = node.get_options().credentials;
-    replicas = SourceNode(announcement.sentinel, options).run_checked_command(query);
+    primary = query_sentinel("MASTER");
   }
+  SLOTKV_RETURN_IF_ERROR(primary);
+  const Result<client::Reply> replicas = query_sentinel("REPLICAS");
   SLOTKV_RETURN_IF_ERROR(replicas);
   std::set<Endpoint> servers{announcement.primary};
   for (const client::Reply& replica : replicas->elements) {
     if (auto server = make_endpoint(replica.get_field("ip").text, replica.get_field("port").text)) {
       servers.insert(*std::move(server));
     }
+  }
+  // Sentinel can promote a replica with `replica-announced no`, but does not list it.
+  const int64_t replica_count = parse_int64(primary->get_field("num-slaves").text).value_or(0);
+  if (std::cmp_less(replicas->elements.size(), replica_count)) {
+    SLOTKV_ASSIGN_OR_RETURN(const SourceTopology topology, node.fetch_unchecked_topology());
+    servers.merge(list_unlisted_replicas(topology));
+  }
+  if (std::cmp_less(servers.size() - 1, replica_count)) {
+    return make_error("it has {} replicas, of which only {} are announced or connected",
+                      replica_count, servers.size() - 1);
   }
   return servers;
 }

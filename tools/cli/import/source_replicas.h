@@ -30,9 +30,12 @@ client::Command make_sync_marker();
 // Counts the synchronizations that a server has served to replicas other than imports, from its
 // reply to INFO ALL.
 int64_t count_replica_synchronizations(std::string_view info);
+// Returns why that count may not cover the whole history of the server's data, or an empty text.
+std::string_view find_statistics_gap(std::string_view info);
 
 // Returns the primary and the replicas, even disconnected ones, that a Sentinel of `node` knows.
 // Returns none if no Sentinel monitors `node`. Otherwise it waits about 2 s for an announcement.
+// Fails if the Sentinel knows a replica that is neither announced nor connected.
 Result<std::set<Endpoint>> fetch_sentinel_servers(SourceNode& node);
 
 }  // namespace slotkv::cli

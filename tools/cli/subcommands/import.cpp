@@ -67,17 +67,20 @@ class Importer {
     if (status) {
       status = check_conflicts();
     }
+    if (status) {
+      status = context_.libraries.plan_libraries(context_, target_, is_backup_);
+    }
     if (options_.is_dry_run) {
       context_.tasks.report_status(status);
       SLOTKV_RETURN_IF_ERROR(context_.tasks.join_tasks());
       return report_dry_run();
     }
-    if (status) {
-      status = context_.libraries.load_libraries(context_, target_);
-    }
     context_.tasks.report_status(status ? load_spool() : status);
     should_stop_following_ = true;
     if (const Status outcome = context_.tasks.join_tasks(); !outcome) {
+      if (!claims_->may_have_published()) {
+        context_.libraries.revert_libraries(context_, target_);
+      }
       if (cutover_) {
         cutover_->abandon_cutover(/*has_finished_slots=*/context_.slots != options_.slots);
       }
@@ -102,7 +105,8 @@ class Importer {
     create_readers();
     if (options_.follows_source) {
       context_.slots = plan.pending_slots;
-      cutover_.emplace(options_, readers_, SourceMembers(context_, topology_, source_options_),
+      cutover_.emplace(options_, target_, readers_,
+                       SourceMembers(context_, topology_, source_options_),
                        list_finished_slots(plan));
       SLOTKV_RETURN_IF_ERROR(cutover_->verify_source());
       warn_of_unselected_fenced_slots();
@@ -145,7 +149,8 @@ class Importer {
       source_location_ += " " + listing.restore_point;
     }
     has_generated_files_ = listing.is_generated;
-    return select_backup_groups(listing.slot_groups);
+    is_backup_ = listing.is_backup;
+    return options_.keys.patterns.empty() ? select_backup_groups(listing.slot_groups) : Status{};
   }
 
   Status discover_servers() {
@@ -467,6 +472,7 @@ class Importer {
   std::string source_location_;  // Its address or its paths.
   std::vector<FileSource> file_sources_;
   bool has_generated_files_ = false;
+  bool is_backup_ = false;
   size_t file_count_ = 0;
   uint64_t file_bytes_ = 0;
   SourceTopology topology_;

@@ -1,0 +1,11 @@
+# A restore of one key reverted the live libraries
+
+**Found by** an independent tester (a model), on 0.4.0. `--match KEY --replace` reverted a library, `--slots` revived a deleted
+one, and `--match` added a removed slot group.
+
+**Cause.** Libraries and groups were imported whatever the selection.
+
+**Fix.** With `--match` or `--slots`, no library is replaced, and none of a backup is added. A warning names each. `--match` adds
+no group.
+
+**Tests.** `test_partial_restore_leaves_libraries_and_groups_alone`.

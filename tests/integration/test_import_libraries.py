@@ -1,0 +1,128 @@
+"""An import validates the function libraries first, and publishes them with its first commit."""
+
+import signal
+
+import pytest
+
+from harness import convert_to_dict, make_key, run_program, wait_until
+from harness.imports import run_failing_import, run_import
+
+
+@pytest.fixture
+def cluster(start_cluster):
+    return start_cluster(1)
+
+
+def make_library(name, result=1):
+    return f"#!lua name={name}\nredis.register_function('{name}', function() return {result} end)"
+
+
+def run_function_command(cluster, *arguments):
+    return cluster.shards[0].wait_for_primary().execute("FUNCTION", *arguments)
+
+
+def list_libraries(cluster):
+    libraries = run_function_command(cluster, "LIST", "WITHCODE")
+    return [convert_to_dict(library)["library_code"] for library in libraries]
+
+
+def wait_for_fence(source):
+    """The import loads the libraries next."""
+    wait_until(lambda: "min_slaves_good_slaves" in source.execute("INFO"), "the source is fenced")
+
+
+def test_scan_fails_if_the_libraries_are_unreadable(cluster, start_reference):
+    source = start_reference("valkey")
+    source.execute("FUNCTION", "LOAD", make_library("seats"))
+    source.execute("ACL", "SETUSER", "default", "-psync", "-function")
+
+    assert "unreadable function libraries" in run_failing_import(cluster, source.url)
+    assert "unreadable" in run_import(cluster, source.url, "--skip-unsupported").stdout
+
+
+def test_libraries_wait_for_the_cutover(cluster, start_reference, start_following, cutover_path):
+    source = start_reference("valkey")
+    source.execute("FUNCTION", "LOAD", make_library("seats"))
+    run = start_following(cluster, source)
+    assert list_libraries(cluster) == []
+
+    source.execute("FUNCTION", "LOAD", "REPLACE", make_library("seats"))  # Changes nothing.
+    cutover_path.touch()
+
+    run.wait_for_exit()
+    assert list_libraries(cluster) == [make_library("seats")]
+
+
+def test_unloadable_library_fails_the_dry_run_and_changes_nothing(cluster, start_reference):
+    source = start_reference("valkey")
+    source.execute("FUNCTION", "LOAD", make_library("checkout"))
+    source.execute(
+        "FUNCTION", "LOAD", make_library("reports") + "\nlocal v = 'a' .. server.VALKEY_VERSION"
+    )
+    run_function_command(cluster, "LOAD", make_library("checkout", 2))
+
+    dry_run = run_import(cluster, source.url, "--replace", "--dry-run", check=False)
+
+    assert dry_run.returncode == 1 and "library 'reports'" in dry_run.stdout
+    assert "library 'reports'" in run_failing_import(cluster, source.url, "--replace")
+    assert list_libraries(cluster) == [make_library("checkout", 2)]
+
+
+def test_refused_first_commit_restores_the_libraries(
+    cluster, start_reference, start_following, cutover_path
+):
+    source = start_reference("valkey")
+    source.execute("SET", "seat", "free")
+    source.execute("FUNCTION", "LOAD", make_library("seats"))
+    run = start_following(cluster, source)
+    primary = cluster.shards[0].wait_for_primary()
+    with primary.connect() as client:
+        client.execute("CLIENT", "PAUSE", 600_000, "WRITE")
+        cutover_path.touch()
+        wait_for_fence(source)
+        run.process.send_signal(signal.SIGSTOP)
+        client.execute("CLIENT", "UNPAUSE")
+        client.execute("SET", "seat", "sold")  # The commit finds this conflict.
+    run.resume()
+
+    output = run.wait_for_exit(1)
+    assert "Loaded the function library" in output and "Stopped with 0 of" in output
+    assert list_libraries(cluster) == []
+
+
+def test_libraries_are_loaded_through_a_failover(
+    cluster, start_reference, start_following, cutover_path
+):
+    source = start_reference("valkey")
+    source.execute("FUNCTION", "LOAD", make_library("seats"))
+    run = start_following(cluster, source)
+    primary = cluster.shards[0].wait_for_primary()
+    primary.execute("CLIENT", "PAUSE", 600_000, "WRITE")
+    cutover_path.touch()
+    wait_for_fence(source)
+
+    primary.kill()
+
+    run.wait_for_exit()
+    assert list_libraries(cluster) == [make_library("seats")]
+
+
+@pytest.mark.parametrize("flags", [["--match", "key:*", "--replace"], ["--slots", 0]], ids=str)
+def test_partial_restore_leaves_libraries_and_groups_alone(cluster, tmp_path, flags):
+    seed = ["--seed", cluster.get_seed().address]
+    for name in ("deleted", "replaced"):
+        run_function_command(cluster, "LOAD", make_library(name))
+    cluster.execute("SET", make_key(0), "sold")
+    run_program("slotkv", "cluster", "group", "add", *seed, "tour", "--slots", "5-6")
+    run_program("slotkv", "backup", *seed, "--dir", tmp_path)
+    run_program("slotkv", "cluster", "group", "remove", *seed, "tour")
+    run_function_command(cluster, "DELETE", "deleted")
+    run_function_command(cluster, "LOAD", "REPLACE", make_library("replaced", 2))
+    cluster.execute("DEL", make_key(0))
+
+    result = run_import(cluster, tmp_path, *flags)
+
+    assert cluster.execute("GET", make_key(0)) == "sold"
+    assert list_libraries(cluster) == [make_library("replaced", 2)]
+    assert "'deleted' is not restored" in result.stderr
+    assert "tour" not in run_program("slotkv", "cluster", "group", "list", *seed).stdout
