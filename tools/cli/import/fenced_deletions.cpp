@@ -2,6 +2,7 @@
 
 #include "cli/import/source_commands.h"
 #include "cli/retry.h"
+#include "storage/table/entry.h"
 
 namespace slotkv::cli {
 namespace {
