@@ -1,5 +1,6 @@
 #include "commands/backup_copier.h"
 
+#include "storage/transaction_table.h"
 #include "util/log.h"
 
 namespace slotkv {
@@ -36,28 +37,81 @@ void BackupCopier::advance_copy(Keyspace& keyspace, UnixTime state_time) {
   }
 }
 
-void BackupCopier::advance_continuous_copy(Keyspace& keyspace, UnixTime state_time,
-                                           UnixTime shard_time) {
-  if (copier_ && copier_->has_copied_all_keys() && get_end_offset() != marked_offset_) {
-    append_mark(marked_offset_ == 0 ? shard_time : state_time);
+void BackupCopier::advance_continuous_copy(Keyspace& keyspace, ChangeHistory& history,
+                                           const LogState& log) {
+  if (!status_) {
+    return;
   }
-  advance_copy(keyspace, shard_time - 1ms);
-  if (copier_) {
-    copier_->get_pacer().disable_throttling();
+  if (log.term != options_.term) {
+    return cancel_copy({"the primary's term has ended"});
+  }
+  if (!reader_ && log.is_confirmed_primary) {
+    advance_copy(keyspace, log.clocks.shard_time);
+    buffer_snapshot_time_.reset();
+    if (copier_ && copier_->has_copied_all_keys()) {
+      finish_continuous_copy(log);
+    } else if (copier_) {
+      copier_->get_pacer().disable_throttling();
+    }
+  }
+  if (!reader_) {
+    return;
+  }
+  if (const Status status = reader_->check_history(history); !status) {
+    return cancel_copy(status.get_error());
+  }
+  history.add_reader(reader_->get_position().index);
+  if (log.is_confirmed_primary) {
+    update_time_bounds(history.get_last_index(), log);
+    const bool is_drained = keyspace.count_slots(SlotState::kAbsent) == kSlotCount &&
+                            keyspace.get_transactions().count_outcomes() == 0;
+    drained_index_ =
+        is_drained ? std::optional(drained_index_.value_or(log.last_position.index)) : std::nullopt;
   }
 }
 
-void BackupCopier::append_mark(UnixTime time) {
-  std::array<char, sizeof(int64_t)> value{};
-  store_fixed(value.data(), to_unix_ms(time));
-  copier_->append_effect({.kind = EffectKind::kSetRecord,
-                          .name = kBackupMarkName,
-                          .value = {value.data(), value.size()}});
-  marked_offset_ = get_end_offset();
+void BackupCopier::finish_continuous_copy(const LogState& log) {
+  copier_->read_chunk(SIZE_MAX, buffer_);
+  copier_.reset();
+  reader_.emplace(log.last_position, options_.is_resumable);
+  reader_->append_mark(log.clocks.shard_time, {log.clocks.monotonic_time, log.last_position},
+                       buffer_);
+  committed_bound_ = {log.last_position.index, log.clocks.shard_time};  // Once a client has it.
+}
+
+void BackupCopier::update_time_bounds(LogIndex commit_index, const LogState& log) {
+  const TimeBound latest_bound{log.last_position.index, log.clocks.shard_time};
+  if (latest_bound.index <= commit_index) {
+    committed_bound_ = latest_bound;
+    uncommitted_bound_.reset();
+  } else if (!uncommitted_bound_) {
+    uncommitted_bound_ = latest_bound;
+  } else if (uncommitted_bound_->index <= commit_index) {
+    committed_bound_ = std::exchange(uncommitted_bound_, latest_bound);
+  }
+}
+
+void BackupCopier::start_after(LogPosition position, ChangeHistory& history) {
+  reader_.emplace(position, options_.is_resumable);
+  history.add_reader(position.index);
+}
+
+void BackupCopier::read_changes(const ChangeHistory& history, const ChangeReader::Clocks& now) {
+  if (!reader_) {
+    return;
+  }
+  if (const Status status = reader_->check_history(history); !status) {
+    return cancel_copy(status.get_error());
+  }
+  reader_->read_changes(history, now, options_.max_chunk_bytes, buffer_);
+  buffer_snapshot_time_ = committed_bound_ && reader_->is_caught_up(history)
+                              ? std::optional(committed_bound_->time - 1ms)
+                              : std::nullopt;
+  is_drained_ = drained_index_ && *drained_index_ <= reader_->get_position().index;
 }
 
 std::optional<BackupChunk> BackupCopier::peek_chunk() const {
-  if (!copier_) {
+  if (!copier_ && !reader_) {
     return std::nullopt;
   }
   const std::string_view bytes = buffer_.get_view().substr(0, options_.max_chunk_bytes);
@@ -68,6 +122,9 @@ void BackupCopier::consume_chunk(const BackupChunk& chunk, MonotonicTime now) {
   last_read_time_ = now;
   consumed_bytes_ += chunk.bytes.size();
   buffer_.consume_front(chunk.bytes.size());
+  if (reader_ && buffer_.empty()) {
+    buffer_ = {};  // The number of such streams has no limit.
+  }
 }
 
 Status BackupCopier::check_can_cut() const {
@@ -114,6 +171,7 @@ void BackupCopier::cancel_copy(Error reason) {
     status_ = std::move(reason);
   }
   copier_.reset();
+  reader_.reset();
   buffer_ = {};
   pause_end_time_ = MonotonicTime::min();
   is_pause_pending_ = false;

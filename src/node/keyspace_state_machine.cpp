@@ -1,5 +1,6 @@
 #include "node/keyspace_state_machine.h"
 
+#include "commands/stream_records.h"
 #include "storage/effects/slot_copier.h"
 #include "util/sha1.h"
 
@@ -36,7 +37,15 @@ Status KeyspaceStateMachine::apply_effects(std::string_view effects) {
   return keyspace_.apply_effects(effects);
 }
 
+void KeyspaceStateMachine::record_change(const LogEntry& entry, bool is_own_proposal) {
+  changes_.append_entry(
+      entry, {.is_own_proposal = is_own_proposal,
+              .is_retained = keyspace_.get_records().contains(kRetainedChangesRecordName),
+              .max_bytes = config_.max_backlog_bytes});
+}
+
 void KeyspaceStateMachine::confirm_proposal(const LogEntry& entry) {
+  record_change(entry, /*is_own_proposal=*/true);
   keyspace_.confirm_oldest_batch();
   const bool has_notifications =
       !notifying_proposals_.empty() && notifying_proposals_.front() == entry.get_position();
@@ -56,6 +65,7 @@ Status KeyspaceStateMachine::apply_entry(const LogEntry& entry) {
   if (has_effects) {
     SLOTKV_RETURN_IF_ERROR(apply_effects(entry.get_payload()));
   }
+  record_change(entry, /*is_own_proposal=*/false);
   tracking_table_.handle_committed_entry(entry);
   history_.append_entry(entry, has_effects && keyspace_.take_notification_flag());
   replies_.append_entry(entry.get_position().index.value, entry.get_header().shard_time,
@@ -104,6 +114,7 @@ void KeyspaceStateMachine::clear_state() {
   keyspace_.clear();
   history_.evict_entries(/*max_bytes=*/0);  // The keyspace had the dependencies of these messages.
   replies_ = {};
+  changes_.reset_to({});
   has_hash_seed_ = false;
   tracking_table_.invalidate_all_clients();
   pipeline_.handle_skipped_entries();

@@ -2,6 +2,7 @@
 
 #include <functional>
 
+#include "commands/change_history.h"
 #include "node/commit_pipeline.h"
 #include "pubsub/feed_history.h"
 #include "replication/state_machine.h"
@@ -21,13 +22,15 @@ class KeyspaceStateMachine : public StateMachine {
   // `get_hash_seed` is called before the first change of an empty keyspace.
   KeyspaceStateMachine(const ReplicationConfig& config, Durability durability, Keyspace& keyspace,
                        CommitPipeline& pipeline, TrackingTable& tracking_table,
-                       std::function<uint64_t()> get_hash_seed)
+                       std::function<uint64_t()> get_hash_seed,
+                       std::function<MonotonicTime()> read_clock)
       : config_(config),
         durability_(durability),
         keyspace_(keyspace),
         pipeline_(pipeline),
         tracking_table_(tracking_table),
-        get_hash_seed_(std::move(get_hash_seed)) {}
+        get_hash_seed_(std::move(get_hash_seed)),
+        changes_(std::move(read_clock)) {}
 
   void confirm_proposal(const LogEntry& entry) override;
   Status apply_entry(const LogEntry& entry) override;
@@ -42,10 +45,12 @@ class KeyspaceStateMachine : public StateMachine {
     history_.skip_to(position);
     tracking_table_.invalidate_all_clients();
     replies_.skip_to(position.index.value);
+    changes_.reset_to(position);
   }
 
   FeedHistory& get_history() { return history_; }
   ReplyHistory& get_replies() { return replies_; }
+  ChangeHistory& get_changes() { return changes_; }
   // Follows each proposal.
   void handle_proposal(LogPosition position) {
     if (keyspace_.take_notification_flag()) [[unlikely]] {
@@ -55,6 +60,7 @@ class KeyspaceStateMachine : public StateMachine {
 
  private:
   Status apply_effects(std::string_view effects);
+  void record_change(const LogEntry& entry, bool is_own_proposal);
 
   const ReplicationConfig& config_;
   Durability durability_;
@@ -66,6 +72,7 @@ class KeyspaceStateMachine : public StateMachine {
   std::deque<LogPosition> notifying_proposals_;
   FeedHistory history_;
   ReplyHistory replies_;
+  ChangeHistory changes_;
 };
 
 }  // namespace slotkv

@@ -1,5 +1,6 @@
 #include "node/monitoring_report.h"
 
+#include "commands/change_history.h"
 #include "commands/server/node_role.h"
 #include "commands/server_context.h"
 #include "metrics/prometheus_text.h"
@@ -185,7 +186,7 @@ void add_memory_metrics(const NodeServices& node, PrometheusText& text) {
   text.add_sample(R"(area="staged")", usage.staged_bytes);
   text.add_sample(R"(area="pending_free")",
                   usage.dropped_served_bytes + usage.dropped_staged_bytes);
-  text.add_sample(R"(area="log")", node.log.get_memory_bytes());
+  text.add_sample(R"(area="log")", node.changes->measure_with_log(node.log.get_memory_bytes()));
   text.add_sample(R"(area="clients")", node.control.get_client_totals().buffer_bytes);
   text.add_sample(R"(area="scripts")", node.scripts.get_interpreter_bytes() +
                                            node.scripts.get_cache().get_memory_bytes());

@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "commands/backup_copier.h"
+#include "storage/effects/copy_pacer.h"
 #include "util/features.h"
 
 namespace slotkv {
@@ -24,6 +24,7 @@ ShardReplica::ShardReplica(NodeSettings settings, SharedServices& shared, ClockR
   keyspace_.set_max_memory_bytes(settings_.memory.max_memory_bytes);
   clients_.get_import_flow().set_max_socket_count(shared.io.clients.get_max_connection_count());
   services_.replies = &state_machine_.get_replies();
+  services_.changes = &state_machine_.get_changes();
   services_.process = shared.io.process_control;
 }
 
@@ -147,6 +148,7 @@ void ShardReplica::run_requests() {
   notifier_.flush_if_due();
   if (can_propose()) {
     notifier_.add_effects();
+    backup_streams_.update_retention_record();
   }
   transfers_.finish_client_batch();
   reclaim_expired_keys();
@@ -202,8 +204,9 @@ MonotonicTime ShardReplica::get_next_wakeup() const {
   if (scheduler_.has_work() || links_.needs_flush()) {
     return now;
   }
-  const MonotonicTime pause_end =
-      log_.are_proposals_paused() ? std::max(get_backup_pause_end(), now) : MonotonicTime::max();
+  const MonotonicTime pause_end = log_.are_proposals_paused()
+                                      ? std::max(backup_streams_.get_pause_end(), now)
+                                      : MonotonicTime::max();
   return std::min(
       {pause_end, log_.get_next_wakeup(), manager_.get_next_wakeup(), notifier_.get_next_wakeup(),
        log_.compute_wakeup(transfers_.get_next_wakeup()), clients_.get_next_wakeup(),
@@ -220,7 +223,7 @@ ClientTotals ShardReplica::get_client_totals() const {
 
 void ShardReplica::begin_batch() {
   const bool is_primary = manager_.is_confirmed_primary();
-  advance_backup();
+  backup_streams_.advance_streams(is_primary);
   if (is_primary && std::exchange(last_primary_term_, log_.get_term()) != log_.get_term()) {
     ++statistics_.won_election_count;
   }
@@ -247,19 +250,6 @@ void ShardReplica::begin_batch() {
        .outdated_member_address = manager_.get_outdated_member_address()});
   clients_.get_import_flow().set_max_buffer_bytes(transfers_.get_max_source_buffer_bytes());
   executor_.begin_batch();
-}
-
-void ShardReplica::advance_backup() {
-  if (const std::shared_ptr<BackupCopier> backup = services_.backup.lock();
-      backup && log_.get_serving_role() == ServingRole::kPrimary) {
-    backup->advance_copy(keyspace_, log_.get_state_time());
-  }
-  for (const std::weak_ptr<BackupCopier>& pointer : services_.continuous_backups) {
-    if (const auto backup = pointer.lock(); backup && manager_.is_confirmed_primary()) {
-      backup->advance_continuous_copy(keyspace_, log_.get_state_time(), log_.get_shard_time());
-    }
-  }
-  log_.set_proposals_paused(services_.now.monotonic < get_backup_pause_end());
 }
 
 void ShardReplica::reclaim_expired_keys() {
@@ -305,11 +295,6 @@ void ShardReplica::report_routing_change() {
   if (manager_.take_routing_change()) {
     wait_queue_.handle_slot_change();
   }
-}
-
-MonotonicTime ShardReplica::get_backup_pause_end() const {
-  const std::shared_ptr<BackupCopier> backup = services_.backup.lock();
-  return backup ? backup->get_pause_end_time() : MonotonicTime::min();
 }
 
 }  // namespace slotkv

@@ -2,6 +2,7 @@
 
 #include "clients/link_server.h"
 #include "node/background_jobs.h"
+#include "node/backup_streams.h"
 #include "node/commit_step.h"
 #include "node/keyspace_state_machine.h"
 #include "node/replica_shutdown.h"
@@ -81,14 +82,12 @@ class ShardReplica final : public ClientReceiver, private NodeControl {
   void grant_import_quota();
 
   void begin_batch();
-  void advance_backup();
   void reclaim_expired_keys();
   void seal_batch();
   void pace_copiers();
   void report_routing_change();
 
   // Returns a time in the past unless a backup pauses writes.
-  MonotonicTime get_backup_pause_end() const;
   // Whether the keyspace has this node's speculative state in the present batch.
   bool is_primary() const { return executor_.get_admission_state().role == ServingRole::kPrimary; }
   bool can_propose() const { return is_primary() && log_.has_proposal_capacity(); }
@@ -112,7 +111,8 @@ class ShardReplica final : public ClientReceiver, private NodeControl {
       keyspace_,
       pipeline_,
       clients_.get_tracking_table(),
-      [this] { return derive_hash_seed(settings_.cluster_secret, log_.get_shard_id()); }};
+      [this] { return derive_hash_seed(settings_.cluster_secret, log_.get_shard_id()); },
+      [this] { return shared_.io.process.read_time(); }};
   ReplicatedLog log_;
   TransferManager transfers_;
   OutcomeExchange outcome_exchange_{keyspace_, shared_.cluster_map, pipeline_, shared_.io.peers};
@@ -132,6 +132,7 @@ class ShardReplica final : public ClientReceiver, private NodeControl {
   RequestRunner request_runner_{services_, clients_,  scheduler_, wait_queue_,
                                 executor_, pipeline_, notifier_};
   ReplicaShutdown shutdown_{log_, shared_.cluster_map, statistics_};
+  BackupStreams backup_streams_{services_, keyspace_};
   Term last_primary_term_;
 };
 

@@ -44,10 +44,17 @@ void write_elements(std::span<const std::string_view> elements, ReplyWriter& rep
 // FLUSHALL and FLUSHDB. Each slot is named to one shard at a time, until that shard has owned it.
 class FlushOperation final : public ClusterOperation {
  public:
-  FlushOperation(const Request& request, const RoutingTable& routes)
-      : has_valid_options_(has_valid_flush_options(request.arguments, 1)), routes_(routes) {}
+  FlushOperation(const Request& request, ProxyServices& proxy)
+      : has_valid_options_(has_valid_flush_options(request.arguments, 1)),
+        routes_(proxy.routes),
+        command_id_(std::to_string(proxy.random.draw_below(INT64_MAX) + 1)) {}
 
   bool has_effects() const override { return true; }
+
+  // A node of format version 4 takes no command ID.
+  bool can_repeat_after_error(std::string_view error) const override {
+    return !command_id_.empty() && error.starts_with("ERR wrong number of arguments");
+  }
 
   std::optional<Round> plan_round(std::vector<ShardReply> replies, ReplyWriter& reply) override {
     if (!has_valid_options_) {
@@ -55,6 +62,10 @@ class FlushOperation final : public ClusterOperation {
       return std::nullopt;
     }
     for (size_t index = 0; index < replies.size(); ++index) {
+      if (replies[index].bytes.get_view().starts_with('-')) {
+        command_id_.clear();
+        continue;
+      }
       SlotSet skipped_slots = named_slots_[index];
       skipped_slots.erase_set(CoveredReply(std::move(replies[index].bytes)).slots);
       named_slots_[index].erase_set(skipped_slots);
@@ -74,8 +85,10 @@ class FlushOperation final : public ClusterOperation {
       const ShardLinks* owner = routes_.find_owner(slot);
       SlotSet& slots = named_slots_.emplace_back(routes_.list_owned_slots(owner));
       slots.erase_set(flushed_slots_);
+      const std::string slot_text = format_slot_set(slots);
       round.own_commands.push_back(
-          encode_command({"CLUSTER", "EMPTYSLOTS", format_slot_set(slots)}));
+          command_id_.empty() ? encode_command({"CLUSTER", "EMPTYSLOTS", slot_text})
+                              : encode_command({"CLUSTER", "EMPTYSLOTS", slot_text, command_id_}));
     }
     return round;
   }
@@ -83,6 +96,7 @@ class FlushOperation final : public ClusterOperation {
  private:
   bool has_valid_options_;
   const RoutingTable& routes_;
+  std::string command_id_;            // With it, a continuous backup lists all rounds as one event.
   std::vector<SlotSet> named_slots_;  // In each request of the last round.
   SlotSet flushed_slots_;
 };
@@ -378,7 +392,7 @@ std::unique_ptr<ClusterOperation> create_cluster_operation(const Request& reques
     return std::make_unique<ScanOperation>(request);
   }
   if (request.command->is_write()) {
-    return std::make_unique<FlushOperation>(request, proxy.routes);
+    return std::make_unique<FlushOperation>(request, proxy);
   }
   if (request.command->flags.is_pubsub) {
     return std::make_unique<ShardChannelOperation>(request, proxy.routes);

@@ -16,9 +16,10 @@ class ClusterOperation {
 
   virtual ~ClusterOperation() = default;
 
-  // Takes the replies of the previous round, among which is no error. Either returns the next
-  // round or writes the reply.
+  // Takes the replies of the previous round, whose errors all pass can_repeat_after_error. Either
+  // returns the next round or writes the reply.
   virtual std::optional<Round> plan_round(std::vector<ShardReply> replies, ReplyWriter& reply) = 0;
+  virtual bool can_repeat_after_error(std::string_view /*error*/) const { return false; }
   // Whether its rounds change anything.
   virtual bool has_effects() const { return false; }
   // Whether its replies can take a large share of max-output-memory.

@@ -35,7 +35,10 @@ OperationRunner::Progress OperationRunner::run_round(ReplyWriter& reply) {
     const std::string_view bytes = shard_reply.bytes.get_view();
     may_have_applied_ |= has_started_ && operation_->has_effects() &&
                          (!bytes.starts_with('-') || bytes.starts_with("-UNKNOWN"));
-    error = error.empty() && bytes.starts_with('-') ? extract_command_error(bytes) : error;
+    if (error.empty() && bytes.starts_with('-') &&
+        !operation_->can_repeat_after_error(extract_command_error(bytes))) {
+      error = extract_command_error(bytes);
+    }
   }
   if (!error.empty()) {
     return write_error(error, reply);

@@ -6,8 +6,6 @@
 
 #include <array>
 
-#include "util/byte_size.h"
-
 namespace slotkv {
 namespace {
 
@@ -23,8 +21,7 @@ Status check_replaceable(const std::string& path) {
 
 }  // namespace
 
-Result<std::string> read_text_file(const std::string& path) {
-  constexpr size_t kMaxFileBytes = kMiB;
+Result<std::string> read_text_file(const std::string& path, size_t max_bytes) {
   constexpr std::string_view kByteOrderMark = "\xef\xbb\xbf";
   const FileDescriptor file(::open(path.c_str(), O_RDONLY | O_CLOEXEC));
   if (!file) {
@@ -37,8 +34,8 @@ Result<std::string> read_text_file(const std::string& path) {
       return make_system_error("cannot read " + path);
     }
     text.append(block.data(), byte_count);
-    if (text.size() > kMaxFileBytes) {
-      return make_error("{} is larger than the limit of {} bytes", path, kMaxFileBytes);
+    if (text.size() > max_bytes) {
+      return make_error("{} is larger than the limit of {} bytes", path, max_bytes);
     }
   }
   if (text.find('\0') != std::string::npos) {

@@ -2,13 +2,14 @@
 
 #include <string>
 
+#include "util/byte_size.h"
 #include "util/file_descriptor.h"
 #include "util/result.h"
 
 namespace slotkv {
 
-// Reads a UTF-8 file of at most 1 MiB, and drops its byte order mark.
-Result<std::string> read_text_file(const std::string& path);
+// Reads a UTF-8 file of at most `max_bytes`, and drops its byte order mark.
+Result<std::string> read_text_file(const std::string& path, size_t max_bytes = kMiB);
 
 // Fails if one of `paths` exists and is not a regular file. Opening a FIFO can block for ever, and
 // a pipe that was read at startup is now empty.

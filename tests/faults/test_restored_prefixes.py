@@ -21,7 +21,7 @@ KEYS = [make_key(slot) for slot in range(0, 16384, 400)]
 MOVING_SLOTS = range(2000)
 CLOCK_OFFSET_SECONDS = 0.1
 MAX_SKEW_MS = 1000
-RESTORES_PER_RANGE = 4
+RESTORE_COUNT = 16
 
 
 def test_restored_states_are_prefixes_under_faults(
@@ -61,18 +61,17 @@ def test_restored_states_are_prefixes_under_faults(
     follower.terminate()
 
     history = workload.read_history(cluster)
-    ranges = follower.list_ranges()
-    assert len(ranges) >= 4
+    [(start, end)] = follower.list_ranges()
     write_counts = set()
-    for (start, end), index in itertools.product(ranges, range(RESTORES_PER_RANGE)):
-        restore_time = (end - (end - start) * index / RESTORES_PER_RANGE).quantize(Decimal("0.001"))
+    for index in range(RESTORE_COUNT):
+        restore_time = (end - (end - start) * index / RESTORE_COUNT).quantize(Decimal("0.001"))
         for shard in target.shards:
             shard.wait_for_primary().execute("FLUSHALL")
         run_import(target, follower.directory, "--until", restore_time, "--spool-dir", tmp_path)
         restored = read_state(target, KEYS)
         assert not find_violations(history, restored, int(restore_time * 1000), MAX_SKEW_MS)
         write_counts.add(sum(map(len, restored.values())))
-    assert len(write_counts) >= len(ranges)
+    assert len(write_counts) >= 4
 
 
 HISTORY = {"a": [Write(10, "1"), Write(20, "2")], "b": [Write(21, "2"), Write(30, "3")]}

@@ -238,6 +238,43 @@ def test_manifest_lists_slot_groups(cluster, tmp_path):
     assert json.loads((tmp_path / "manifest.json").read_text())["slot_groups"] == {"tour": "1-5"}
 
 
+def test_backup_with_a_large_manifest_is_restored(start_cluster, tmp_path):
+    cluster, target = start_cluster(1), start_cluster(1)
+    with cluster.shards[0].wait_for_primary().connect() as client:
+        commands = [
+            ["CLUSTER", "ADDGROUP", f"{index:0128}", "SLOTSRANGE", 2 * index, 2 * index + 1]
+            for index in range(7500)
+        ]
+        execute_in_batches(client, commands)
+        client.execute("SET", make_key(16000), "sold")
+    run_backup(cluster, tmp_path)
+    assert (tmp_path / "manifest.json").stat().st_size > 2**20
+
+    run_import(target, tmp_path, "--slots", 16000)
+
+    assert target.execute("GET", make_key(16000)) == "sold"
+
+
+def test_backup_keeps_a_copy_whose_control_connection_was_closed(start_cluster, tmp_path):
+    cluster = start_cluster(2, {"timeout": 1})
+    first, second = sorted(
+        (shard.wait_for_primary() for shard in cluster.shards),
+        key=lambda node: node.execute("CLUSTER", "MYSHARDID"),
+    )
+
+    def count_control_connections() -> int:
+        return str(first.execute("CLIENT", "LIST")).count("cmd=cluster|nodestate")
+
+    with ThreadPoolExecutor() as executor:
+        with second.connect() as client:  # Delays the cut, as a long copy of that shard does.
+            client.execute("BACKUP", "BEGIN", "FOLLOW")
+            backup = executor.submit(run_backup, cluster, tmp_path)
+            wait_until(lambda: "backup|read" in first.execute("CLIENT", "LIST"), "the copy runs")
+            wait_until(lambda: count_control_connections() == 0, "the idle timeout passes")
+        backup.result()
+    assert first.get_info("commandstats")["cmdstat_backup|begin"].startswith("calls=1,")
+
+
 def test_restore_recreates_slot_groups(start_cluster, cleanup, tmp_path):
     def list_groups():
         result = run_program("slotkv", "cluster", "group", "list", "--seed", seed, "--json")

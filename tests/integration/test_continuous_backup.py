@@ -1,5 +1,6 @@
 """`slotkv backup --follow` records all writes, and `slotkv import` restores any recorded time."""
 
+import itertools
 import json
 import signal
 from collections.abc import Callable
@@ -8,12 +9,19 @@ from pathlib import Path
 
 import pytest
 
+from checker.resp import Command
 from harness import make_key, make_strings, run_program, wait_until, write_strings
-from harness.archives import CLOCK_TOLERANCE, Follower, read_wall_time
+from harness.archives import (
+    Follower,
+    flush_cluster,
+    record_restore_time,
+    restore_contents,
+    restore_values,
+)
+from harness.background import repeat_in_background
 from harness.certificates import create_certificate
 from harness.cluster import Cluster, Shard
 from harness.datasets import (
-    Contents,
     assert_equal_contents,
     make_encoding_commands,
     read_cluster_contents,
@@ -21,32 +29,11 @@ from harness.datasets import (
 from harness.imports import run_failing_import, run_import
 from harness.keys import execute_in_batches
 from harness.operations import get_node_state, run_operation
+from harness.proxy import Proxy
 from harness.transfers import ImportSource, migrate_slots
 
 StartCluster = Callable[..., Cluster]
 StartFollower = Callable[..., Follower]
-
-
-def flush_cluster(cluster: Cluster) -> None:
-    for shard in cluster.shards:
-        shard.wait_for_primary().execute("FLUSHALL")
-
-
-def restore_contents(target: Cluster, follower: Follower, *flags: object) -> Contents:
-    flush_cluster(target)
-    run_import(target, follower.directory, *flags)
-    return read_cluster_contents(target)
-
-
-def restore_values(target: Cluster, follower: Follower, *flags: object) -> dict[str, object]:
-    return {key: value for key, (_, value, _) in restore_contents(target, follower, *flags).items()}
-
-
-def record_restore_time(follower: Follower) -> Decimal:
-    """Returns a restorable time after all earlier writes and before all later ones."""
-    restore_time = follower.wait_until_current()
-    wait_until(lambda: read_wall_time() > restore_time + CLOCK_TOLERANCE, "the time has passed")
-    return restore_time
 
 
 def test_restore_gives_the_state_at_a_time_in_another_shard_count(
@@ -109,6 +96,46 @@ def test_restore_ends_just_before_a_listed_event(
     assert "lists no event" in run_failing_import(cluster, follower.directory, "--before", 1)
 
 
+def test_restore_before_a_flush_has_the_earlier_writes_of_its_batch(
+    start_cluster: StartCluster, start_follower: StartFollower
+) -> None:
+    cluster = start_cluster(1)
+    follower = start_follower(cluster)
+    follower.wait_until_current()
+    expected_values = {make_key(0, f"order{index}"): "paid" for index in range(20)}
+    commands: list[Command] = [["SET", key, value] for key, value in expected_values.items()]
+    commands += [["MULTI"], ["SET", make_key(0, "first"), 1], ["FLUSHALL"]]
+    commands += [["SET", make_key(0, "last"), 1], ["EXEC"]]
+    with cluster.shards[0].wait_for_primary().connect() as client:
+        client.execute("CONFIG", "SET", "notify-keyspace-events", "KEA")
+        assert client.execute_pipeline(commands)[-1] == ["OK"] * 3
+    follower.wait_until_current()
+    follower.terminate()
+
+    [event] = follower.get_status()["events"]
+    assert restore_values(cluster, follower, "--before", event["time"]) == expected_values
+
+
+def test_each_flush_of_a_proxy_is_one_event_beside_migrations(
+    start_cluster: StartCluster, start_follower: StartFollower, start_proxy: Callable[..., Proxy]
+) -> None:
+    cluster = start_cluster(2)
+    follower = start_follower(cluster)
+    follower.wait_until_current()
+    directions = itertools.cycle([cluster.shards, cluster.shards[::-1]])
+
+    def move_slot() -> None:
+        source, target = next(directions)
+        migrate_slots(source, target, [0])
+
+    with repeat_in_background(move_slot), start_proxy(cluster).connect() as client:
+        for _ in range(100):
+            client.execute("FLUSHALL")
+    follower.wait_until_current()
+
+    assert len(follower.get_status()["events"]) == 100
+
+
 def test_flush_of_some_slots_is_an_event_unless_the_shard_owns_none(
     start_cluster: StartCluster, start_follower: StartFollower
 ) -> None:
@@ -157,11 +184,13 @@ def test_import_that_began_before_the_backup_is_not_listed(
 def test_gaps_and_damaged_files_are_named(
     start_cluster: StartCluster, start_follower: StartFollower
 ) -> None:
-    cluster = start_cluster(1)
+    cluster = start_cluster(1, {"repl-backlog-size": "1mb"})
     cluster.execute("SET", "seat", "sold")
     follower = start_follower(cluster)
     follower.wait_until_current()
     follower.kill()
+    cluster.execute("SET", "filler", "x" * 2**21)  # The stream cannot continue.
+    cluster.execute("DEL", "filler")
     [path] = follower.directory.glob("stream-*")
     follower.start()
     follower.wait_until_current()
@@ -267,7 +296,10 @@ def test_slot_that_a_recovery_has_lost_does_not_prevent_a_restore_of_the_others(
 ) -> None:
     cluster, target = start_cluster(2), start_cluster(1)
     first, second = cluster.shards
+    cluster.execute("SET", make_key(0), "paid")
     cluster.execute("SET", make_key(1), "sold")
+    earlier_follower = start_follower(cluster)
+    earlier_follower.wait_until_current()
     second.wait_until_replicated()
     survivor = second.get_replicas()[0]
     survivor.kill()
@@ -282,6 +314,14 @@ def test_slot_that_a_recovery_has_lost_does_not_prevent_a_restore_of_the_others(
 
     assert "no shard has slots 0" in run_failing_import(target, follower.directory)
     assert restore_values(target, follower, "--slots", "1-16383") == {make_key(1): "sold"}
+    assert "only without slots 0" in follower.run_status().stdout
+
+    cluster.execute("SET", make_key(1), "free")
+    earlier_follower.wait_until_current()
+    earlier_follower.terminate()
+    first_range, *_, last_range = earlier_follower.get_status()["ranges"]
+    assert (first_range.get("lost_slots"), last_range["lost_slots"]) == (None, "0")
+    assert restore_values(target, earlier_follower) == {make_key(0): "paid", make_key(1): "sold"}
 
 
 def test_backup_and_restore_use_tls_and_a_password(

@@ -5,8 +5,10 @@
 
 #include "commands/data/family_support.h"
 #include "commands/data/scan_options.h"
-#include "commands/partial_flush.h"
+#include "commands/stream_records.h"
 #include "transfer/slot_imports.h"
+#include "util/features.h"
+#include "util/serialization.h"
 #include "util/slot_set.h"
 
 namespace slotkv {
@@ -64,6 +66,19 @@ void execute_dbsize(ReadContext& context, ReplyWriter& reply) {
   reply.write_count(context.reader.count_keys());
 }
 
+// Precedes the deletions of a flush, which a continuous backup must tell from those of DEL.
+void record_flush(WriteContext& context, uint64_t command_id, bool deletes_single_keys) {
+  Keyspace& keyspace = context.writer.get_mutable_keyspace();
+  if (kResumableBackupFeature.is_enabled(context.format_version)) {
+    keyspace.set_record(kFlushRecordName,
+                        encode_value(FlushRecord{command_id, context.now,
+                                                 context.writer.get_unit_effect_offset()}));
+  } else if (deletes_single_keys) {
+    keyspace.set_record(kFlushRecordName, "");
+    keyspace.delete_record(kFlushRecordName);
+  }
+}
+
 // FLUSHALL [ASYNC | SYNC], FLUSHDB [ASYNC | SYNC]. Memory is freed in the background either way.
 void execute_flushall(WriteContext& context, ReplyWriter& reply) {
   OptionReader reader(context.arguments, 1);
@@ -73,6 +88,7 @@ void execute_flushall(WriteContext& context, ReplyWriter& reply) {
   if (reader.has_more()) {
     return reply.write_error(kSyntaxError);
   }
+  record_flush(context, /*command_id=*/0, /*deletes_single_keys=*/false);
   context.writer.delete_all_keys();
   reply.write_ok();
 }
@@ -127,8 +143,14 @@ void execute_myslots(ReadContext& context, ReplyWriter& reply) {
   reply.write_bulk_string(format_slot_set(list_owned_slots(context.reader.get_keyspace())));
 }
 
-// CLUSTER EMPTYSLOTS slots. It skips those of other shards.
+// CLUSTER EMPTYSLOTS slots [command-id]. It skips the slots of other shards.
 void execute_emptyslots(WriteContext& context, ReplyWriter& reply) {
+  if (context.arguments.size() > 4) {
+    return reply.write_error(kSyntaxError);
+  }
+  SLOTKV_ASSIGN_OR_REPLY(const int64_t command_id,
+                         parse_integer(context.arguments.size() == 4 ? context.arguments[3] : "0"),
+                         reply);
   const Result<SlotSet> requested_slots = parse_slot_set(context.arguments[2]);
   if (!requested_slots) {
     return reply.write_error(make_error("ERR {}", requested_slots.get_error().message));
@@ -141,15 +163,14 @@ void execute_emptyslots(WriteContext& context, ReplyWriter& reply) {
   if (flushed_slots.is_empty()) {
     return reply.write_ok();
   }
-  if (std::ranges::all_of(kept_slots.list_slots(),
-                          [&](Slot slot) { return writer.count_keys_in_slot(slot) == 0; })) {
+  const bool keeps_keys = std::ranges::any_of(
+      kept_slots.list_slots(), [&](Slot slot) { return writer.count_keys_in_slot(slot) > 0; });
+  record_flush(context, command_id, /*deletes_single_keys=*/keeps_keys);
+  if (!keeps_keys) {
     writer.delete_all_keys();
     return reply.write_ok();
   }
-  Keyspace& keyspace = writer.get_mutable_keyspace();
-  keyspace.set_record(kPartialFlushRecordName, "");
-  keyspace.delete_record(kPartialFlushRecordName);
-  clear_slot_imports(keyspace, flushed_slots);
+  clear_slot_imports(writer.get_mutable_keyspace(), flushed_slots);
   std::vector<const Entry*> entries;
   for (const Slot slot : flushed_slots.list_slots()) {
     writer.scan_slot(slot, 0, SIZE_MAX, {}, entries);
@@ -175,7 +196,7 @@ constexpr CommandFlags kFullCount{
 constexpr auto kCommands = std::to_array<CommandSpec>({
     {"cluster|countkeysinslot", 3, execute_countkeysinslot, kNoKeys, kOneSlot,
      "Counts the live keys of a slot."},
-    {"cluster|emptyslots", 3, execute_emptyslots, kNoKeys, kWideNoScript,
+    {"cluster|emptyslots", -3, execute_emptyslots, kNoKeys, kWideNoScript,
      "For slotkv-proxy: deletes the keys of those listed slots that the shard owns."},
     {"cluster|getkeysinslot", 4, execute_getkeysinslot, kNoKeys, kOneSlot,
      "Returns live keys of a slot."},

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <array>
 
+#include "commands/change_history.h"
 #include "commands/command_families.h"
 #include "commands/compatible_version.h"
 #include "commands/server/node_role.h"
@@ -110,7 +111,8 @@ void add_memory_section(const NodeServices& node, InfoText& info) {
   info.add_size("maxmemory", node.settings.memory.max_memory_bytes);
   info.add_text("maxmemory_policy", "noeviction");
   info.add_number("maxmemory_dataset", node.settings.memory.get_serving_bytes());
-  info.add_number("mem_replication_backlog", node.log.get_memory_bytes());
+  info.add_number("mem_replication_backlog",
+                  node.changes->measure_with_log(node.log.get_memory_bytes()));
   info.add_number("mem_clients_normal", client_bytes);
   info.add_number("mem_cluster_slot_import", usage.staged_bytes);
   info.add_number("mem_retained_slots", usage.retained_bytes);

@@ -89,7 +89,8 @@ class CausalCutTest : public testing::Test {
   Status compute_cut(size_t end_index, bool is_other_fixed = false) {
     for (const ShardId shard_id : {kFirstId, kSecondId}) {
       states_[shard_id] = std::make_unique<Keyspace>(/*hash_seed=*/0);
-      timelines_[shard_id] = {.has_recovered = has_recovered_, .end_time = end_time_};
+      timelines_[shard_id] = {.has_recovered = has_recovered_,
+                              .earlier_prepare_ids = earlier_prepare_ids_};
       SLOTKV_RETURN_IF_ERROR(states_[shard_id]->apply_effects(
           shard_id == kFirstId ? initial_effects_ : second_initial_effects_));
     }
@@ -136,7 +137,7 @@ class CausalCutTest : public testing::Test {
   std::string second_initial_effects_;
   std::vector<std::pair<ShardId, std::string>> history_;
   bool has_recovered_ = false;
-  UnixTime end_time_;  // By default the time of all batches.
+  std::deque<TransactionId> earlier_prepare_ids_;
   std::map<ShardId, ShardTimeline> timelines_;
   ControlStates states_;
 };
@@ -180,9 +181,32 @@ TEST_F(CausalCutTest, ReleasedPrepareDoesNotBlockItsOutcome) {
   ASSERT_TRUE(compute_cut(/*end_index=*/2));
   EXPECT_EQ(timelines_[kSecondId].offset, 2);
 
-  end_time_ += 1s;  // A prepare that no batch has must then precede the batches.
+  earlier_prepare_ids_ = {id};
   ASSERT_TRUE(compute_cut(/*end_index=*/0));
   EXPECT_EQ(timelines_[kSecondId].offset, 2);
+}
+
+TEST_F(CausalCutTest, AppliedOutcomeProvesThatItsPreparePrecedesTheBatches) {
+  add_batch(kSecondId, [&](Keyspace& keyspace, JobTable&) {
+    keyspace.change_transactions({OutboxAppend{kFirstId, {OutcomeSequence{1}, TransactionId{5}}}});
+  });
+  add_batch(kFirstId, [&](Keyspace& keyspace, JobTable&) {
+    keyspace.change_transactions({InboxAdvance{kSecondId, OutcomeSequence{1}}});
+  });
+  add_batch(kFirstId, [](Keyspace&, JobTable&) {});
+
+  ASSERT_TRUE(compute_cut(/*end_index=*/1));
+  EXPECT_EQ(timelines_[kSecondId].offset, 0);
+  ASSERT_TRUE(compute_cut(/*end_index=*/2));
+  EXPECT_EQ(timelines_[kSecondId].offset, 1);
+  EXPECT_EQ(timelines_[kFirstId].offset, 2);
+}
+
+TEST_F(CausalCutTest, CopyWithADecisionNeedsThePrepareOfAParticipantThatHasOnlyRead) {
+  add_transaction(/*is_commit=*/false);
+  history_.resize(2);
+
+  EXPECT_FALSE(compute_cut(/*end_index=*/0, /*is_other_fixed=*/true));
 }
 
 TEST_F(CausalCutTest, EachStepOfAHandoffNeedsTheOneBefore) {

@@ -15,8 +15,6 @@ namespace {
 // The index is this, the u32 checksum of the rest, and an encoded ArchiveIndex.
 constexpr CheckedFile kArchiveIndexFile{kArchiveIndexName, "SLOTKVA1"};
 constexpr std::string_view kStreamFilePrefix = "stream-";
-// One FLUSHALL reaches all shards within this time.
-constexpr Milliseconds kMaxFlushSpread = 1s;
 
 using TimeSet = boost::icl::interval_set<int64_t>;  // Of Unix milliseconds.
 
@@ -40,11 +38,6 @@ std::map<ShardId, TimeSet> find_missing_times(const ArchiveIndex& index) {
 
 std::string ArchivedStream::get_file_name() const {
   return format_text("{}{:016x}-{:016x}", kStreamFilePrefix, shard_id.value, id);
-}
-
-std::string ClusterEvent::describe_kind() const {
-  return kind == ArchiveEventKind::kFlush ? "FLUSHALL"
-                                          : format_text("import '{}'", sanitize_text(name));
 }
 
 bool has_archive_index(const std::filesystem::path& directory) {
@@ -81,6 +74,45 @@ std::vector<TimeRange> list_restorable_ranges(const ArchiveIndex& index) {
   return ranges;
 }
 
+std::vector<RestorablePeriod> list_restorable_periods(const ArchiveIndex& index) {
+  std::vector<RestorablePeriod> losses;
+  std::set<UnixTime> boundaries;  // Each starts a period.
+  for (const ArchivedStream& stream : index.streams) {
+    for (const auto& [slots, end_time] : stream.slot_losses) {
+      const TimeRange times{stream.times.start, std::min(end_time, stream.times.end)};
+      losses.push_back({times, slots});
+      boundaries.insert({times.start, times.end + 1ms});
+    }
+  }
+  std::vector<RestorablePeriod> periods;
+  for (const TimeRange& range : list_restorable_ranges(index)) {
+    for (UnixTime start = range.start; start <= range.end; start = periods.back().times.end + 1ms) {
+      const auto next = boundaries.upper_bound(start);
+      RestorablePeriod period{
+          {start, next == boundaries.end() ? range.end : std::min(range.end, *next - 1ms)}};
+      for (const RestorablePeriod& loss : losses) {
+        if (loss.times.contains(start)) {
+          period.lost_slots.insert_set(loss.lost_slots);
+        }
+      }
+      if (start > range.start && periods.back().lost_slots == period.lost_slots) {
+        periods.back().times.end = period.times.end;
+      } else {
+        periods.push_back(std::move(period));
+      }
+    }
+  }
+  return periods;
+}
+
+std::optional<UnixTime> find_newest_time(const ArchiveIndex& index, const SlotSet& slots) {
+  std::optional<UnixTime> time;
+  for (const RestorablePeriod& period : list_restorable_periods(index)) {
+    time = period.lost_slots.overlaps(slots) ? time : period.times.end;
+  }
+  return time;
+}
+
 std::string describe_gap(const ArchiveIndex& index, TimeRange gap) {
   std::vector<std::string> names;
   for (const auto& [shard_id, missing_times] : find_missing_times(index)) {
@@ -90,42 +122,6 @@ std::string describe_gap(const ArchiveIndex& index, TimeRange gap) {
   }
   return format_text("gap from {} to {}, without shards {}", describe_restore_time(gap.start),
                      describe_restore_time(gap.end), fmt::join(names, ", "));
-}
-
-std::vector<ClusterEvent> list_cluster_events(const ArchiveIndex& index) {
-  // Two streams of a shard can have the same event.
-  std::set<std::tuple<UnixTime, ShardId, ArchiveEventKind, std::string_view, bool>> shard_events;
-  for (const ArchivedStream& stream : index.streams) {
-    for (const StreamEvent& event : stream.events) {
-      shard_events.emplace(event.time, stream.shard_id, event.kind, event.name,
-                           event.mark_count == 0);
-    }
-  }
-  std::vector<ClusterEvent> events;
-  std::map<std::pair<ArchiveEventKind, std::string_view>, std::vector<size_t>> indexes_by_name;
-  std::set<std::string_view> earlier_import_names;
-  for (const auto& [time, shard_id, kind, name, precedes_stream] : shard_events) {
-    std::vector<size_t>& indexes = indexes_by_name[{kind, name}];
-    if (precedes_stream && indexes.empty()) {
-      earlier_import_names.insert(name);
-    }
-    if (precedes_stream || earlier_import_names.contains(name)) {
-      continue;
-    }
-    if (kind == ArchiveEventKind::kFlush) {
-      std::erase_if(indexes,
-                    [&](size_t other) { return time - events[other].time > kMaxFlushSpread; });
-    }
-    auto position = std::ranges::find_if(indexes, [&](size_t other) {
-      return kind == ArchiveEventKind::kImport || !events[other].shard_times.contains(shard_id);
-    });
-    if (position == indexes.end()) {
-      position = indexes.insert(position, events.size());
-      events.push_back({kind, std::string(name), time});
-    }
-    events[*position].shard_times.try_emplace(shard_id, time);
-  }
-  return events;
 }
 
 }  // namespace slotkv::cli

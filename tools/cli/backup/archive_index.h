@@ -9,7 +9,9 @@
 
 #include "util/clock.h"
 #include "util/identifiers.h"
+#include "util/slot_set.h"
 #include "wal/file_system.h"
+#include "wal/log_entry.h"
 
 namespace slotkv::cli {
 
@@ -31,23 +33,41 @@ struct TimeRange {
 enum class ArchiveEventKind : uint8_t { kFlush, kImport };
 
 struct StreamEvent {
+  static constexpr size_t kVersion4FieldCount = 4;
+
   ArchiveEventKind kind = ArchiveEventKind::kFlush;
   std::string name;  // Of an import. The jobs of one `slotkv import` have the same.
   UnixTime time;
-  // The marks of the stream that precede the event. Zero for the last import before the stream.
+  // The marks of the stream that precede the event. Zero for one that the copy includes.
   uint64_t mark_count = 0;
+  uint64_t command_id = 0;  // See FlushRecord.
 
   bool is_valid() const { return kind <= ArchiveEventKind::kImport; }
 };
 
-// A copy of one shard, and the writes of the same primary that follow it.
+// No shard has `slots` from the start of a stream through `end_time`.
+struct SlotLoss {
+  SlotSet slots;
+  UnixTime end_time;
+};
+
+// A copy of one shard, and the writes that follow it.
 struct ArchivedStream {
+  static constexpr size_t kVersion4FieldCount = 6;
+
   uint64_t id = 0;  // Random.
   ShardId shard_id;
   bool has_recovered = false;                         // The shard has had a forced recovery.
   TimeRange times{UnixTime::max(), UnixTime::min()};  // Empty until the copy is whole.
   uint64_t file_bytes = 0;
   std::vector<StreamEvent> events;
+  // Of the last log entry in the file. Absent if the stream cannot be resumed.
+  std::optional<LogPosition> position;
+  uint64_t mark_count = 0;
+  uint64_t copy_bytes = 0;  // About the size of the file at the first mark.
+  // On the archive's clock, which the marks share. Each later write has committed after this time.
+  MonotonicTime end_commit_time;
+  std::vector<SlotLoss> slot_losses;
 
   bool is_restorable() const { return times.start <= times.end; }
   std::string get_file_name() const;
@@ -65,14 +85,10 @@ struct ArchiveIndex {
   std::vector<ArchivedStream> streams;
 };
 
-// One command or import on all the shards that it has reached.
-struct ClusterEvent {
-  ArchiveEventKind kind = ArchiveEventKind::kFlush;
-  std::string name;
-  UnixTime time;  // The earliest of `shard_times`.
-  std::map<ShardId, UnixTime> shard_times;
-
-  std::string describe_kind() const;
+// A part of a restorable range.
+struct RestorablePeriod {
+  TimeRange times;
+  SlotSet lost_slots;  // A restore to these times must omit them.
 };
 
 bool has_archive_index(const std::filesystem::path& directory);
@@ -83,9 +99,11 @@ Status write_archive_index(FileSystem& directory, const ArchiveIndex& index);
 
 // Ascending and disjoint.
 std::vector<TimeRange> list_restorable_ranges(const ArchiveIndex& index);
+// The same times, divided where a forced recovery has lost slots.
+std::vector<RestorablePeriod> list_restorable_periods(const ArchiveIndex& index);
+// Returns the newest restorable time at which none of `slots` is lost.
+std::optional<UnixTime> find_newest_time(const ArchiveIndex& index, const SlotSet& slots);
 // Names the shards for which `gap` is not restorable.
 std::string describe_gap(const ArchiveIndex& index, TimeRange gap);
-// Ascending by time. Omits an import that began before the streams.
-std::vector<ClusterEvent> list_cluster_events(const ArchiveIndex& index);
 
 }  // namespace slotkv::cli

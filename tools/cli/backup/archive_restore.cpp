@@ -1,7 +1,8 @@
 #include "cli/backup/archive_restore.h"
 
-#include "cli/backup/causal_cut.h"
 #include "cli/backup/cluster_cut.h"
+#include "cli/backup/cluster_events.h"
+#include "cli/backup/commit_order.h"
 #include "cli/backup/restore_time.h"
 #include "cli/backup/stream_chunk.h"
 #include "cli/backup/stream_file.h"
@@ -16,6 +17,7 @@ namespace {
 // A shard's state may end this long before the restore point, if its clock was behind another's.
 constexpr Milliseconds kMaxCutSpread = 5s;
 constexpr size_t kRestoreThreadCount = 8;
+constexpr size_t kMaxEarlierPrepareCount = 16384;  // For each shard.
 
 Result<TimeRange> find_restorable_range(const ArchiveIndex& index,
                                         const std::vector<TimeRange>& ranges, UnixTime time) {
@@ -57,8 +59,18 @@ RestorePoint select_streams(const ArchiveIndex& index, UnixTime time) {
   return point;
 }
 
+void end_before_part(const ClusterEvent& event, UnixTime shard_time, RestorePoint::Source& source) {
+  for (const StreamEvent& part : source.stream.events) {
+    if (part.time == shard_time && part.kind == event.kind && part.name == event.name &&
+        part.command_id == event.command_id) {
+      source.max_mark_count = std::min(source.max_mark_count, part.mark_count);
+      source.ends_at_event = true;
+    }
+  }
+}
+
 // The event's times differ by the shards' clocks, so each shard that it has reached promptly ends
-// just before its own part.
+// just before its own part. No other shard passes a part of this or a later event.
 Result<RestorePoint> select_point_before(const ArchiveIndex& index,
                                          const std::vector<TimeRange>& ranges, UnixTime time) {
   std::vector<ClusterEvent> events = list_cluster_events(index);
@@ -70,19 +82,26 @@ Result<RestorePoint> select_point_before(const ArchiveIndex& index,
   RestorePoint point = select_streams(index, time);
   point.description = format_text("before the {} at {}", events.front().describe_kind(),
                                   describe_restore_time(time));
+  point.precedes_event = true;
   for (const ClusterEvent& event : events) {
     for (const auto& [shard_id, shard_time] : event.shard_times) {
       const auto source = point.sources.find(shard_id);
-      if (source == point.sources.end() || shard_time > time + kShardClockMargin) {
-        continue;
+      if (source != point.sources.end() && shard_time <= time + kShardClockMargin) {
+        point.time = std::clamp(shard_time, point.time, range.end);
+        end_before_part(event, shard_time, source->second);
       }
-      point.time = std::clamp(shard_time, point.time, range.end);
-      auto& [stream, max_mark_count] = source->second;
-      for (const StreamEvent& part : stream.events) {
-        if (part.time == shard_time && part.kind == event.kind && part.name == event.name) {
-          max_mark_count = std::min(max_mark_count, part.mark_count);
-        }
+    }
+  }
+  for (auto& [shard_id, source] : point.sources) {
+    for (const StreamEvent& part : source.stream.events) {
+      if (!source.ends_at_event && part.time >= time &&
+          (part.mark_count > 0 || part.kind == ArchiveEventKind::kFlush)) {
+        source.max_mark_count = std::min(source.max_mark_count, part.mark_count);
       }
+    }
+    if (source.max_mark_count == 0) {
+      return make_error("the state {} is not restorable: shard {} was copied after it",
+                        point.description, abbreviate_id(shard_id));
     }
   }
   return point;
@@ -91,13 +110,18 @@ Result<RestorePoint> select_point_before(const ArchiveIndex& index,
 // Spools a stream through the restore point, and collects the batches near that.
 class StreamLoader {
  public:
-  StreamLoader(const RestorePoint::Source& source, UnixTime time, EffectSpool& spool,
-               ShardTimeline& timeline)
-      : source_(source), time_(time), spool_(spool), timeline_(timeline) {}
+  StreamLoader(const RestorePoint& point, const RestorePoint::Source& source, EffectSpool& spool,
+               ShardTimeline& timeline, CommitBounds& bounds)
+      : point_(point), source_(source), spool_(spool), timeline_(timeline), bounds_(bounds) {}
 
   Status load_stream(StreamFileReader& reader, const TaskGroup& tasks) {
-    timeline_.has_recovered = source_.stream.has_recovered;
-    timeline_.end_time = source_.max_mark_count == UINT64_MAX ? time_ : time_ - kShardClockMargin;
+    const ArchivedStream& stream = source_.stream;
+    timeline_.has_recovered = stream.has_recovered;
+    bounds_.ends_at_event = source_.ends_at_event;
+    // The stream of a removed shard ends earlier, and no write follows it.
+    if (stream.times.end >= point_.time && stream.end_commit_time != MonotonicTime{}) {
+      bounds_.next_time = stream.end_commit_time;
+    }
     EffectSplitter splitter;
     while (!is_finished_ && !reader.is_at_end()) {
       SLOTKV_RETURN_IF_ERROR(tasks.check_cancellation());
@@ -113,27 +137,55 @@ class StreamLoader {
     if (is_finished_) {
       return {};
     }
-    const std::optional<UnixTime> time = decode_mark(effect);
-    if (!time) {
-      if (is_control_effect(effect)) {
-        control_effects_ += bytes;
-      }
-      return spool_.append_effect(effect, bytes);
+    if (const std::optional<StreamMark> mark = decode_stream_mark(effect)) {
+      handle_batch({std::exchange(control_effects_, {}), spool_.get_end_offset(), mark->time,
+                    mark->details ? std::optional(mark->details->commit_time) : std::nullopt});
+      return {};
     }
-    if (mark_count_ == 0 || *time < time_ - kMaxCutSpread) {
-      timeline_.offset = spool_.get_end_offset();
-    } else if (*time <= time_) {
-      timeline_.batches.push_back({control_effects_, spool_.get_end_offset(), *time});
+    if (is_control_effect(effect)) {
+      control_effects_ += bytes;
     }
-    control_effects_.clear();
-    is_finished_ = ++mark_count_ == source_.max_mark_count || *time > time_;
-    return {};
+    return spool_.append_effect(effect, bytes);
   }
 
+  void handle_batch(StreamBatch batch) {
+    // Commit times can place a batch before an event, although its shard's clock is ahead.
+    const UnixTime end_time =
+        point_.time + (point_.precedes_event && batch.commit_time ? kShardClockMargin : 0ms);
+    const uint64_t mark_index = mark_count_++;
+    if (mark_index > 0 && (mark_index == source_.max_mark_count || batch.time > end_time)) {
+      is_finished_ = true;
+      bounds_.next_time = batch.commit_time;
+    } else if (const bool is_recent = batch.time >= point_.time - kMaxCutSpread;
+               is_recent && mark_index > 0) {
+      timeline_.batches.push_back(std::move(batch));
+    } else {
+      timeline_.offset = batch.end_offset;
+      bounds_.initial_time = batch.commit_time;
+      bounds_.has_recent_copy = is_recent;
+      record_earlier_prepares(batch);
+    }
+  }
+
+  // The outcome of a released prepare can be on its way for long.
+  void record_earlier_prepares(const StreamBatch& batch) {
+    std::deque<TransactionId>& ids = timeline_.earlier_prepare_ids;
+    visit_effects(batch.control_effects, [&](const Effect& effect) {
+      const std::optional<TransactionChange> change = decode_transaction_change(effect);
+      if (const auto* removal = change ? std::get_if<PrepareRemoval>(&change->record) : nullptr) {
+        ids.push_back(removal->id);
+      }
+    });
+    while (ids.size() > kMaxEarlierPrepareCount) {
+      ids.pop_front();
+    }
+  }
+
+  const RestorePoint& point_;
   const RestorePoint::Source& source_;
-  const UnixTime time_;
   EffectSpool& spool_;
   ShardTimeline& timeline_;
+  CommitBounds& bounds_;
   uint64_t mark_count_ = 0;
   std::string control_effects_;  // Since the last mark.
   bool is_finished_ = false;
@@ -154,26 +206,34 @@ class ArchiveRestorer {
           EffectSpool::compute_partition_count(source.stream.file_bytes));
       SLOTKV_RETURN_IF_ERROR(spools_[shard_id]->open_file(spool_directory, "--spool-dir"));
       timelines_[shard_id] = {};
+      commit_bounds_[shard_id] = {};
       states_[shard_id] = nullptr;
     }
     return run_for_all_shards([&](ShardId shard_id) -> Status {
       EffectSpool& spool = *spools_.at(shard_id);
       ShardTimeline& timeline = timelines_.at(shard_id);
-      SLOTKV_RETURN_IF_ERROR(StreamLoader(point_.sources.at(shard_id), point_.time, spool, timeline)
-                                 .load_stream(readers.at(shard_id), tasks_));
+      CommitBounds& bounds = commit_bounds_.at(shard_id);
+      SLOTKV_RETURN_IF_ERROR(
+          StreamLoader(point_, point_.sources.at(shard_id), spool, timeline, bounds)
+              .load_stream(readers.at(shard_id), tasks_));
       SLOTKV_ASSIGN_OR_RETURN(states_.at(shard_id), spool.build_control_state(timeline.offset));
+      if (states_.at(shard_id)->count_slots(SlotState::kAbsent) == kSlotCount) {
+        bounds.initial_time.reset();  // The state has no client's write.
+      }
       return {};
     });
   }
 
   Result<ClusterCut> compute_cut(const SlotSet& required_slots) {
+    SLOTKV_RETURN_IF_ERROR(truncate_to_common_instant(timelines_, commit_bounds_, point_.time));
     SLOTKV_RETURN_IF_ERROR(advance_to_causal_cut(timelines_, states_, point_.removed_shard_ids));
     ClusterCut cut;
     for (const auto& [shard_id, timeline] : timelines_) {
       cut[shard_id] = {timeline.offset, point_.time};
       if (!timeline.batches.empty()) {
         print_line("Shard {} ends {} ms earlier, before a write that depends on a later one",
-                   abbreviate_id(shard_id), (point_.time - timeline.batches.front().time) / 1ms);
+                   abbreviate_id(shard_id),
+                   std::max(point_.time - timeline.batches.front().time, 0ms) / 1ms);
       }
     }
     // The index shows that an absent shard was removed, or had not had a slot yet.
@@ -207,6 +267,7 @@ class ArchiveRestorer {
   TaskGroup tasks_;
   std::map<ShardId, std::unique_ptr<EffectSpool>> spools_;
   std::map<ShardId, ShardTimeline> timelines_;
+  std::map<ShardId, CommitBounds> commit_bounds_;
   ControlStates states_;
 };
 
@@ -214,7 +275,8 @@ class ArchiveRestorer {
 
 Result<RestorePoint> select_restore_point(const ArchiveIndex& index,
                                           std::optional<UnixTime> until_time,
-                                          std::optional<UnixTime> event_time) {
+                                          std::optional<UnixTime> event_time,
+                                          const SlotSet& required_slots) {
   const std::vector<TimeRange> ranges = list_restorable_ranges(index);
   if (ranges.empty()) {
     return Error{"the continuous backup has no restorable time: its first copy is unfinished"};
@@ -222,7 +284,14 @@ Result<RestorePoint> select_restore_point(const ArchiveIndex& index,
   if (event_time) {
     return select_point_before(index, ranges, *event_time);
   }
-  const UnixTime time = until_time.value_or(ranges.back().end);
+  const UnixTime time =
+      until_time.value_or(find_newest_time(index, required_slots).value_or(ranges.back().end));
+  if (!until_time && time < ranges.back().end) {
+    print_warning(
+        "a forced recovery has lost slots after {}. Omit them with --slots to restore the others "
+        "as of {}",
+        describe_restore_time(time), describe_restore_time(ranges.back().end));
+  }
   SLOTKV_RETURN_IF_ERROR(find_restorable_range(index, ranges, time));
   return select_streams(index, time);
 }

@@ -13,19 +13,23 @@ struct RestorePoint {
   struct Source {
     ArchivedStream stream;
     uint64_t max_mark_count = UINT64_MAX;
+    bool ends_at_event = false;  // The shard ends just before its own part of the event.
   };
 
-  UnixTime time;  // No later write is restored.
+  // No later write is restored, unless it has committed before a part of the event.
+  UnixTime time;
   std::string description;
   std::map<ShardId, Source> sources;
   std::set<ShardId> removed_shard_ids;  // Before `time`.
+  bool precedes_event = false;
 };
 
-// Selects the state at `until_time`, that before the event at `event_time`, or the newest one.
-// Fails if it is not restorable.
+// Selects the state at `until_time`, that before the event at `event_time`, or the newest one that
+// has `required_slots`. Fails if it is not restorable.
 Result<RestorePoint> select_restore_point(const ArchiveIndex& index,
                                           std::optional<UnixTime> until_time,
-                                          std::optional<UnixTime> event_time);
+                                          std::optional<UnixTime> event_time,
+                                          const SlotSet& required_slots = {{kAllSlots}});
 
 // Fails if no shard has one of `required_slots`. `output_directory` also holds temporary files.
 Result<BackupManifest> write_restored_files(const std::filesystem::path& archive_directory,

@@ -82,7 +82,7 @@ Status replace_file_durably(FileSystem& directory, const std::string& name,
 
 Result<BackupManifest> read_backup_manifest(const std::filesystem::path& directory) {
   const std::string path = directory / kBackupManifestName;
-  const Result<std::string> text = read_text_file(path);
+  const Result<std::string> text = read_text_file(path, /*max_bytes=*/SIZE_MAX);
   if (!text) {
     return make_error("{} is not a complete backup: {}", directory.string(),
                       text.get_error().message);

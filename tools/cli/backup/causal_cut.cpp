@@ -1,6 +1,5 @@
 #include "cli/backup/causal_cut.h"
 
-#include "cli/backup/archive_index.h"
 #include "cli/cluster/node_state.h"
 #include "storage/transaction_table.h"
 #include "transfer/job_table.h"
@@ -15,6 +14,14 @@ const Keyspace& get_empty_state() {
   return kEmptyState;
 }
 
+// What the timeline of a participant shows about its transactions.
+struct PrepareLog {
+  // The number of batches through each prepare. Zero for one that precedes them.
+  boost::unordered_flat_map<TransactionId, size_t> batch_counts;
+  std::map<ShardId, OutcomeSequence> applied_sequences;  // By decider, after all batches.
+  size_t applied_batch_count = 0;
+};
+
 // Each find_blocker returns the shard that has yet to reach what its argument depends on, or zero.
 // A dependency stays satisfied as the shards advance, so the order of the steps does not matter.
 class CausalReplay {
@@ -27,9 +34,7 @@ class CausalReplay {
       for (const auto& [name, value] : state->get_records()) {
         jobs.reload_record(name);
       }
-      for (const StreamBatch& batch : timelines_.at(shard_id).batches) {
-        record_prepares(shard_id, batch, /*is_applied=*/false);
-      }
+      record_prepares(shard_id);
     }
   }
 
@@ -43,7 +48,7 @@ class CausalReplay {
           SLOTKV_RETURN_IF_ERROR(
               states_.at(shard_id)->apply_effects(batches.front().control_effects));
           reload_jobs(shard_id);
-          record_prepares(shard_id, batches.front(), /*is_applied=*/true);
+          ++prepare_logs_.at(shard_id).applied_batch_count;
           timeline.offset = batches.front().end_offset;
           has_advanced = true;
         }
@@ -57,7 +62,7 @@ class CausalReplay {
     for (const auto& [shard_id, state] : states_) {
       ByteBuffer effects;
       state->get_transactions().encode_state(effects);
-      std::set<ShardId> blocker_ids = list_blockers(shard_id, effects.get_view(), UnixTime::min());
+      std::set<ShardId> blocker_ids = list_blockers(shard_id, effects.get_view());
       add_slot_blockers(*state, blocker_ids);
       for (const ShardId blocker_id : blocker_ids) {
         if (const auto blocker = timelines_.find(blocker_id);
@@ -76,7 +81,7 @@ class CausalReplay {
   bool is_blocked(ShardId shard_id, const StreamBatch& batch,
                   const std::set<ShardId>* removed_shard_ids) const {
     return std::ranges::any_of(
-        list_blockers(shard_id, batch.control_effects, batch.time), [&](ShardId blocker_id) {
+        list_blockers(shard_id, batch.control_effects), [&](ShardId blocker_id) {
           return states_.contains(blocker_id) ||
                  (removed_shard_ids != nullptr && !removed_shard_ids->contains(blocker_id));
         });
@@ -88,15 +93,28 @@ class CausalReplay {
     }
   }
 
-  void record_prepares(ShardId shard_id, const StreamBatch& batch, bool is_applied) {
-    visit_effects(batch.control_effects, [&](const Effect& effect) {
-      const auto change = effect.kind == EffectKind::kChangeTransactions
-                              ? decode_value<TransactionChange>(effect.value)
-                              : std::nullopt;
-      if (const auto* prepare = change ? std::get_if<PrepareRecord>(&change->record) : nullptr) {
-        is_prepare_applied_[{shard_id, prepare->id}] = is_applied;
-      }
-    });
+  void record_prepares(ShardId shard_id) {
+    const ShardTimeline& timeline = timelines_.at(shard_id);
+    PrepareLog& log = prepare_logs_[shard_id];
+    for (const TransactionId id : timeline.earlier_prepare_ids) {
+      log.batch_counts[id] = 0;
+    }
+    for (const auto& prepare : states_.at(shard_id)->get_transactions().get_prepares()) {
+      log.batch_counts[prepare.record.id] = 0;
+    }
+    size_t batch_count = 0;
+    for (const StreamBatch& batch : timeline.batches) {
+      ++batch_count;
+      visit_effects(batch.control_effects, [&](const Effect& effect) {
+        const std::optional<TransactionChange> change = decode_transaction_change(effect);
+        if (const auto* prepare = change ? std::get_if<PrepareRecord>(&change->record) : nullptr) {
+          log.batch_counts[prepare->id] = batch_count;
+        } else if (const auto* advance =
+                       change ? std::get_if<InboxAdvance>(&change->record) : nullptr) {
+          log.applied_sequences[advance->decider_id] = advance->sequence;
+        }
+      });
+    }
   }
 
   // A shard must not own a slot that `state` has at a later epoch, or be about to activate it.
@@ -121,27 +139,21 @@ class CausalReplay {
     }
   }
 
-  std::set<ShardId> list_blockers(ShardId shard_id, std::string_view effects, UnixTime time) const {
+  std::set<ShardId> list_blockers(ShardId shard_id, std::string_view effects) const {
     std::set<ShardId> blocker_ids;
     visit_effects(effects, [&](const Effect& effect) {
-      if (const ShardId blocker_id = find_blocker(shard_id, effect, time)) {
+      if (const ShardId blocker_id = find_blocker(shard_id, effect)) {
         blocker_ids.insert(blocker_id);
       }
     });
     return blocker_ids;
   }
 
-  ShardId find_blocker(ShardId shard_id, const Effect& effect, UnixTime time) const {
+  ShardId find_blocker(ShardId shard_id, const Effect& effect) const {
     const JobTable& jobs = jobs_.at(shard_id);
-    if (effect.kind == EffectKind::kChangeTransactions) {
-      const auto change = decode_value<TransactionChange>(effect.value);
-      if (const auto* append = change ? std::get_if<OutboxAppend>(&change->record) : nullptr;
-          append != nullptr && !needs_prepare(shard_id, *append, time)) {
-        return {};
-      }
-      return change ? std::visit([&](const auto& record) { return find_blocker(shard_id, record); },
-                                 change->record)
-                    : ShardId{};
+    if (const std::optional<TransactionChange> change = decode_transaction_change(effect)) {
+      return std::visit([&](const auto& record) { return find_blocker(shard_id, record); },
+                        change->record);
     }
     if (effect.kind == EffectKind::kSetSlotStatus) {  // An activation follows its handoff.
       const IncomingMigration* job = jobs.incoming.find_record([&](const IncomingMigration& other) {
@@ -174,21 +186,28 @@ class CausalReplay {
     return is_satisfied(state.get_transactions()) ? ShardId{} : peer_id;
   }
 
-  // A committed transaction gives a participant that has only read the same outcome as an abort.
-  // Unlike that of a commit, the prepare of such an outcome may have been released before `time`.
-  bool needs_prepare(ShardId decider_id, const OutboxAppend& append, UnixTime time) const {
-    if (append.outcome.is_commit) {
-      return true;
+  // Whether the participant is proven to have passed the prepare, which it may have released since.
+  bool has_passed_prepare(ShardId decider_id, const OutboxAppend& append) const {
+    const auto log = prepare_logs_.find(append.participant_id);
+    if (log == prepare_logs_.end()) {
+      return false;
     }
-    const ShardTimeline& timeline = timelines_.at(
-        timelines_.contains(append.participant_id) ? append.participant_id : decider_id);
-    const auto prepare = is_prepare_applied_.find({append.participant_id, append.outcome.id});
-    return prepare != is_prepare_applied_.end() ? !prepare->second
-                                                : time + kShardClockMargin > timeline.end_time;
+    const auto& [batch_counts, applied_sequences, applied_batch_count] = log->second;
+    if (const auto count = batch_counts.find(append.outcome.id); count != batch_counts.end()) {
+      return count->second <= applied_batch_count;
+    }
+    // The prepare precedes the application of its outcome, so it precedes the batches if it is not
+    // among those that reach that application.
+    const auto sequence = applied_sequences.find(decider_id);
+    return sequence != applied_sequences.end() && sequence->second >= append.outcome.sequence;
   }
 
-  // An outcome follows its prepare.
+  // An outcome follows its prepare. That includes an abort, which a participant that has only read
+  // also gets for a committed transaction. Only the prepare of an abort can be released earlier.
   ShardId find_blocker(ShardId decider_id, const OutboxAppend& append) const {
+    if (!append.outcome.is_commit && has_passed_prepare(decider_id, append)) {
+      return {};
+    }
     return find_table_blocker(append.participant_id, [&](const TransactionTable& participant) {
       return participant.find_prepare(append.outcome.id) != nullptr ||
              participant.get_peer(decider_id).applied_sequence >= append.outcome.sequence;
@@ -221,11 +240,16 @@ class CausalReplay {
   std::map<ShardId, ShardTimeline>& timelines_;
   ControlStates& states_;
   std::map<ShardId, JobTable> jobs_;
-  // Has the prepares in the batches, by participant.
-  std::map<std::pair<ShardId, TransactionId>, bool> is_prepare_applied_;
+  std::map<ShardId, PrepareLog> prepare_logs_;
 };
 
 }  // namespace
+
+std::optional<TransactionChange> decode_transaction_change(const Effect& effect) {
+  return effect.kind == EffectKind::kChangeTransactions
+             ? decode_value<TransactionChange>(effect.value)
+             : std::nullopt;
+}
 
 Status advance_to_causal_cut(std::map<ShardId, ShardTimeline>& timelines, ControlStates& states,
                              const std::set<ShardId>& removed_shard_ids) {

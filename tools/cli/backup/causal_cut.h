@@ -6,6 +6,7 @@
 #include <deque>
 
 #include "cli/backup/pending_commits.h"
+#include "storage/transaction_records.h"
 
 namespace slotkv::cli {
 
@@ -14,6 +15,7 @@ struct StreamBatch {
   std::string control_effects;  // All effects, if the states also hold the keys.
   uint64_t end_offset = 0;
   UnixTime time;
+  std::optional<MonotonicTime> commit_time;  // See MarkDetails.
 };
 
 struct ShardTimeline {
@@ -21,7 +23,11 @@ struct ShardTimeline {
   uint64_t offset = 0;              // The end of the prefix.
   std::deque<StreamBatch> batches;  // Those that may follow it.
   UnixTime end_time;                // The shard has no further batch before this time.
+  // Any of the transactions whose prepares precede the batches.
+  std::deque<TransactionId> earlier_prepare_ids;
 };
+
+std::optional<TransactionChange> decode_transaction_change(const Effect& effect);
 
 // `states` are the control states at the offsets of `timelines`. Advances both as far as the
 // dependencies allow, and removes the batches that they pass. Fails if the initial states have a

@@ -1,5 +1,6 @@
-// Each shard has one stream. A second one replaces it when its writes have outgrown its copy, or
-// when the map names another primary. The earlier file stays until the retention has passed.
+// Each shard has one stream, which continues on each new primary and after a restart. A second one
+// replaces it when its writes have outgrown its copy, or when it cannot continue. The earlier file
+// stays until the retention has passed.
 
 #include "cli/backup/cluster_follower.h"
 
@@ -10,6 +11,7 @@
 #include "cli/backup/restore_time.h"
 #include "cli/backup/stream_recorder.h"
 #include "cli/console.h"
+#include "cli/random_id.h"
 #include "client/stop_signal.h"
 #include "util/retry_backoff.h"
 
@@ -23,6 +25,31 @@ constexpr Duration kStopTimeout = 2s;
 constexpr uint64_t kMaxStreamBytesPerCopyByte = 5;
 constexpr uint64_t kMinRenewedStreamBytes = 256 * kMiB;
 
+// The archive's clock approximates Unix time, but it never steps and never goes backward.
+Duration compute_clock_offset(const ArchiveIndex& index) {
+  const ClockReading now = read_clocks();
+  Duration start_time = now.wall.time_since_epoch();
+  for (const ArchivedStream& stream : index.streams) {
+    start_time = std::max(start_time, stream.end_commit_time.time_since_epoch());
+  }
+  return start_time - now.monotonic.time_since_epoch();
+}
+
+// Returns the streams of each shard that can continue, and that no later one has replaced yet.
+std::map<ShardId, std::vector<const ArchivedStream*>> list_open_streams(const ArchiveIndex& index) {
+  std::map<ShardId, std::vector<const ArchivedStream*>> open_streams;
+  for (const ArchivedStream& stream : index.streams) {
+    std::vector<const ArchivedStream*>& streams = open_streams[stream.shard_id];
+    std::erase_if(streams, [&](const ArchivedStream* earlier) {
+      return earlier->times.end >= stream.times.start;
+    });
+    if (stream.position) {
+      streams.push_back(&stream);
+    }
+  }
+  return open_streams;
+}
+
 class ClusterFollower {
  public:
   ClusterFollower(FileSystem& directory, const BackupOptions& options,
@@ -31,7 +58,8 @@ class ClusterFollower {
         options_(options),
         connection_options_(std::move(connection_options)),
         index_(std::move(index)),
-        ranges_(list_restorable_ranges(index_)) {}
+        ranges_(list_restorable_ranges(index_)),
+        clock_offset_(compute_clock_offset(index_)) {}
 
   Status follow_shards(const MapPoller& poller) {
     // A shard without slots may still have outcomes, unless it is added later.
@@ -60,10 +88,12 @@ class ClusterFollower {
 
  private:
   struct FollowedShard {
-    std::list<StreamRecorder> recorders;        // Oldest first.
-    bool is_copying = false;                    // The last of them has not copied all keys yet.
-    bool needs_renewal = false;                 // Of the last of them.
-    std::optional<UnixTime> drained_time;       // The latest time with Progress::is_drained.
+    std::list<StreamRecorder> recorders;
+    Endpoint primary;                      // According to the last map.
+    uint64_t new_stream_id = 0;            // Of the recorder that the index does not list yet.
+    bool is_copying = false;               // That recorder has not copied all keys yet.
+    bool has_new_copy = false;             // From this run. It replaces a file that may be damaged.
+    std::optional<UnixTime> drained_time;  // The latest time with Progress::is_drained.
     std::optional<MonotonicTime> removal_time;  // When the map has first shown that.
     RetryBackoff backoff{100ms, 1s};
     std::string last_error;
@@ -87,7 +117,14 @@ class ClusterFollower {
 
   Status update_archive(const ClusterMap& map) {
     std::vector<std::string> obsolete_names;
+    released_recorders_.remove_if(std::mem_fn(&StreamRecorder::has_ended));
     for (auto& [shard_id, shard] : shards_) {
+      if (const ShardRecord* record = map.find_shard(shard_id)) {
+        const Endpoint primary = record->get_primary().address.get_client_endpoint();
+        if (std::exchange(shard.primary, primary) != primary) {
+          shard.backoff.clear_failures();
+        }
+      }
       SLOTKV_RETURN_IF_ERROR(poll_recorders(shard, obsolete_names));
     }
     for (const OwnedRange& range : map.list_owned_ranges()) {
@@ -107,35 +144,37 @@ class ClusterFollower {
 
   Status poll_recorders(FollowedShard& shard, std::vector<std::string>& obsolete_names) {
     for (auto recorder = shard.recorders.begin(); recorder != shard.recorders.end();) {
-      const bool has_ended = recorder->has_ended();
+      // A former primary may never answer.
+      const bool has_ended = recorder->has_ended() || recorder->get_primary() != shard.primary;
+      if (has_ended) {
+        recorder->release_file();
+      }
       const StreamRecorder::Progress progress = recorder->get_progress();
       if (progress.has_file_error) {
         return progress.status;
       }
-      const bool is_last = &*recorder == &shard.recorders.back();
       const bool is_restorable = progress.stream.is_restorable();
       if (is_restorable) {
         store_progress(shard, progress);
-        std::for_each(shard.recorders.begin(), recorder, [&](StreamRecorder& earlier) {
-          if (earlier.get_progress().stream.times.end >= progress.stream.times.start) {
-            earlier.request_stop();
-          }
-        });
       }
-      if (is_last) {
-        shard.is_copying = progress.copy_bytes == 0 && !has_ended;
-        shard.needs_renewal = has_ended || (is_restorable && is_due_for_renewal(progress));
+      if (progress.stream.id == shard.new_stream_id) {
+        shard.is_copying = progress.stream.mark_count == 0 && !has_ended;
+        shard.new_stream_id = is_restorable || has_ended ? 0 : shard.new_stream_id;
+        shard.has_new_copy |= is_restorable;
       }
-      if (is_last && !progress.status) {
+      if (has_ended && !progress.status) {
         record_failure(shard, progress);
-      } else if (is_last && is_restorable && !shard.needs_renewal) {
+      } else if (progress.catch_up_time != MonotonicTime{} && shard.has_new_copy &&
+                 !is_due_for_renewal(progress.stream)) {
         shard.backoff.clear_failures();
         shard.last_error.clear();
       }
       if (has_ended && !is_restorable) {
         obsolete_names.push_back(progress.stream.get_file_name());
       }
-      recorder = has_ended ? shard.recorders.erase(recorder) : std::next(recorder);
+      if (const auto current = recorder++; has_ended) {
+        released_recorders_.splice(released_recorders_.end(), shard.recorders, current);
+      }
     }
     return {};
   }
@@ -158,11 +197,10 @@ class ClusterFollower {
     }
   }
 
-  bool is_due_for_renewal(const StreamRecorder::Progress& progress) const {
-    const ArchivedStream& stream = progress.stream;
+  bool is_due_for_renewal(const ArchivedStream& stream) const {
     return stream.times.end - stream.times.start > index_.retention / 2 ||
            stream.file_bytes >
-               std::max(kMaxStreamBytesPerCopyByte * progress.copy_bytes, kMinRenewedStreamBytes);
+               std::max(kMaxStreamBytesPerCopyByte * stream.copy_bytes, kMinRenewedStreamBytes);
   }
 
   static void record_failure(FollowedShard& shard, const StreamRecorder::Progress& progress) {
@@ -219,9 +257,8 @@ class ClusterFollower {
   }
 
   bool is_recording(const ArchivedStream& stream) {
-    return std::ranges::any_of(shards_[stream.shard_id].recorders, [&](const auto& recorder) {
-      return recorder.get_progress().stream.id == stream.id;
-    });
+    return std::ranges::count(shards_[stream.shard_id].recorders, stream.id,
+                              &StreamRecorder::get_stream_id) > 0;
   }
 
   void report_new_range(const std::vector<TimeRange>& old_ranges) const {
@@ -235,26 +272,53 @@ class ClusterFollower {
     print_line("Restorable from {}", describe_restore_time(ranges_.back().start));
   }
 
-  // A shard without a stream precedes the renewals, because it causes a gap.
   void start_streams(const ClusterMap& map) {
+    auto open_streams = list_open_streams(index_);
     size_t copy_count =
         std::ranges::count_if(shards_, [](const auto& shard) { return shard.second.is_copying; });
+    // A shard without a stream precedes the renewals, because it causes a gap.
     for (const bool is_renewal : {false, true}) {
       for (const auto& [shard_id, record] : map.get_shards()) {
         FollowedShard& shard = shards_[shard_id];
-        const Endpoint primary = record.get_primary().address.get_client_endpoint();
-        const bool has_stream =
-            !shard.recorders.empty() && shard.recorders.back().get_primary() == primary;
-        const bool is_due = is_renewal ? has_stream && shard.needs_renewal : !has_stream;
-        if (is_due && copy_count < options_.parallel_shard_count &&
-            read_monotonic_clock() >= shard.backoff.get_retry_time()) {
-          shard.recorders.emplace_back(directory_, connection_options_, shard_id, primary);
+        const std::vector<const ArchivedStream*>& streams = open_streams[shard_id];
+        if (read_monotonic_clock() < shard.backoff.get_retry_time()) {
+          continue;
+        }
+        shard.primary = record.get_primary().address.get_client_endpoint();
+        continue_streams(shard, streams);
+        const bool is_due =
+            streams.empty() ||
+            (is_renewal && (!shard.has_new_copy || is_due_for_renewal(*streams.back())));
+        if (is_due && shard.new_stream_id == 0 && copy_count < options_.parallel_shard_count) {
+          shard.new_stream_id = draw_random_id();
           shard.is_copying = true;
-          shard.needs_renewal = false;
           ++copy_count;
+          start_recorder(shard, {.id = shard.new_stream_id, .shard_id = shard_id});
         }
       }
     }
+  }
+
+  // Gives each of `open_streams` a recorder, and stops those of the streams that they replace.
+  void continue_streams(FollowedShard& shard,
+                        const std::vector<const ArchivedStream*>& open_streams) {
+    for (StreamRecorder& recorder : shard.recorders) {
+      if (const uint64_t id = recorder.get_stream_id();
+          id != shard.new_stream_id &&
+          std::ranges::count(open_streams, id, &ArchivedStream::id) == 0) {
+        recorder.request_stop();
+      }
+    }
+    for (const ArchivedStream* stream : open_streams) {
+      if (!is_recording(*stream)) {
+        start_recorder(shard, *stream);
+      }
+    }
+  }
+
+  void start_recorder(FollowedShard& shard, const ArchivedStream& stream) {
+    shard.recorders.emplace_back(directory_, connection_options_, stream, shard.primary,
+                                 clock_offset_);
   }
 
   static constexpr UnixTime kOpenEndTime = make_unix_time(int64_t{1} << 47);
@@ -264,7 +328,9 @@ class ClusterFollower {
   const client::ConnectionOptions connection_options_;
   ArchiveIndex index_;
   std::vector<TimeRange> ranges_;
+  const Duration clock_offset_;  // Of the archive's clock from the local monotonic one.
   std::map<ShardId, FollowedShard> shards_;
+  std::list<StreamRecorder> released_recorders_;        // Until their threads end.
   std::pair<MonotonicTime, UnixTime> latest_catch_up_;  // Of any stream, with its end at that read.
 };
 
@@ -294,7 +360,7 @@ Result<ArchiveIndex> open_archive_index(FileSystem& directory, const std::string
 }  // namespace
 
 Status follow_cluster(ClusterClient& cluster, FileSystem& directory, const BackupOptions& options) {
-  SLOTKV_RETURN_IF_ERROR(check_feature_enabled(cluster, kContinuousBackupFeature));
+  SLOTKV_RETURN_IF_ERROR(check_feature_enabled(cluster, kResumableBackupFeature));
   SLOTKV_ASSIGN_OR_RETURN(
       ArchiveIndex index,
       open_archive_index(directory, options.output_directory, cluster.get_map().get_cluster_id()));

@@ -33,12 +33,18 @@ std::unique_ptr<EffectSpool> ShardCopy::take_spool() {
   return std::move(spool_);
 }
 
+Status ShardCopy::open_control_connection() {
+  if (!control_connection_ || !control_connection_->is_open()) {
+    SLOTKV_ASSIGN_OR_RETURN(auto connection, client::Connection::open(primary_, options_));
+    control_connection_ = std::make_unique<client::Connection>(std::move(connection));
+  }
+  return {};
+}
+
 Status ShardCopy::copy_stream(const std::stop_token& stop_token) {
-  client::ConnectionOptions options = options_;
-  SLOTKV_ASSIGN_OR_RETURN(auto control_connection, client::Connection::open(primary_, options));
+  SLOTKV_RETURN_IF_ERROR(open_control_connection());
   SLOTKV_ASSIGN_OR_RETURN(const client::Reply state,
-                          control_connection.run_checked_command({"CLUSTER", "NODESTATE"}));
-  control_connection_ = std::make_unique<client::Connection>(std::move(control_connection));
+                          control_connection_->run_checked_command({"CLUSTER", "NODESTATE"}));
   const NodeState node = parse_node_state(state);
   SLOTKV_RETURN_IF_ERROR(check_member_of_shard(node, shard_id_));
   {
@@ -48,6 +54,7 @@ Status ShardCopy::copy_stream(const std::stop_token& stop_token) {
     SLOTKV_RETURN_IF_ERROR(record_spool_status(spool_->open_file(spool_directory_)));
   }
 
+  client::ConnectionOptions options = options_;
   options.reply_timeout = reply_timeout_;
   SLOTKV_ASSIGN_OR_RETURN(auto connection, client::Connection::open(primary_, options));
   SLOTKV_ASSIGN_OR_RETURN(const client::Reply id,

@@ -31,6 +31,8 @@ class ShardCopy {
 
   // A second connection to the primary, on which no chunk delays a command.
   client::Connection& get_control_connection() { return *control_connection_; }
+  // Does nothing if it is open. The node's idle timeout closes it during a long copy.
+  Status open_control_connection();
   const std::string& get_stream_id() const { return stream_id_; }
   Result<std::unique_ptr<Keyspace>> build_control_state(uint64_t end_offset) const;
   // Stops the copy.

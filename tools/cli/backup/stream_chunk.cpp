@@ -3,8 +3,8 @@
 #include <thread>
 
 #include "cli/cluster/node_state.h"
-#include "commands/backup_copier.h"
 #include "replication/replicated_log.h"
+#include "util/serialization.h"
 
 namespace slotkv::cli {
 namespace {
@@ -14,25 +14,55 @@ namespace {
 constexpr size_t kMinUnpacedChunkBytes = 256 * kKiB;
 constexpr Duration kFollowInterval = 100ms;
 
+Result<NodeState> fetch_member_state(client::Connection& connection, ShardId shard_id) {
+  SLOTKV_ASSIGN_OR_RETURN(const auto reply,
+                          connection.run_checked_command({"CLUSTER", "NODESTATE"}));
+  NodeState node = parse_node_state(reply);
+  SLOTKV_RETURN_IF_ERROR(check_member_of_shard(node, shard_id));
+  return node;
+}
+
+Result<StreamStart> read_stream_start(client::Connection& connection, ShardId shard_id) {
+  // From its first chunk on, the stream ends with the term, so a later reply describes that term.
+  SLOTKV_ASSIGN_OR_RETURN(StreamChunk chunk, read_stream_chunk(connection));
+  SLOTKV_ASSIGN_OR_RETURN(const NodeState node, fetch_member_state(connection, shard_id));
+  return StreamStart{std::move(chunk), get_recovery_epoch(node.term).value != 0};
+}
+
 }  // namespace
 
 Result<StreamStart> begin_continuous_stream(client::Connection& connection, ShardId shard_id) {
   SLOTKV_RETURN_IF_ERROR(connection.run_checked_command({"BACKUP", "BEGIN", "CONTINUOUS"}));
-  // From its first chunk on, the stream ends with the term, so a later reply describes that term.
-  SLOTKV_ASSIGN_OR_RETURN(StreamChunk chunk, read_stream_chunk(connection));
-  SLOTKV_ASSIGN_OR_RETURN(const auto reply,
-                          connection.run_checked_command({"CLUSTER", "NODESTATE"}));
-  const NodeState node = parse_node_state(reply);
-  SLOTKV_RETURN_IF_ERROR(check_member_of_shard(node, shard_id));
-  return StreamStart{std::move(chunk), get_recovery_epoch(node.term).value != 0};
+  return read_stream_start(connection, shard_id);
+}
+
+Result<std::optional<StreamStart>> begin_resumable_stream(client::Connection& connection,
+                                                          ShardId shard_id,
+                                                          std::optional<LogPosition> position) {
+  client::Command command{"BACKUP", "BEGIN", "RESUMABLE"};
+  if (position) {
+    command.push_back(std::to_string(position->term.value));
+    command.push_back(std::to_string(position->index.value));
+  }
+  SLOTKV_ASSIGN_OR_RETURN(const client::Reply reply, connection.run_checked_command(command));
+  if (reply.is_null()) {
+    SLOTKV_RETURN_IF_ERROR(fetch_member_state(connection, shard_id));
+    return std::optional<StreamStart>();
+  }
+  SLOTKV_ASSIGN_OR_RETURN(StreamStart start, read_stream_start(connection, shard_id));
+  return std::optional(std::move(start));
 }
 
 Result<StreamChunk> read_stream_chunk(client::Connection& connection) {
   SLOTKV_ASSIGN_OR_RETURN(client::Reply reply, connection.run_checked_command({"BACKUP", "READ"}));
-  if (reply.elements.size() != 2) {
+  std::optional<StreamShardState> shard_state =
+      reply.elements.size() == 3 ? decode_value<StreamShardState>(reply.elements[2].text)
+                                 : std::nullopt;
+  if (reply.elements.size() != 2 && !shard_state) {
     return connection.close_with_error({"the reply to BACKUP READ is malformed"});
   }
-  StreamChunk chunk{std::move(reply.elements[0].text)};
+  StreamChunk chunk{.bytes = std::move(reply.elements[0].text),
+                    .shard_state = std::move(shard_state).value_or(StreamShardState{})};
   if (!reply.elements[1].is_null()) {
     chunk.snapshot_time = make_unix_time(reply.elements[1].integer);
   }
@@ -46,11 +76,8 @@ void wait_for_next_chunk(const StreamChunk& chunk) {
 }
 
 std::optional<UnixTime> decode_mark(const Effect& effect) {
-  if (effect.kind != EffectKind::kSetRecord || effect.name != kBackupMarkName ||
-      effect.value.size() != sizeof(int64_t)) {
-    return std::nullopt;
-  }
-  return make_unix_time(load_fixed<int64_t>(effect.value.data()));
+  const std::optional<StreamMark> mark = decode_stream_mark(effect);
+  return mark ? std::optional(mark->time) : std::nullopt;
 }
 
 bool is_control_effect(const Effect& effect) {

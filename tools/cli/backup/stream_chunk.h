@@ -3,13 +3,14 @@
 // The client's side of BACKUP READ.
 
 #include "client/connection.h"
-#include "storage/effects/effect.h"
+#include "commands/stream_records.h"
 
 namespace slotkv::cli {
 
 struct StreamChunk {
   std::string bytes;
   std::optional<UnixTime> snapshot_time;  // See BackupChunk.
+  StreamShardState shard_state;  // Only a resumable stream has it, and only with `snapshot_time`.
 };
 
 struct StreamStart {
@@ -19,6 +20,11 @@ struct StreamStart {
 
 // Fails unless the node is the primary of `shard_id`.
 Result<StreamStart> begin_continuous_stream(client::Connection& connection, ShardId shard_id);
+// The same for a stream whose marks have details. With `position`, it has no copy and continues
+// after that entry, and the result is empty if the primary does not have the later entries.
+Result<std::optional<StreamStart>> begin_resumable_stream(client::Connection& connection,
+                                                          ShardId shard_id,
+                                                          std::optional<LogPosition> position);
 Result<StreamChunk> read_stream_chunk(client::Connection& connection);
 // Sleeps if `chunk` shows that the stream has little to read.
 void wait_for_next_chunk(const StreamChunk& chunk);

@@ -16,7 +16,7 @@ struct StreamBlockHeader {
   uint64_t offset;
 };
 
-constexpr size_t kMaxBlockPayloadBytes = 4 * kMiB;  // The limit of BACKUP READ.
+constexpr size_t kMaxBlockPayloadBytes = 4 * kMiB;
 
 uint32_t compute_block_checksum(std::string_view block) {
   return compute_crc32c(block.substr(sizeof(StreamBlockHeader::checksum)));
@@ -24,15 +24,19 @@ uint32_t compute_block_checksum(std::string_view block) {
 
 }  // namespace
 
-Status append_stream_block(File& file, ArchivedStream& stream, std::string_view chunk) {
-  const StreamBlockHeader header{0, static_cast<uint32_t>(chunk.size()), stream.id,
-                                 stream.file_bytes};
-  std::string block(sizeof(header), '\0');
-  std::memcpy(block.data(), &header, sizeof(header));
-  block += chunk;
-  store_fixed(block.data(), compute_block_checksum(block));
-  SLOTKV_RETURN_IF_ERROR(file.write_at(stream.file_bytes, block));
-  stream.file_bytes += block.size();
+Status append_stream_blocks(File& file, uint64_t stream_id, std::string_view bytes,
+                            uint64_t& offset) {
+  while (!bytes.empty()) {
+    const std::string_view payload = bytes.substr(0, kMaxBlockPayloadBytes);
+    const StreamBlockHeader header{0, static_cast<uint32_t>(payload.size()), stream_id, offset};
+    std::string block(sizeof(header), '\0');
+    std::memcpy(block.data(), &header, sizeof(header));
+    block += payload;
+    store_fixed(block.data(), compute_block_checksum(block));
+    SLOTKV_RETURN_IF_ERROR(file.write_at(offset, block));
+    offset += block.size();
+    bytes.remove_prefix(payload.size());
+  }
   return {};
 }
 

@@ -8,8 +8,9 @@
 
 namespace slotkv::cli {
 
-// Writes `chunk` at stream.file_bytes, and advances that. Does not sync.
-Status append_stream_block(File& file, ArchivedStream& stream, std::string_view chunk);
+// Writes `bytes` of the stream at `offset`, and advances that. Does not sync.
+Status append_stream_blocks(File& file, uint64_t stream_id, std::string_view bytes,
+                            uint64_t& offset);
 
 // Reads the blocks that the index lists. Errors name the file.
 class StreamFileReader {

@@ -93,8 +93,8 @@ class BackupWriter {
     for (auto position = copies_.begin(); position != copies_.end();) {
       auto& [shard_id, copy] = *position;
       ShardCopy::Progress progress = copy.get_progress();
-      if (progress.status && progress.has_caught_up && !copy.get_control_connection().is_open()) {
-        progress.status = Error{cut_error_};
+      if (progress.status && progress.has_caught_up) {
+        progress.status = copy.open_control_connection();
       }
       if (progress.status) {
         record_progress(histories_[shard_id], progress);

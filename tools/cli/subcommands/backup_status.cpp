@@ -1,6 +1,6 @@
 #include <nlohmann/json.hpp>
 
-#include "cli/backup/archive_index.h"
+#include "cli/backup/cluster_events.h"
 #include "cli/backup/restore_time.h"
 #include "cli/backup/stream_file.h"
 #include "cli/console.h"
@@ -42,13 +42,14 @@ Result<std::vector<std::string>> list_file_errors(const std::string& directory,
 }
 
 struct ArchiveStatus {
-  std::vector<TimeRange> ranges;
+  std::vector<RestorablePeriod> periods;
   std::vector<ClusterEvent> events;
-  Milliseconds age{};  // Of the newest restorable time.
+  std::optional<Milliseconds> age;  // Of the newest restorable time with all slots.
   uint64_t byte_count = 0;
 
   bool is_restorable(UnixTime time) const {
-    return std::ranges::any_of(ranges, [&](TimeRange range) { return range.contains(time); });
+    return std::ranges::any_of(periods,
+                               [&](const auto& period) { return period.times.contains(time); });
   }
 };
 
@@ -58,10 +59,15 @@ void print_archive_json(const ArchiveStatus& status, const std::vector<std::stri
                         {"age_ms", nullptr},
                         {"bytes", status.byte_count},
                         {"errors", errors}};
-  for (const TimeRange& range : status.ranges) {
+  for (const auto& [times, lost_slots] : status.periods) {
     report["ranges"].push_back(
-        {{"start", format_unix_seconds(range.start)}, {"end", format_unix_seconds(range.end)}});
-    report["age_ms"] = status.age.count();
+        {{"start", format_unix_seconds(times.start)}, {"end", format_unix_seconds(times.end)}});
+    if (!lost_slots.is_empty()) {
+      report["ranges"].back()["lost_slots"] = format_slot_set(lost_slots);
+    }
+  }
+  if (status.age) {
+    report["age_ms"] = status.age->count();
   }
   for (const ClusterEvent& event : status.events) {
     report["events"].push_back(
@@ -76,20 +82,23 @@ void print_archive_json(const ArchiveStatus& status, const std::vector<std::stri
 }
 
 void print_archive_text(const ArchiveIndex& index, const ArchiveStatus& status) {
-  for (const TimeRange& range : status.ranges) {
-    if (&range != status.ranges.data()) {
-      print_line("  {}", describe_gap(index, {(&range)[-1].end + 1ms, range.start - 1ms}));
+  std::optional<UnixTime> next_time;
+  for (const auto& [times, lost_slots] : status.periods) {
+    if (next_time && *next_time < times.start) {
+      print_line("  {}", describe_gap(index, {*next_time, times.start - 1ms}));
     }
-    print_line("Restorable from {} to {}", describe_restore_time(range.start),
-               describe_restore_time(range.end));
+    next_time = times.end + 1ms;
+    print_line("Restorable from {} to {}{}", describe_restore_time(times.start),
+               describe_restore_time(times.end),
+               lost_slots.is_empty() ? "" : ", only without slots " + format_slot_set(lost_slots));
   }
   for (const ClusterEvent& event : status.events) {
     print_line("Event {}: {} on {} shards{}", describe_restore_time(event.time),
                event.describe_kind(), event.shard_times.size(),
                status.is_restorable(event.time) ? "" : ", not at a restorable time");
   }
-  if (!status.ranges.empty()) {
-    print_line("The newest restorable time is {} ms old. The files have {}", status.age.count(),
+  if (status.age) {
+    print_line("The newest restorable time is {} ms old. The files have {}", status.age->count(),
                format_byte_size(status.byte_count));
   }
 }
@@ -98,9 +107,9 @@ void print_archive_text(const ArchiveIndex& index, const ArchiveStatus& status) 
 
 Status run_backup_status(const std::string& directory, bool verifies_checksums, bool is_json) {
   SLOTKV_ASSIGN_OR_RETURN(const ArchiveIndex index, read_archive_index(directory));
-  ArchiveStatus status{list_restorable_ranges(index), list_cluster_events(index)};
-  if (!status.ranges.empty()) {
-    status.age = read_clocks().wall - status.ranges.back().end;
+  ArchiveStatus status{list_restorable_periods(index), list_cluster_events(index)};
+  if (const std::optional<UnixTime> time = find_newest_time(index, {{kAllSlots}})) {
+    status.age = read_clocks().wall - *time;
   }
   for (const ArchivedStream& stream : index.streams) {
     status.byte_count += stream.file_bytes;
@@ -114,7 +123,7 @@ Status run_backup_status(const std::string& directory, bool verifies_checksums, 
   if (!errors.empty()) {
     return make_error("{} of the {} stream files are damaged", errors.size(), index.streams.size());
   }
-  if (status.ranges.empty()) {
+  if (status.periods.empty()) {
     return Error{"no time is restorable: the first copy is unfinished"};
   }
   return {};

@@ -1,0 +1,147 @@
+#include "cli/backup/stream_writer.h"
+
+#include "cli/backup/stream_file.h"
+#include "transfer/job_table.h"
+#include "util/serialization.h"
+
+namespace slotkv::cli {
+namespace {
+
+// The jobs of one `slotkv import` are named import-RUN-NUMBER.
+std::string get_import_name(const std::string& job_id) {
+  const bool is_job_of_run = job_id.starts_with("import-") && std::ranges::count(job_id, '-') == 2;
+  return is_job_of_run ? job_id.substr(0, job_id.rfind('-')) : job_id;
+}
+
+}  // namespace
+
+StreamWriter::StreamWriter(File& file, ArchivedStream stream)
+    : file_(file),
+      progress_{std::move(stream)},
+      file_bytes_(progress_.stream.file_bytes),
+      mark_count_(progress_.stream.mark_count) {
+  for (const StreamEvent& event : progress_.stream.events) {
+    if (event.kind == ArchiveEventKind::kImport) {
+      import_names_.insert(event.name);
+    }
+  }
+}
+
+Status StreamWriter::write_chunk(const StreamChunk& chunk, MonotonicTime request_time) {
+  ArchivedStream& stream = progress_.stream;
+  const bool was_copying = mark_count_ == 0;
+  SLOTKV_RETURN_IF_ERROR(
+      splitter_.split_bytes(chunk.bytes, std::bind_front(&StreamWriter::handle_effect, this)));
+  if (const Status status = write_output(); !status) {
+    has_file_error_ = true;
+    return status;
+  }
+  progress_.is_drained = chunk.shard_state.is_drained;
+  if (was_copying) {
+    stream.copy_bytes = stream.file_bytes;
+    if (mark_count_ == 1 && progress_.is_drained) {
+      stream.times.start -= kShardClockMargin;
+    }
+  }
+  if (chunk.snapshot_time) {
+    stream.times.end = std::max(stream.times.end, *chunk.snapshot_time);
+    stream.end_commit_time = std::max(stream.end_commit_time, request_time);
+    record_lost_slots(chunk.shard_state.lost_slots);
+    clock_mapping_.discard_samples_before(MonotonicTime::max());
+  }
+  return {};
+}
+
+Status StreamWriter::write_output() {
+  const ByteBuffer output = std::exchange(output_, {});
+  const size_t resumable_bytes = std::exchange(resumable_output_bytes_, 0);
+  const uint64_t stream_id = progress_.stream.id;
+  if (resumable_bytes > 0) {
+    SLOTKV_RETURN_IF_ERROR(append_stream_blocks(
+        file_, stream_id, output.get_view().substr(0, resumable_bytes), file_bytes_));
+    SLOTKV_RETURN_IF_ERROR(file_.sync_data());
+    progress_.stream.file_bytes = file_bytes_;
+  }
+  return append_stream_blocks(file_, stream_id, output.get_view().substr(resumable_bytes),
+                              file_bytes_);
+}
+
+Status StreamWriter::handle_effect(const Effect& effect, std::string_view bytes) {
+  if (const std::optional<StreamMark> mark = decode_stream_mark(effect)) {
+    if (!mark->details) {
+      return Error{"a mark of the backup stream is malformed"};
+    }
+    handle_mark(mark->time, *mark->details);
+    return {};
+  }
+  output_.append(bytes);
+  if (effect.kind == EffectKind::kSetSlotStatus && effect.status.owner) {
+    progress_.slot_owner_ids.insert(effect.status.owner);
+  }
+  detect_event(effect);
+  return {};
+}
+
+void StreamWriter::detect_event(const Effect& effect) {
+  if (const std::optional<FlushRecord> flush = decode_flush_record(effect)) {
+    timed_events_.push_back(
+        {ArchiveEventKind::kFlush, /*name=*/"", flush->time, mark_count_, flush->command_id});
+  } else if (effect.kind == EffectKind::kSetRecord && effect.name.starts_with(kEndedImportPrefix)) {
+    if (const auto job = decode_value<EndedImport>(effect.value); job && job->is_committed) {
+      if (mark_count_ == 0) {  // Of the imports in the copy, only the last may still be running.
+        if (job->number < last_import_number_) {
+          return;
+        }
+        last_import_number_ = job->number;
+        import_names_.clear();
+        untimed_events_.clear();
+      }
+      if (const auto [name, is_new] = import_names_.insert(get_import_name(job->id)); is_new) {
+        untimed_events_.push_back(
+            {.kind = ArchiveEventKind::kImport, .name = *name, .mark_count = mark_count_});
+      }
+    }
+  }
+}
+
+void StreamWriter::handle_mark(UnixTime time, const MarkDetails& details) {
+  ArchivedStream& stream = progress_.stream;
+  const MonotonicTime commit_time =
+      std::max(stream.end_commit_time, clock_mapping_.convert_time(details.commit_time));
+  clock_mapping_.discard_samples_before(details.commit_time);
+  append_stream_mark({time, MarkDetails{commit_time}}, output_);
+  for (StreamEvent& event : std::exchange(untimed_events_, {})) {
+    event.time = time;
+    timed_events_.push_back(std::move(event));
+  }
+  if (mark_count_++ == 0) {
+    stream.times.start = time + kShardClockMargin;
+  }
+  if (!details.position) {
+    return;
+  }
+  resumable_output_bytes_ = output_.size();
+  stream.position = details.position;
+  stream.mark_count = mark_count_;
+  stream.end_commit_time = commit_time;
+  // Further writes may have the same time.
+  stream.times.end = std::max(stream.times.end, time - 1ms);
+  std::ranges::move(std::exchange(timed_events_, {}), std::back_inserter(stream.events));
+}
+
+// A recovery precedes the stream, so only later plans change `slots`.
+void StreamWriter::record_lost_slots(const SlotSet& slots) {
+  ArchivedStream& stream = progress_.stream;
+  std::vector<SlotLoss>& losses = stream.slot_losses;
+  if (!losses.empty() && losses.back().end_time == UnixTime::max()) {
+    if (losses.back().slots == slots) {
+      return;
+    }
+    losses.back().end_time = stream.times.end;
+  }
+  if (!slots.is_empty()) {
+    losses.push_back({slots, UnixTime::max()});
+  }
+}
+
+}  // namespace slotkv::cli
