@@ -37,7 +37,7 @@ constexpr auto kCommands = std::to_array<CommandSpec>({
      .flags = {.is_fast = true, .forbids_transaction = true},
      .summary = "Makes the next transaction fail if any of the keys changes."},
     {.name = "txn",
-     .arity = 3,
+     .arity = -3,
      .handler = TransactionControl::kPart,
      .flags = {.forbids_transaction = true},
      .summary = "For slotkv-proxy: runs one shard's part of a cross-shard transaction."},

@@ -18,6 +18,14 @@ size_t get_watch_bytes(const SlotKey& key) {
 
 }  // namespace
 
+void TransactionQueue::count_forwarded_watches(std::span<const SlotKey> keys, size_t max_bytes) {
+  for (const SlotKey& key : keys) {
+    if (forwarded_.watched_hashes.size() < max_bytes / get_watch_bytes(key)) {
+      forwarded_.watched_hashes.insert(key.get_hash());
+    }
+  }
+}
+
 void TransactionQueue::fail_transaction() {
   has_failed_ = is_open_;
   clear_requests();
@@ -100,6 +108,9 @@ bool TransactionQueue::has_changed_watch(KeyReader& reader) const {
 
 void TransactionQueue::clear_watches() {
   has_failed_watch_ = false;
+  if (!forwarded_.watched_hashes.empty()) {
+    forwarded_.watched_hashes = decltype(forwarded_.watched_hashes)();
+  }
   if (watches_.empty()) {
     return;
   }
@@ -117,7 +128,7 @@ void TransactionQueue::reset() {
 }
 
 void TransactionQueue::clear_requests() {
-  request_count_ = 0;
+  request_count_ = forwarded_.request_count = forwarded_.request_bytes = 0;
   encoded_requests_.clear();
   if (encoded_requests_.capacity() > kMaxRetainedQueueBytes) {
     encoded_requests_.shrink_to_fit();

@@ -26,6 +26,20 @@ class TransactionQueue {
     return request_charge_.get_bytes() + watch_charge_.get_bytes();
   }
 
+  // A proxy keeps the requests in its input and the watches on the nodes, so it only counts them.
+  struct ForwardedState {
+    size_t request_count = 0;
+    size_t request_bytes = 0;
+    boost::unordered_flat_set<uint64_t> watched_hashes;
+  };
+  const ForwardedState& get_forwarded_state() const { return forwarded_; }
+  void count_forwarded_request(size_t request_bytes) {
+    ++forwarded_.request_count;
+    forwarded_.request_bytes += request_bytes;
+  }
+  // Stops counting at the number of watches that `max_bytes` can hold on a node.
+  void count_forwarded_watches(std::span<const SlotKey> keys, size_t max_bytes);
+
   void open_transaction() { is_open_ = true; }
   // Frees the queue of an open transaction. Does nothing outside MULTI.
   void fail_transaction();
@@ -64,6 +78,7 @@ class TransactionQueue {
   uint32_t watch_generation_ = 1;
   size_t watch_request_count_ = 0;
   ByteCharge watch_charge_;
+  ForwardedState forwarded_;
 };
 
 }  // namespace slotkv

@@ -4,6 +4,7 @@
 
 #include "commands/server/node_role.h"
 #include "execution/memory_admission.h"
+#include "execution/transaction_part.h"
 #include "protocol/link_frame.h"
 #include "storage/transaction_table.h"
 #include "transaction/part_protocol.h"
@@ -15,10 +16,6 @@ namespace {
 // This fraction of the node-wide queue limit is reserved for transactions of up to this size.
 constexpr size_t kQueueReserveDivisor = 8;
 constexpr size_t kMaxSmallQueueBytes = 16 * kKiB;
-
-// While a copier is behind, a write of this size is rolled back and waits, even if its connection
-// is new or one of a large pool, and so has not been recognized as a heavy writer.
-constexpr size_t kMinHeavyWriteBytes = 16 * kKiB;
 
 // A size-bounded command runs untimed up to this fraction of the bytes of a fast one.
 constexpr size_t kUntimedBytesDivisor = 16;
@@ -129,10 +126,14 @@ void Executor::begin_batch() {
     admission_state_.has_waiter_capacity = max_waiter_effect_bytes_ > 0;
     admission_state_.has_single_voter = log.has_single_voter();
     admission_state_.needs_low_disk = log.needs_low_disk();
-    admission_state_.memory = {
-        keyspace_, log.get_shard_memory_limits(),
-        node_.transfers.get_reserved_serving_bytes() + transactions_.get_reserved_bytes()};
+    update_memory_budget();
   }
+}
+
+void Executor::update_memory_budget() {
+  admission_state_.memory = {
+      keyspace_, node_.log.get_shard_memory_limits(),
+      node_.transfers.get_reserved_serving_bytes() + transactions_.get_reserved_bytes()};
 }
 
 void Executor::update_read_position() {
@@ -351,9 +352,12 @@ bool Executor::is_paused(const Unit& unit) const {
       return true;
     }
   }
-  // A writable export lets another shard change the key.
-  const bool exports_writable_key = unit.part != nullptr && unit.requirements.grows_memory;
-  return exports_writable_key || (!unit.is_premature && is_affected(*unit.request.command));
+  // An export lets another shard read the key, or change it.
+  if (unit.part != nullptr && !unit.part->header.exports.empty() &&
+      (node_.client_pause.includes_reads || unit.part->has_writable_export())) {
+    return true;
+  }
+  return !unit.is_premature && is_affected(*unit.request.command);
 }
 
 ExecutionResult Executor::execute_unit(Unit& unit, Attempt& attempt) {
@@ -620,7 +624,9 @@ bool Executor::dispatch_handler(const Request& request, Unit& unit, Attempt& att
     }
     node_.statistics.keyspace_hit_count += context.reader.get_lookup_counts().hit_count;
     node_.statistics.keyspace_miss_count += context.reader.get_lookup_counts().miss_count;
-    if ((node_.settings.keyspace_event_flags & kMissEvents) != 0) [[unlikely]] {
+    if ((node_.settings.keyspace_event_flags & kMissEvents) != 0 ||
+        (unit.part != nullptr && unit.part->borrowed_keys != nullptr &&
+         unit.part->borrowed_keys->has_owner_events(kMissEvents))) [[unlikely]] {
       record_misses(request);
     }
     for (const SlotKey& key : request.keys) {
@@ -629,9 +635,12 @@ bool Executor::dispatch_handler(const Request& request, Unit& unit, Attempt& att
   } else if (const auto* write_handler = std::get_if<WriteHandler>(&handler)) {
     SLOTKV_CHECK(writer_);
     WriteContext context{common, *writer_};
+    const size_t effect_offset = keyspace_.get_open_effects().size();
     if (const Status status = writer_->run_within_limits([&] { (*write_handler)(context, reply); });
         !status) [[unlikely]] {
       unit.outcome = {.refusal = status.get_error()};
+    } else if (unit.part != nullptr && !reply.has_error()) [[unlikely]] {
+      admit_changed_copies(*request.command, effect_offset, unit);
     }
     if (attempt.session.tracking) [[unlikely]] {
       track_write(request, *attempt.session.tracking);
@@ -655,7 +664,7 @@ bool Executor::dispatch_handler(const Request& request, Unit& unit, Attempt& att
     } else if (context.uses_now) {
       require_recent_time(unit, attempt);
     }
-    if (request.command->flags.is_admin) {
+    if (request.command->flags.is_admin && unit.part == nullptr) {
       adopt_event_setting();
     }
     if (context.should_retry) {

@@ -13,6 +13,7 @@
 namespace slotkv {
 
 class BorrowedKeys;
+struct Outcome;
 struct PartHeader;
 struct TransactionPart;
 struct Vote;
@@ -144,6 +145,7 @@ class Executor {
     std::optional<SlotKey> key;  // Refers to `name`.
   };
 
+  void update_memory_budget();
   ExecutionResult refuse_before_admission(const Request& request, Attempt& attempt,
                                           const Error& error);
   ExecutionResult queue_request(const Request& request, Attempt& attempt);
@@ -190,14 +192,31 @@ class Executor {
   void run_part(Unit& unit, Attempt& attempt, ReplyWriter& reply);
   void run_part_commands(Unit& unit, Attempt& attempt, ReplyWriter& reply);
   Admission admit_part(const Unit& unit, Attempt& attempt);
-  // The exports of `vote` point into `effects`.
-  Admission export_keys(const Unit& unit, Attempt& attempt, ByteBuffer& effects, Vote& vote);
+  Admission release_part(const PartHeader& header, const Session& session);
   // Replaces the unit's changes with a prepare, and completes `vote`.
   Admission log_prepare(const Unit& unit, uint64_t growth_bytes, Vote& vote);
   Admission commit_transaction(const TransactionPart& part, BorrowedKeys& borrowed_keys,
                                const Session& session);
   Admission register_read(const PartHeader& header, const Session& session);
   void validate_read(Unit& unit, ReplyWriter& reply);
+
+  // executor_copies.cpp, on the owner of the exported keys.
+  // The exports of `vote` point into `effects`.
+  Admission export_keys(const Unit& unit, Attempt& attempt, ByteBuffer& effects, Vote& vote);
+  // Admits the writes that the decider may make, and records the result in `vote`.
+  Admission admit_exported_writes(const Unit& unit, const Attempt& attempt, Vote& vote);
+  // Sets the memory that the decider may use, besides `growth_bytes`. Returns how much to reserve.
+  uint64_t grant_growth(const PartHeader& header, uint64_t growth_bytes, Vote& vote) const;
+  // Defers the keymiss events of a kPrepare or kRead until the transaction has committed.
+  Admission defer_misses(const Unit& unit, Vote& vote);
+  // On the decider. The first follows a write handler, whose effects start at `effect_offset`.
+  void admit_changed_copies(const CommandSpec& command, size_t effect_offset, Unit& unit) const;
+  // Fills `outcomes`, which parallel the votes, and removes the copies.
+  Admission return_copies(const TransactionPart& part, BorrowedKeys& borrowed_keys,
+                          std::span<Outcome> outcomes);
+  // Moves the keymiss events of other shards to `events`, which parallel the votes.
+  void distribute_misses(const TransactionPart& part, const BorrowedKeys& borrowed_keys,
+                         std::span<ByteBuffer> events);
 
   // executor_proxy.cpp
   Admission admit_in_view(const AdmissionRequirements& requirements, Session& session) const;

@@ -44,7 +44,9 @@ Admission Executor::admit_command_locks(const Request& request, const Unit& unit
                                         Attempt& attempt) {
   const CommandSpec& command = *request.command;
   const TransactionPart* part = unit.part;
-  if (command.flags.is_pubsub) {
+  // The name of a shard channel is locked while a transaction may return a message to it, so that
+  // its slot stays, and the later messages of a proxy's client follow that one.
+  if (command.flags.is_pubsub && !(command.is_publication() && attempt.session.is_proxied)) {
     return {};
   }
   if (reads_unnamed_keys(command) || has_key_pattern(request)) [[unlikely]] {
@@ -66,11 +68,14 @@ Admission Executor::admit_command_locks(const Request& request, const Unit& unit
       return admission;
     }
   }
-  const LockMode mode = command.is_write() ? LockMode::kWrite : LockMode::kRead;
+  const bool defers_message =
+      command.is_publication() && part != nullptr && part->header.kind == PartKind::kPrepare;
+  const LockMode mode = command.is_write() || defers_message ? LockMode::kWrite : LockMode::kRead;
   for (const SlotKey& key : request.keys.first(command.keys.is_cursor ? 0 : request.keys.size())) {
     if (part != nullptr && is_borrowed_key(unit, key)) {
       const ExportedValue* value = part->borrowed_keys->find_key(key.get_name());
-      if (value == nullptr || (mode == LockMode::kWrite && !value->is_writable)) {
+      if (value == nullptr ||
+          ((mode == LockMode::kWrite || command.is_publication()) && !value->is_writable)) {
         return refuse_cross_shard("uses an undeclared key of another shard", command);
       }
     } else if (part != nullptr && part->is_exported(key.get_name())) {

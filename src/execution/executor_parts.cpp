@@ -5,6 +5,7 @@
 #include "execution/memory_admission.h"
 #include "execution/transaction_part.h"
 #include "storage/transaction_table.h"
+#include "transaction/part_decoder.h"
 #include "transfer/transfer_environment.h"
 #include "util/features.h"
 #include "util/serialization.h"
@@ -16,37 +17,6 @@ namespace {
 constexpr uint64_t kMaxPendingBytes = 64 * kMiB;
 // Of one decider whose outcomes are overdue. Both shards search such a backlog linearly.
 constexpr size_t kMaxStalledPrepareCount = 1024;
-
-constexpr std::string_view kMalformedPartError = "ERR the arguments of TXN are malformed";
-
-Admission refuse_vote(std::string_view reason) {
-  return {.refusal = make_error("{} {}", kStaleVoteCode, reason)};
-}
-
-bool decode_part(std::string_view encoded_header, ShardId shard_id, TransactionPart& part) {
-  ByteReader reader(encoded_header);
-  PartHeader& header = part.header;
-  read_value(reader, header, kFormatVersion1);
-  const bool is_decision = header.kind == PartKind::kDecide;
-  if (reader.has_failed() || !reader.is_at_end() || (is_decision && !header.exports.empty()) ||
-      (!header.votes.empty() && !is_decision && header.kind != PartKind::kRead) ||
-      (header.kind == PartKind::kPrepare && header.decider_id == shard_id)) {
-    return false;
-  }
-  std::ranges::sort(header.exports, {}, &ExportedKey::name);
-  part.votes.reserve(std::min(header.votes.size(), kSlotCount));
-  for (const std::string_view encoded_vote : header.votes) {
-    std::optional<Vote> vote = decode_value<Vote>(encoded_vote);
-    if (!vote || vote->id != header.id || is_decision != static_cast<bool>(vote->decider_id)) {
-      return false;
-    }
-    part.votes.push_back(*std::move(vote));
-  }
-  std::ranges::sort(part.votes, {}, &Vote::participant_id);
-  return std::ranges::adjacent_find(part.votes, {}, &Vote::participant_id) == part.votes.end() &&
-         std::ranges::none_of(
-             header.exports, [](const ExportedKey& key) { return key.name.size() > kMaxKeyBytes; });
-}
 
 Status decode_commands(std::string_view commands, const KeyHasher& hasher, size_t max_bytes,
                        RequestList& requests) {
@@ -108,16 +78,27 @@ ExecutionResult Executor::execute_part(const Request& request, Attempt& attempt)
   if (request.arguments[1].size() > kMaxPartBytes) {
     return refuse_part(make_part_limit_error());
   }
-  if (!decode_part(request.arguments[1], admission_state_.shard_id, part)) {
+  if (!decode_part(request.arguments[1], admission_state_.shard_id, part.header, part.votes)) {
     return refuse_part(Error{std::string(kMalformedPartError)});
   }
-  if (const Status status = decode_commands(request.arguments[2], hasher,
-                                            node_.settings.clients.max_queued_transaction_bytes,
-                                            transaction_requests_);
+  std::string joined_commands;
+  for (size_t index = 2; index < request.arguments.size() && request.arguments.size() > 3;
+       ++index) {
+    joined_commands += request.arguments[index];
+  }
+  const std::string_view commands =
+      request.arguments.size() > 3 ? std::string_view(joined_commands) : request.arguments[2];
+  if (const Status status =
+          decode_commands(commands, hasher, node_.settings.clients.max_queued_transaction_bytes,
+                          transaction_requests_);
       !status) {
     return refuse_part(status.get_error());
   }
   const PartKind kind = part.header.kind;
+  if (kind == PartKind::kDecide && !session.permissions.contains(Permission::kWrite) &&
+      !std::ranges::all_of(part.votes, &Vote::is_read_only)) {
+    return refuse_part(make_denial_error(session, *request.command));
+  }
   const bool is_read = kind == PartKind::kRead || kind == PartKind::kValidate;
   // Every part needs the primary, also one without keys.
   Unit unit{request,
@@ -177,10 +158,7 @@ ExecutionResult Executor::execute_part(const Request& request, Attempt& attempt)
 void Executor::run_part(Unit& unit, Attempt& attempt, ReplyWriter& reply) {
   const PartHeader& header = unit.part->header;
   if (header.kind == PartKind::kRelease) {
-    if (transactions_.find_prepare(header.id) != nullptr) {
-      keyspace_.change_transactions({PrepareRemoval{header.id}});
-    }
-    read_validations_.remove_read(header.id);
+    unit.outcome = release_part(header, attempt.session);
     return reply.write_ok();
   }
   unit.outcome = header.observes_watches ? admit_watched_keys(unit, attempt) : Admission{};
@@ -202,6 +180,18 @@ void Executor::run_part(Unit& unit, Attempt& attempt, ReplyWriter& reply) {
       {std::max(batch_dependency.latest_expired, writer_->get_expiry_dependency().latest_expired)});
 }
 
+Admission Executor::release_part(const PartHeader& header, const Session& session) {
+  if (const TransactionTable::Prepare* prepare = transactions_.find_prepare(header.id)) {
+    if (!session.permissions.contains(Permission::kWrite) && !prepare->record.is_read_only()) {
+      return {.refusal = make_error("NOPERM User {} has no permissions to release a write",
+                                    session.user_name)};
+    }
+    keyspace_.change_transactions({PrepareRemoval{header.id}});
+  }
+  read_validations_.remove_read(header.id);
+  return {};
+}
+
 void Executor::run_part_commands(Unit& unit, Attempt& attempt, ReplyWriter& reply) {
   TransactionPart& part = *unit.part;
   const PartHeader& header = part.header;
@@ -210,6 +200,13 @@ void Executor::run_part_commands(Unit& unit, Attempt& attempt, ReplyWriter& repl
     return;
   }
   Vote vote{.id = header.id, .participant_id = admission_state_.shard_id};
+  if (header.uses_owner_rules) {
+    vote.rules = {.event_classes = static_cast<KeyEventFlags>(
+                      (keyspace_.get_event_classes() & ~kMissEvents) |
+                      (node_.settings.keyspace_event_flags & kMissEvents)),
+                  .time = shard_time_,
+                  .max_time_spread = header.max_time_spread};
+  }
   ByteBuffer exported_effects;
   unit.outcome = export_keys(unit, attempt, exported_effects, vote);
   if (!unit.outcome.is_granted()) {
@@ -217,7 +214,7 @@ void Executor::run_part_commands(Unit& unit, Attempt& attempt, ReplyWriter& repl
   }
   BorrowedKeys borrowed_keys(keyspace_, part.votes);
   if (!borrowed_keys.load_keys(shard_time_)) {
-    unit.outcome = refuse_vote("an exported key has moved or expired");
+    unit.outcome = refuse_vote("an exported key has moved, has expired or is malformed");
     return;
   }
   if (!borrowed_keys.is_empty()) {
@@ -230,9 +227,6 @@ void Executor::run_part_commands(Unit& unit, Attempt& attempt, ReplyWriter& repl
   part.borrowed_keys = nullptr;
   if (unit.outcome.is_granted() && exceeds_data_limit(admission_state_, *writer_)) {
     unit.outcome = refuse_for_memory();
-  } else if (unit.outcome.is_granted() && borrowed_keys.exceeds_growth_limit()) {
-    unit.outcome.refusal = Error{
-        "OOM the keys of another shard would exceed its 'maxmemory' or 'min-free-disk-space'."};
   }
   if (!unit.outcome.is_granted() || reply.has_overflowed()) {
     return;
@@ -243,14 +237,23 @@ void Executor::run_part_commands(Unit& unit, Attempt& attempt, ReplyWriter& repl
     return reply.write_bulk_string("");
   }
   vote.dependency = writer_->get_expiry_dependency();
+  if (!unlogged_notifications_.empty()) [[unlikely]] {
+    distribute_misses(part, borrowed_keys, {});
+    if (unit.outcome = defer_misses(unit, vote); !unit.outcome.is_granted()) {
+      return;
+    }
+  }
   unit.outcome =
       header.kind == PartKind::kPrepare
           ? log_prepare(unit, subtract_saturating(keyspace_.get_data_bytes(), old_data_bytes), vote)
           : register_read(header, attempt.session);
   encoded_vote_.clear();
-  append_value(encoded_vote_, vote, kFormatVersion1);
+  append_versioned_value(encoded_vote_, vote, vote.rules ? kFormatVersion5 : kFormatVersion1);
+  if (vote.rules) {
+    unlogged_notifications_.clear();  // The vote has them.
+  }
   reply.write_bulk_string(encoded_vote_.get_view());
-  if (!vote.exports.empty() && encoded_vote_.capacity() > kMaxFastUnitBytes) {
+  if (encoded_vote_.capacity() > kMaxFastUnitBytes) {
     encoded_vote_ = {};
   }
 }
@@ -285,46 +288,11 @@ Admission Executor::admit_part(const Unit& unit, Attempt& attempt) {
     }
     must_wait |= shard_time_ < vote.dependency.latest_expired;
   }
+  if (const std::optional<Milliseconds> spread =
+          find_excessive_time_spread(unit.part->votes, shard_time_, header.max_time_spread)) {
+    return {.refusal = make_error("{} {}", kTimeSpreadRefusal, spread->count())};
+  }
   return must_wait ? wait_for_lock(obstacle, unit, attempt) : Admission{};
-}
-
-Admission Executor::export_keys(const Unit& unit, Attempt& attempt, ByteBuffer& effects,
-                                Vote& vote) {
-  const PartHeader& header = unit.part->header;
-  std::vector<size_t> end_offsets;
-  for (const auto& [name, is_requested_writable] : header.exports) {
-    const SlotKey key = keyspace_.get_hasher().make_key(name);
-    const bool is_writable = is_requested_writable && header.kind == PartKind::kPrepare &&
-                             attempt.session.permissions.contains(Permission::kWrite);
-    // No other holder may change a watched key before the decision.
-    const LockMode mode =
-        !is_writable ? LockMode::kRead
-        : header.observes_watches && attempt.session.transaction.get_watches().contains(key)
-            ? LockMode::kWrite
-            : LockMode::kSharedWrite;
-    if (Admission admission = admit_key_lock(key, mode, unit, attempt); !admission.is_granted()) {
-      return admission;
-    }
-    if (is_writable && admission_state_.memory.must_delay_growth()) [[unlikely]] {
-      return {WaitReason::kLog};
-    }
-    if (!keyspace_.export_key(key, kMaxExportBytes, effects)) {
-      return {.refusal = make_error("{} the keys that one shard sends to another exceed {} bytes",
-                                    kExportLimitCode, kMaxExportBytes)};
-    }
-    KeyWatch::count_live_parts(*writer_, key);
-    if (attempt.session.tracking) [[unlikely]] {
-      track_read({unit.request.command, {}, {&key, 1}}, unit, *attempt.session.tracking);
-    }
-    auto& statistics = node_.statistics.slots[key.get_slot().value];
-    ++(is_writable ? statistics.write_count : statistics.read_count);
-    vote.exports.push_back({name, is_writable});
-    end_offsets.push_back(effects.size());
-  }
-  for (size_t index = 0, offset = 0; index < end_offsets.size(); offset = end_offsets[index++]) {
-    vote.exports[index].effects = effects.get_view().substr(offset, end_offsets[index] - offset);
-  }
-  return {};
 }
 
 Admission Executor::log_prepare(const Unit& unit, uint64_t growth_bytes, Vote& vote) {
@@ -343,18 +311,22 @@ Admission Executor::log_prepare(const Unit& unit, uint64_t growth_bytes, Vote& v
   vote.participant_epoch = node_.log.get_recovery_epoch();
   vote.base = decider.applied_sequence;
   vote.acknowledged_sequence = decider.get_acknowledged_sequence();
-  std::vector<KeyLock> locks = part_keys_.list_locks();
-  vote.is_read_only = effects.empty() && std::ranges::all_of(locks, [](const KeyLock& lock) {
-                        return lock.mode == LockMode::kRead;
-                      });
-  vote.max_growth_bytes =
-      admission_state_.needs_low_disk
-          ? 0
-          : subtract_saturating(admission_state_.memory.get_max_growth_bytes(), growth_bytes);
-  keyspace_.change_transactions(
-      {PrepareRecord{header.id, header.decider_id, vote.decider_epoch, vote.participant_epoch,
-                     vote.base, header.start_time_us, shard_time_, header.timeout,
-                     vote.dependency.earliest_live, growth_bytes, std::move(locks), effects}});
+  growth_bytes += grant_growth(header, growth_bytes, vote);
+  PrepareRecord record{header.id,
+                       header.decider_id,
+                       vote.decider_epoch,
+                       vote.participant_epoch,
+                       vote.base,
+                       header.start_time_us,
+                       shard_time_,
+                       header.timeout,
+                       vote.dependency.earliest_live,
+                       growth_bytes,
+                       part_keys_.list_locks(),
+                       effects};
+  vote.is_read_only = record.is_read_only();
+  keyspace_.change_transactions({std::move(record)});
+  update_memory_budget();  // The rest of the batch must not use the reserved memory.
   return {};
 }
 
@@ -362,8 +334,11 @@ Admission Executor::commit_transaction(const TransactionPart& part, BorrowedKeys
                                        const Session& session) {
   boost::container::small_vector<Outcome, 4> outcomes(part.votes.size(),
                                                       Outcome{.id = part.header.id});
-  if (!borrowed_keys.return_keys(kMaxPartBytes, {outcomes.data(), outcomes.size()})) {
-    return {.refusal = make_part_limit_error()};
+  boost::container::small_vector<ByteBuffer, 4> misses(part.votes.size());
+  distribute_misses(part, borrowed_keys, {misses.data(), misses.size()});
+  if (Admission admission = return_copies(part, borrowed_keys, {outcomes.data(), outcomes.size()});
+      !admission.is_granted()) {
+    return admission;
   }
   for (size_t index = 0; index < outcomes.size(); ++index) {
     const Vote& vote = part.votes[index];
@@ -373,6 +348,7 @@ Admission Executor::commit_transaction(const TransactionPart& part, BorrowedKeys
     }
     // A proxy may release a read whose reply it has lost, so such a prepare can be gone already.
     outcomes[index].is_commit = !vote.is_read_only || !outcomes[index].effects.empty();
+    outcomes[index].effects += misses[index].get_view();
     append_outcome(keyspace_, node_.log.get_recovery_epoch(), vote.participant_id,
                    std::move(outcomes[index]));
   }

@@ -2,6 +2,7 @@
 // PublishForwarder sends them there. See docs/guide/pubsub.md.
 
 #include "execution/executor.h"
+#include "execution/transaction_part.h"
 #include "pubsub/event_demand.h"
 #include "pubsub/feed_producer.h"
 #include "pubsub/subscription_replies.h"
@@ -75,6 +76,9 @@ void Executor::run_publish(const Request& request, Unit& unit, Attempt& attempt,
     const uint64_t old_counting_bytes = table->get_counting_bytes();
     receiver_count += table->count_receivers(message);
     has_matched_many_patterns |= table->get_counting_bytes() != old_counting_bytes;
+  }
+  if (message.is_sharded && is_borrowed_key(unit, request.keys.front())) [[unlikely]] {
+    receiver_count = unit.part->borrowed_keys->find_key(message.channel)->receiver_count;
   }
   reply.write_count(receiver_count);
   // A pipeline yields by this reading. A transaction's timeout counts from the previous one.

@@ -8,6 +8,10 @@
 
 namespace slotkv {
 
+// While a copier is behind, a write of this size is rolled back and waits, even if its connection
+// is new or one of a large pool, and so has not been recognized as a heavy writer.
+inline constexpr size_t kMinHeavyWriteBytes = 16 * kKiB;
+
 inline Admission refuse_for_memory() {
   return {.refusal = Error{"OOM command not allowed when used memory > 'maxmemory'."}};
 }

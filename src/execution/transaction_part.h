@@ -1,5 +1,6 @@
 #pragma once
 
+#include "execution/admission.h"
 #include "transaction/decider.h"
 #include "transaction/part_protocol.h"
 
@@ -10,8 +11,9 @@ namespace slotkv {
 inline constexpr size_t kMaxPartBytes = 16 * kMiB;
 
 inline Error make_part_limit_error() {
-  return make_error("ERR a cross-shard transaction exceeds the limit of {} bytes for one shard",
-                    kMaxPartBytes);
+  return make_error(
+      "CROSSSLOT A cross-shard transaction exceeds the limit of {} bytes for one shard",
+      kMaxPartBytes);
 }
 
 // This shard's part of a cross-shard transaction, while it runs.
@@ -24,11 +26,21 @@ struct TransactionPart {
   bool is_exported(std::string_view name) const {
     return std::ranges::binary_search(header.exports, name, {}, &ExportedKey::name);
   }
+  bool has_writable_export() const {
+    return header.kind == PartKind::kPrepare &&
+           std::ranges::any_of(header.exports, &ExportedKey::is_writable);
+  }
 
   PartHeader header;  // Its exports are sorted by name.
   std::vector<Vote> votes;
   const BorrowedKeys* borrowed_keys = nullptr;  // Null if the votes export no key.
+  Admission growth_admission;                   // OwnerRules points into both.
+  Admission write_admission;
 };
+
+inline Admission refuse_vote(std::string_view reason) {
+  return {.refusal = make_error("{} {}", kStaleVoteCode, reason)};
+}
 
 inline Error make_conflict_error(Slot slot) {
   return make_error("{} {}", kConflictCode, slot.value);

@@ -23,7 +23,7 @@ Proxy::Proxy(ProxySettings settings, const ProxyIo& io, MonotonicTime now, uint6
       services_{settings_,           client_statistics_, statistics_, connections_, *this, links_,
                 links_.get_routes(), scripts_,           io.process,  random_,      now_} {
   services_.tracking_relay = &tracking_relay_;
-  services_.cross_shard.last_id.origin = client_statistics_.run_id;
+  services_.cross_shard.last_id.origin = client_statistics_.run_id ^ settings_.transaction_secret;
 }
 
 void Proxy::set_time(MonotonicTime now) {

@@ -184,6 +184,7 @@ bool ProxyClient::run_command(const Request& request, size_t request_bytes, Repl
   }
   if (watch_ && watch_->is_refused && !watch_->next && !transaction.is_open()) [[unlikely]] {
     watch_.reset();
+    transaction.clear_watches();
   }
   if (request.command->flags.changes_catalog) [[unlikely]] {
     if (!pipeline_.is_empty()) {
@@ -360,6 +361,7 @@ void ProxyClient::queue_command(const Request& request, size_t request_bytes, Re
     }
     add_command(request, *transaction_);
     ++transaction_->preceding_reply_count;
+    connection_.session.transaction.count_forwarded_request(request_bytes);
     has_queued_wait_ |= command.name.starts_with("wait");
   }
   reply.write_simple_string("QUEUED");
@@ -403,6 +405,8 @@ bool ProxyClient::run_watch(const Request& request) {
   if (watch_ && watch_->circuit_number == 0 && !pipeline_.is_empty()) {
     return false;
   }
+  connection_.session.transaction.count_forwarded_watches(
+      request.keys, proxy_.settings.common.clients.max_queued_transaction_bytes);
   // Each shard gets a WATCH of its own. If one fails, so does the transaction.
   std::vector<std::unique_ptr<PendingRequest>> pieces;
   std::vector<std::vector<std::string_view>> piece_arguments;

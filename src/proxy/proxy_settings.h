@@ -19,6 +19,9 @@ struct ProxySettings {
   Duration hedge_delay = 20ms;
   // Unix time less monotonic time. It only ranks the transactions of different proxies by age.
   Duration wall_clock_offset{};
+  // A random number that no reply reveals, so that no other user can name this proxy's
+  // transactions.
+  uint64_t transaction_secret = 0;
 };
 
 }  // namespace slotkv

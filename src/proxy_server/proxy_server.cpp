@@ -194,6 +194,7 @@ Status run_proxy_server(const ProxyOptions& options) {
   const ClockReading clocks = read_clocks();
   proxy_settings.wall_clock_offset =
       clocks.wall.time_since_epoch() - clocks.monotonic.time_since_epoch();
+  proxy_settings.transaction_secret = generate_random_seed();
   const auto loop = std::make_unique<ProxyLoop>(proxy_settings, poller, clients, tls.links);
   if (settings.metrics_port != 0) {
     SLOTKV_RETURN_IF_ERROR(

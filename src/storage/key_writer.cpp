@@ -6,6 +6,7 @@
 #include "storage/collections/large_collection.h"
 #include "storage/collections/packed_collection.h"
 #include "storage/effects/mutation.h"
+#include "storage/transaction_table.h"
 
 namespace slotkv {
 
@@ -46,6 +47,7 @@ class KeyWriter::ElementWriter {
   }
 
   void flush_elements() {
+    writer_.enforce_lock(key_);
     run_.elements = {elements_.data(), elements_.size()};
     writer_.keyspace_.execute_element_run(run_, key_, writer_.max_effect_bytes_);
     writer_.enforce_limits();
@@ -108,7 +110,16 @@ constexpr KeyEventFlags kImplicitEvents = kExpiredEvents | kNewEvents | kGeneric
   }
 }
 
+void KeyWriter::enforce_lock(const SlotKey& key) const {
+  if (const TransactionTable& transactions = keyspace_.get_transactions();
+      transactions.has_prepares() && !get_staging_id() &&
+      !transactions.get_lock_holders(key).empty()) [[unlikely]] {
+    throw LimitExceeded("LOCKED A cross-shard transaction has locked a key of the request");
+  }
+}
+
 bool KeyWriter::execute_effect(const SlotKey& key, Effect&& effect) {
+  enforce_lock(key);
   if (keyspace_.records_events(kImplicitEvents)) [[unlikely]] {
     record_implicit_events(key, effect.kind != EffectKind::kDeleteKey);
   }
@@ -126,7 +137,7 @@ template <typename Function>
 void KeyWriter::run_removal(const Function& remove) {
   const uint64_t old_served_bytes = get_served_bytes();
   remove();
-  initial_served_bytes_ += subtract_saturating(get_served_bytes(), old_served_bytes);
+  removal_growth_bytes_ += subtract_saturating(get_served_bytes(), old_served_bytes);
 }
 
 void KeyWriter::execute_removal(const SlotKey& key, Effect&& effect) {
@@ -239,6 +250,7 @@ void KeyWriter::rename_key(const SlotKey& source, const SlotKey& destination) {
   }
   SLOTKV_CHECK(get_staging_id() ||
                keyspace_.get_slot_state(destination.get_slot()) == SlotState::kStable);
+  enforce_lock(destination);
   record_implicit_events(destination, /*is_stored_afterwards=*/true);
   execute_effect(
       source,

@@ -41,6 +41,7 @@ class KeyWriter : public KeyReader {
     max_reachable_bytes_ = get_reachable_bytes() + limits.max_value_bytes;
     max_total_bytes_ = get_total_bytes() + limits.max_total_bytes;
     initial_served_bytes_ = get_served_bytes();
+    removal_growth_bytes_ = 0;
   }
   // The size of the open batch's effects at the last begin_unit.
   size_t get_unit_effect_offset() const { return max_effect_bytes_ - kMaxUnitEffectBytes; }
@@ -57,7 +58,11 @@ class KeyWriter : public KeyReader {
     }
   }
   // Whether the unit has enlarged the served data, other than by removing something.
-  bool has_grown_served_data() const { return get_served_bytes() > initial_served_bytes_; }
+  bool has_grown_served_data() const {
+    return get_served_bytes() > initial_served_bytes_ + removal_growth_bytes_;
+  }
+  // What the unit's removals have added to the served data.
+  uint64_t get_removal_growth_bytes() const { return removal_growth_bytes_; }
 
   // A handler names each of its keyspace events after the change, in Valkey's order. The primitives
   // record `new`, and `expired` for a key that they replace. A staged key has no events.
@@ -173,6 +178,8 @@ class KeyWriter : public KeyReader {
            kEffectCopyCount * keyspace_.open_effects_.size();
   }
   void enforce_limits() const;
+  // Unwinds like a limit if a cross-shard transaction holds a lock of the served `key`.
+  void enforce_lock(const SlotKey& key) const;
   [[noreturn, gnu::cold]] void throw_limit_error() const;
 
   void append_event(KeyEvent event, const SlotKey& key);
@@ -198,6 +205,7 @@ class KeyWriter : public KeyReader {
   uint64_t max_reachable_bytes_ = UINT64_MAX;
   uint64_t max_total_bytes_ = UINT64_MAX;
   uint64_t initial_served_bytes_ = 0;
+  uint64_t removal_growth_bytes_ = 0;
 };
 
 }  // namespace slotkv

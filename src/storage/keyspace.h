@@ -158,6 +158,10 @@ class Keyspace {
   // Appends effects that replace any value of `key` with its stored one, which may be absent or
   // expired. Returns false once `output` exceeds `max_output_bytes`.
   bool export_key(const SlotKey& key, size_t max_output_bytes, ByteBuffer& output) const;
+  // Returns the served entry of `key`, even if it is expired, or null.
+  const Entry* find_stored_entry(const SlotKey& key) const {
+    return state_.tables.find_entry({}, key);
+  }
   // While the absent `slot` is borrowed, get_slot_state reports it as stable, so that it can hold
   // copies of another shard's keys. All their changes must be rolled back before it is returned.
   void set_slot_borrowed(Slot slot, bool is_borrowed) {
@@ -168,6 +172,7 @@ class Keyspace {
 
   // Selects the events that are recorded.
   void set_event_classes(KeyEventFlags classes) { event_classes_ = classes; }
+  KeyEventFlags get_event_classes() const { return event_classes_; }
   bool records_events(KeyEventFlags classes) const { return (event_classes_ & classes) != 0; }
   void record_event(KeyEvent event, std::string_view key) {
     if (records_events(get_event_spec(event).event_class)) [[unlikely]] {

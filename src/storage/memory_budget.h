@@ -30,7 +30,7 @@ class MemoryBudget {
   }
   // What a unit that starts now may add.
   uint64_t get_max_growth_bytes() const {
-    return is_data_full() ? 0 : max_data_bytes_ + kMaxDataOvershootBytes - get_data_bytes();
+    return subtract_saturating(max_data_bytes_ + kMaxDataOvershootBytes, get_data_bytes());
   }
   // They exceed the free memory, so that a unit on a full shard can rewrite and delete its keys.
   UnitLimits get_unit_limits() const {

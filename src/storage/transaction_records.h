@@ -3,6 +3,7 @@
 // The replicated state of cross-shard transactions, as the value of a kChangeTransactions effect.
 // docs/internals/cross-shard-protocol.md describes the protocol.
 
+#include <algorithm>
 #include <string>
 #include <string_view>
 #include <variant>
@@ -43,9 +44,15 @@ struct PrepareRecord {
   UnixTime prepare_time;
   Milliseconds timeout{};
   UnixTime earliest_live = kNoDeadline;  // See ExpiryDependency.
-  uint64_t growth_bytes = 0;             // What `effects` add to the served keys.
-  std::vector<KeyLock> locks;            // Of distinct keys.
+  uint64_t growth_bytes = 0;   // What `effects` and the outcome may add to the served keys.
+  std::vector<KeyLock> locks;  // Of distinct keys.
   std::string_view effects;
+
+  bool is_read_only() const {
+    return effects.empty() && std::ranges::all_of(locks, [](const KeyLock& lock) {
+             return lock.mode == LockMode::kRead;
+           });
+  }
 };
 
 struct PrepareRemoval {
@@ -56,7 +63,9 @@ struct Outcome {
   OutcomeSequence sequence;
   TransactionId id;
   bool is_commit = false;
-  // For each exported key that was written, consecutive effects that replace it. Then its events.
+  // For each exported key that was written, consecutive effects that replace it. Then the
+  // notifications. An outcome that is no commit can have only keymiss events, of a prepare that
+  // reads.
   std::string effects;
 };
 

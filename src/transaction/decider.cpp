@@ -4,6 +4,7 @@
 
 #include "storage/key_watch.h"
 #include "storage/transaction_table.h"
+#include "transaction/part_decoder.h"
 
 namespace slotkv {
 namespace {
@@ -82,6 +83,27 @@ std::string_view find_vote_defect(const Vote& vote, const Keyspace& keyspace,
   return {};
 }
 
+std::optional<Milliseconds> find_excessive_time_spread(std::span<const Vote> votes, UnixTime now,
+                                                       Milliseconds own_max_spread) {
+  UnixTime first_time = UnixTime::max();
+  UnixTime last_time;
+  Milliseconds max_spread{};
+  const auto add_part = [&](UnixTime time, Milliseconds part_max_spread) {
+    if (part_max_spread > 0ms) {
+      first_time = std::min(first_time, time);
+      last_time = std::max(last_time, time);
+      max_spread = std::max(max_spread, part_max_spread);
+    }
+  };
+  add_part(now, own_max_spread);
+  for (const Vote& vote : votes) {
+    if (vote.rules) {
+      add_part(vote.rules->time, vote.rules->max_time_spread);
+    }
+  }
+  return last_time - first_time > max_spread ? std::optional(last_time - first_time) : std::nullopt;
+}
+
 void append_outcome(Keyspace& keyspace, RecoveryEpoch epoch, ShardId participant_id,
                     Outcome outcome) {
   const TransactionTable::Peer& peer = keyspace.get_transactions().get_peer(participant_id);
@@ -113,8 +135,7 @@ bool BorrowedKeys::load_keys(UnixTime now) {
                                  vote.base, value.name)
               : std::string_view();
       const std::string_view effects = later_value.empty() ? value.effects : later_value;
-      if (find_key_effects(effects, value.name).size() != effects.size() ||
-          !keyspace_.execute_effects(effects)) {
+      if (!load_exported_value(keyspace_, key, effects)) {
         return false;
       }
       // Only the owner's clock may declare that a key has expired.
@@ -125,8 +146,18 @@ bool BorrowedKeys::load_keys(UnixTime now) {
         }
       }
     }
+    if (vote.rules && !vote.exports.empty()) {
+      owner_event_classes_ |= vote.rules->event_classes;
+      has_write_refusal_ |=
+          !vote.rules->write_refusal.empty() || !vote.rules->growth_refusal.empty();
+    }
   }
-  std::ranges::sort(keys_, {}, [](const BorrowedKey& key) { return key.value->name; });
+  const auto get_name = [](const BorrowedKey& key) { return key.value->name; };
+  std::ranges::sort(keys_, {}, get_name);
+  if (std::ranges::adjacent_find(keys_, {}, get_name) != keys_.end()) {
+    return false;
+  }
+  keyspace_.set_event_classes(own_event_classes_ | owner_event_classes_);
   loaded_effect_bytes_ = keyspace_.get_open_effects().size();
   loaded_key_bytes_ = measure_keys();
   return true;
@@ -146,25 +177,56 @@ std::vector<uint64_t> BorrowedKeys::measure_keys() const {
   return key_bytes;
 }
 
-bool BorrowedKeys::exceeds_growth_limit() const {
-  const std::vector<uint64_t> key_bytes = measure_keys();
-  for (size_t index = 0; index < key_bytes.size(); ++index) {
-    if (key_bytes[index] <= loaded_key_bytes_[index]) {
+std::vector<uint64_t> BorrowedKeys::measure_growth(uint64_t exempt_bytes) const {
+  std::vector<uint64_t> growth_bytes = measure_keys();
+  for (size_t index = 0; index < growth_bytes.size(); ++index) {
+    growth_bytes[index] =
+        subtract_saturating(growth_bytes[index], loaded_key_bytes_[index] + exempt_bytes);
+    const Vote& vote = votes_[index];
+    if (growth_bytes[index] == 0 || vote.rules) {
       continue;
     }
-    // The vote does not account for the outcomes after its base.
-    const Vote& vote = votes_[index];
+    // Without a reservation, the vote does not account for the outcomes after its base.
     const TransactionTable::Peer& peer = keyspace_.get_transactions().get_peer(vote.participant_id);
-    uint64_t growth_bytes = key_bytes[index] - loaded_key_bytes_[index];
     for (auto outcome = peer.find_outcome_after(vote.base); outcome != peer.outbox.end();
          ++outcome) {
-      growth_bytes += outcome->effects.size();
-    }
-    if (growth_bytes > vote.max_growth_bytes) {
-      return true;
+      growth_bytes[index] += outcome->effects.size();
     }
   }
-  return false;
+  return growth_bytes;
+}
+
+std::string_view BorrowedKeys::find_write_refusal(std::string_view effects,
+                                                  bool grows_memory) const {
+  Effect effect;
+  for (ByteReader reader(effects);
+       has_write_refusal_ && !reader.is_at_end() && decode_effect(reader, effect);) {
+    const Vote* owner = effect.has_key() ? find_owner(effect.key) : nullptr;
+    if (owner == nullptr || !owner->rules) {
+      continue;
+    }
+    const bool is_removal = effect.kind == EffectKind::kDeleteKey ||
+                            effect.kind == EffectKind::kDeleteElement ||
+                            effect.kind == EffectKind::kEraseListItems;
+    if (const std::string_view refusal = grows_memory && !is_removal ? owner->rules->growth_refusal
+                                                                     : owner->rules->write_refusal;
+        !refusal.empty()) {
+      return refusal;
+    }
+  }
+  return {};
+}
+
+const Vote* BorrowedKeys::find_owner(std::string_view name) const {
+  const BorrowedKey* key = find_by_name(keys_, name);
+  return key == nullptr ? nullptr : &votes_[key->vote_index];
+}
+
+bool BorrowedKeys::is_event_selected(const Effect& event, const BorrowedKey* key) const {
+  const KeyEventFlags classes = key != nullptr && votes_[key->vote_index].rules
+                                    ? votes_[key->vote_index].rules->event_classes
+                                    : own_event_classes_;
+  return (classes & get_event_spec(static_cast<KeyEvent>(event.index)).event_class) != 0;
 }
 
 const ExportedValue* BorrowedKeys::find_key(std::string_view name) const {
@@ -184,10 +246,15 @@ bool BorrowedKeys::return_keys(size_t max_outcome_bytes, std::span<Outcome> outc
     SLOTKV_CHECK(decode_effect(reader, effect));
     bytes.remove_suffix(reader.get_remaining().size());
     const bool is_event = effect.kind == EffectKind::kKeyEvent;
-    BorrowedKey* key = effect.has_key() || is_event ? find_by_name(keys_, effect.key) : nullptr;
+    BorrowedKey* key = effect.kind == EffectKind::kShardMessage ? find_by_name(keys_, effect.name)
+                       : effect.has_key() || is_event           ? find_by_name(keys_, effect.key)
+                                                                : nullptr;
+    if (is_event && !is_event_selected(effect, key)) {
+      continue;
+    }
     if (key == nullptr) {
       own_effects += bytes;
-    } else if (is_event) {
+    } else if (effect.is_notification()) {
       outcomes[key->vote_index].effects += bytes;
     } else {
       key->is_written = true;
@@ -212,6 +279,7 @@ bool BorrowedKeys::return_keys(size_t max_outcome_bytes, std::span<Outcome> outc
 void BorrowedKeys::roll_back() {
   if (!keys_.empty()) {
     keyspace_.roll_back_to(start_);
+    keyspace_.set_event_classes(own_event_classes_);
   }
   for (const BorrowedKey& key : std::exchange(keys_, {})) {
     keyspace_.set_slot_borrowed(key.key.get_slot(), false);

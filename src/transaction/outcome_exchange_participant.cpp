@@ -99,6 +99,12 @@ void OutcomeExchange::apply_outcome(ShardId decider_id, RecoveryEpoch decider_ep
              outcome.sequence > get_epoch_start(decider_epoch)) {
     // Another participant may have received a commit that the decider has lost.
     return abandon_prepare(keyspace_, outcome.id, BreakReason::kUnknownDecision);
+  } else {
+    Effect event;
+    for (ByteReader reader(outcome.effects);
+         !reader.is_at_end() && decode_effect(reader, event) && event.is_notification();) {
+      keyspace_.record_notification(event);
+    }
   }
   keyspace_.change_transactions({PrepareRemoval{outcome.id}});
 }

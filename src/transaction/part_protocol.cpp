@@ -12,14 +12,19 @@ void append_part_command(ByteBuffer& commands, std::span<const std::string_view>
   }
 }
 
-void append_part_request(ByteBuffer& output, const PartHeader& header, std::string_view commands) {
+void append_part_request(ByteBuffer& output, const PartHeader& header, std::string_view commands,
+                         size_t max_argument_bytes) {
   ByteBuffer encoded_header;
-  append_value(encoded_header, header, kFormatVersion1);
+  append_versioned_value(encoded_header, header,
+                         header.uses_owner_rules ? kFormatVersion5 : kFormatVersion1);
+  const size_t piece_count = commands.empty() ? 1 : (commands.size() - 1) / max_argument_bytes + 1;
   ReplyWriter request(output, RespVersion::kResp2);
-  request.write_array_header(3);
+  request.write_array_header(2 + piece_count);
   request.write_bulk_string("TXN");
   request.write_bulk_string(encoded_header.get_view());
-  request.write_bulk_string(commands);
+  for (size_t index = 0; index < piece_count; ++index) {
+    request.write_bulk_string(commands.substr(index * max_argument_bytes, max_argument_bytes));
+  }
 }
 
 }  // namespace slotkv

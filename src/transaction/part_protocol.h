@@ -1,8 +1,8 @@
 #pragma once
 
-// What a proxy sends to one shard of a cross-shard transaction: `TXN <PartHeader> <commands>`, as
-// an ordinary request on the client's circuit to the shard's primary. Other connections cannot use
-// the command. It leaves the circuit's watches in place.
+// What a proxy sends to one shard of a cross-shard transaction: `TXN <PartHeader> <commands>...`,
+// as an ordinary request on the client's circuit to the shard's primary. Other connections cannot
+// use the command. It leaves the circuit's watches in place.
 //
 // The reply to kPrepare, kDecide and kRead is one of:
 //   an array      the reply of each command, and then one bulk string: the opaque *vote*
@@ -47,6 +47,13 @@ inline constexpr std::string_view kConflictCode = "TXCONFLICT";
 // A vote is no longer valid: its timeout or a key's deadline has passed, or a shard is unknown or
 // has been recovered. Retry with a longer `timeout`.
 inline constexpr std::string_view kStaleVoteCode = "TXSTALE";
+// Two causes of kStaleVoteCode that the next attempt must address. The first is followed by pairs
+// of a participant's ID and the PartHeader::allowance_bytes that it needs, and the second by the
+// milliseconds between the parts that have relative deadlines.
+inline constexpr std::string_view kAllowanceRefusal = "TXSTALE the copies need the allowances";
+inline constexpr std::string_view kTimeSpreadRefusal = "TXSTALE the parts have the time spread";
+// A node of 0.4.0 also answers it to a part with PartHeader::uses_owner_rules.
+inline constexpr std::string_view kMalformedPartError = "ERR the arguments of TXN are malformed";
 // The exported values exceed kMaxExportBytes. Retry with this shard as the decider.
 inline constexpr std::string_view kExportLimitCode = "TXEXPORT";
 
@@ -77,6 +84,15 @@ struct PartHeader {
   bool decider_has_first_key = true;
   std::vector<ExportedKey> exports;
   std::vector<std::string_view> votes;  // Of all other parts.
+  static constexpr size_t kVersion4FieldCount = 12;
+  // Whether the header has the following fields, and the vote has OwnerRules.
+  bool uses_owner_rules = false;
+  // For kPrepare: the memory that its writable exports may gain, and the size of its outcome if the
+  // participant must limit that.
+  uint64_t allowance_bytes = 0;
+  // Zero if the part sets no relative deadline. Otherwise, how far apart the times of such parts
+  // may be.
+  std::chrono::milliseconds max_time_spread{};
 
   bool is_valid() const {
     return kind <= PartKind::kValidate && timeout.count() > 0 && timeout <= kMaxPrepareTimeout;
@@ -85,7 +101,8 @@ struct PartHeader {
 
 // Appends one command to the `commands` of a part.
 void append_part_command(ByteBuffer& commands, std::span<const std::string_view> arguments);
-// Appends the whole RESP request.
-void append_part_request(ByteBuffer& output, const PartHeader& header, std::string_view commands);
+// Appends the whole RESP request. It divides `commands` into arguments of `max_argument_bytes`.
+void append_part_request(ByteBuffer& output, const PartHeader& header, std::string_view commands,
+                         size_t max_argument_bytes = SIZE_MAX);
 
 }  // namespace slotkv

@@ -8,7 +8,7 @@ namespace slotkv {
 
 // Names one attempt of a cross-shard transaction.
 struct TransactionId {
-  uint64_t origin = 0;    // Drawn at random by the proxy.
+  uint64_t origin = 0;    // Drawn at random by the proxy, and secret.
   uint64_t sequence = 0;  // Never reused within `origin`.
 
   friend auto operator<=>(TransactionId, TransactionId) = default;

@@ -23,6 +23,7 @@ FuzzTarget get_peer_stream_target();
 FuzzTarget get_peer_message_target();
 FuzzTarget get_cluster_message_target();
 FuzzTarget get_effects_target();
+FuzzTarget get_part_target();
 FuzzTarget get_data_file_target();
 FuzzTarget get_common_log_target();
 FuzzTarget get_rdb_target();

@@ -48,6 +48,8 @@ size_t count_subscriptions(const Session& session, SubscriptionKind kind) {
 std::string format_client(const ConnectionContext& context, const ClientSummary& client) {
   const Session& session = *client.session;
   const TransactionQueue& transaction = session.transaction;
+  const TransactionQueue::ForwardedState& forwarded = transaction.get_forwarded_state();
+  const size_t queued_count = transaction.count_requests() + forwarded.request_count;
   std::string line =
       format_text("id={} addr={} laddr={} name={} ", session.id.value, session.remote_address,
                   format_local_address(context), session.name);
@@ -58,12 +60,12 @@ std::string format_client(const ConnectionContext& context, const ClientSummary&
                       count_subscriptions(session, SubscriptionKind::kChannel),
                       count_subscriptions(session, SubscriptionKind::kPattern),
                       count_subscriptions(session, SubscriptionKind::kShardChannel));
-  line +=
-      format_text("multi={} watch={} ",
-                  transaction.is_open() ? static_cast<int64_t>(transaction.count_requests()) : -1,
-                  transaction.count_watches());
+  line += format_text("multi={} watch={} ",
+                      transaction.is_open() ? static_cast<int64_t>(queued_count) : -1,
+                      transaction.count_watches() + forwarded.watched_hashes.size());
   line += format_text("qbuf={} qbuf-free=0 argv-mem=0 multi-mem={} obl=0 oll=0 omem={} tot-mem={} ",
-                      client.input_bytes, transaction.get_memory_bytes(), client.output_bytes,
+                      client.input_bytes, transaction.get_memory_bytes() + forwarded.request_bytes,
+                      client.output_bytes,
                       client.input_bytes + transaction.get_memory_bytes() + client.output_bytes);
   line += format_text(
       "cmd={} user={} redir={} resp={} lib-name={} lib-ver={}\n",

@@ -113,6 +113,7 @@ void CrossShardRequest::start_attempt() {
   if (!is_linked()) {
     proxy_.cross_shard.running_requests.push_back(*this);
   }
+  tolerances_.begin_attempt(proxy_.cross_shard.tolerances, proxy_.now);
   TransactionId& last_id = proxy_.cross_shard.last_id;
   id_ = last_id = {last_id.origin, last_id.sequence + 1};
   parts_.clear();
@@ -183,13 +184,15 @@ std::string_view CrossShardRequest::encode_part(size_t part_index, PartHeader& h
     for (const TransactionPlan::ExportedKey& key : part.exported_keys) {
       header.exports.push_back({key.name, key.may_write});
     }
+    tolerances_.complete_header(plan_, part_index, parts_[part_index].get_shard().id, header);
   }
   ByteBuffer& encoded_part = proxy_.cross_shard.encoded_part;
   encoded_part.clear();
   if (encoded_part.capacity() > kSmallBufferBytes) [[unlikely]] {
     encoded_part = {};
   }
-  append_part_request(encoded_part, header, commands);
+  append_part_request(encoded_part, header, commands,
+                      proxy_.settings.common.requests.max_argument_bytes);
   return encoded_part.get_view();
 }
 

@@ -3,6 +3,7 @@
 #include "proxy/cross_shard/decision_outcome.h"
 #include "proxy/cross_shard/key_layout.h"
 #include "proxy/cross_shard/part_circuit.h"
+#include "proxy/cross_shard/part_tolerances.h"
 #include "transaction/part_protocol.h"
 #include "util/auto_unlink_list.h"
 
@@ -130,6 +131,7 @@ class CrossShardRequest final : public AutoUnlinkHook, private PartObserver {
   std::chrono::milliseconds timeout_ = kDefaultPrepareTimeout;
   std::optional<MonotonicTime> first_failure_time_;
   MonotonicTime retry_time_;
+  PartTolerances tolerances_;
   std::string command_error_;  // Of a participant, while an attempt looks for an earlier one.
 
   // The present attempt.

@@ -54,7 +54,8 @@ std::pair<size_t, std::string_view> parse_failed_command(std::string_view error)
 }  // namespace
 
 bool CrossShardRequest::is_retryable(std::string_view reply) {
-  return has_code(reply, kConflictCode) || has_code(reply, kStaleVoteCode);
+  return has_code(reply, kConflictCode) || has_code(reply, kStaleVoteCode) ||
+         has_code(reply, kMalformedPartError);
 }
 
 bool CrossShardRequest::check_replies() {
@@ -177,6 +178,12 @@ void CrossShardRequest::schedule_retry(ShardLinks& shard, std::string_view error
   const Duration timeout = proxy_.settings.retry_timeout;
   first_failure_time_ = first_failure_time_.value_or(proxy_.now);
   const Duration retry_duration = proxy_.now - *first_failure_time_;
+  const bool is_adapted =
+      !error.empty() && tolerances_.adapt_to_refusal(get_error_message(error),
+                                                     proxy_.cross_shard.tolerances, proxy_.now);
+  if (!is_adapted && has_code(error, kMalformedPartError)) {
+    return fail_request(error);
+  }
   if (pipeline_.check_attempt_timeout(request_, shard, retry_duration)) {
     ++proxy_.statistics.timed_out_request_count;
     const std::string_view cause = error.empty() || has_code(error, "UNKNOWN")
@@ -200,7 +207,7 @@ void CrossShardRequest::schedule_retry(ShardLinks& shard, std::string_view error
   } else if (has_code(error, kStaleVoteCode) && error.find("has timed out") != error.npos) {
     // No other cause may lengthen the time for which a dead proxy's locks last.
     timeout_ = std::min(2 * timeout_, kMaxPrepareTimeout);
-  } else {
+  } else if (!is_adapted) {
     retry_time_ = proxy_.now + kRefusalRetryDelay;
     if (retry_duration >= std::min(timeout / 2, kMapSourceInterval)) {
       proxy_.links.distrust_subscription(kMapSourceInterval);

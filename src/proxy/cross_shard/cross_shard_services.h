@@ -22,6 +22,7 @@ struct CrossShardServices {
 
   TransactionId last_id;
   HotKeySketch hot_keys;
+  ToleranceHistory tolerances;
   ReleaseSender releases;
   AutoUnlinkList<CrossShardRequest> running_requests;  // From their first attempt on.
   // Working memory.

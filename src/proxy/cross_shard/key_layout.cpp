@@ -16,7 +16,7 @@ std::optional<Slot> find_pinned_slot(const Request& request, Slot first_slot) {
   if (flags.has_slot_argument) {
     return parse_slot(request.arguments[2]);
   }
-  if ((flags.is_pubsub && !request.keys.empty()) || has_key_pattern(request)) {
+  if (has_key_pattern(request)) {
     return request.keys.front().get_slot();
   }
   return flags.is_keyspace_wide ? std::optional(first_slot) : std::nullopt;
@@ -78,6 +78,7 @@ std::optional<KeyLayout> KeyLayout::create_layout(const RequestList& requests,
   const std::span<const SlotKey> all_keys = requests.get_all_keys();
   const Slot first_slot = all_keys.empty() ? default_slot : all_keys.front().get_slot();
   std::optional<Slot> pinned_slot;
+  std::optional<Slot> channel_slot;
   bool forbids_exports = false;
   for (size_t index = 0; index < requests.size(); ++index) {
     const Request request = requests.get_request(index);
@@ -87,15 +88,23 @@ std::optional<KeyLayout> KeyLayout::create_layout(const RequestList& requests,
       return std::nullopt;
     }
     pinned_slot = pinned_slot ? pinned_slot : slot;
+    if (request.command->flags.is_pubsub && !request.keys.empty() && !channel_slot) {
+      channel_slot = request.keys.front().get_slot();
+    }
     // Only the decider can publish a script's messages, or serve its undeclared keys.
     const bool is_script = request.command->is_script();
-    layout->reaches_whole_shard |= is_script || (slot && !request.command->flags.is_pubsub);
+    layout->reaches_whole_shard |= is_script || slot.has_value();
     forbids_exports |= slot && !has_listing_scope(*request.command);
     layout->has_assertion |= request.command->name == "assert";
     layout->may_take_read_lock |= !request.keys.empty() && !request.command->is_write();
     for (const SlotKey& key : request.keys) {
       layout->keys.push_back({key.get_hash(), key.get_slot(), {.runs_on_decider = is_script}});
     }
+  }
+  // A participant must lock the channel of a message, so the first one rather selects the decider.
+  if (!pinned_slot && channel_slot) {
+    pinned_slot = channel_slot;
+    forbids_exports = true;
   }
   layout->is_decider_pinned = pinned_slot.has_value();
   const std::span keys(layout->keys.data(), layout->keys.size());

@@ -16,6 +16,22 @@ bool has_several_shards(std::span<const ShardIndex> key_shards) {
   return std::ranges::adjacent_find(key_shards, std::not_equal_to()) != key_shards.end();
 }
 
+bool may_set_relative_deadline(const Request& request) {
+  const CommandSpec& command = *request.command;
+  if (!command.is_write()) {
+    return command.is_script() && command.may_change_state();
+  }
+  const std::string_view name = command.name;
+  if (name == "setex" || name == "psetex" || name.ends_with("expire") ||
+      name.starts_with("restore")) {
+    return true;
+  }
+  return (name == "set" || name.ends_with("etex")) &&
+         std::ranges::any_of(request.arguments.subspan(2), [](std::string_view argument) {
+           return equals_ignoring_case(argument, "ex") || equals_ignoring_case(argument, "px");
+         });
+}
+
 size_t get_first_key_index(const RequestList& requests, const Request& request) {
   return request.keys.data() - requests.get_all_keys().data();
 }
@@ -150,7 +166,9 @@ void TransactionPlan::add_command(const Request& request, std::span<const ShardI
   const SplitKind split_kind =
       has_several_shards(key_shards) ? select_split_kind(request) : SplitKind::kWhole;
   if (split_kind == SplitKind::kWhole) {
-    add_piece(key_shards.empty() ? kDeciderIndex : add_part(key_shards.front()), request.arguments);
+    const size_t part_index = key_shards.empty() ? kDeciderIndex : add_part(key_shards.front());
+    add_piece(part_index, request.arguments);
+    parts_[part_index].may_set_relative_deadline |= may_set_relative_deadline(request);
   } else if (split_kind == SplitKind::kStreams) {
     add_stream_reads(request, key_shards);
   } else {

@@ -32,6 +32,7 @@ class TransactionPlan {
     ByteBuffer commands;  // See append_part_command.
     uint32_t command_count = 0;
     std::vector<ExportedKey> exported_keys;
+    bool may_set_relative_deadline = false;
   };
   // The decider's part, which may have no command.
   static constexpr size_t kDeciderIndex = 0;

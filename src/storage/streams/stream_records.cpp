@@ -53,6 +53,11 @@ void append_entry_names(StreamFields fields, StreamRecord& output) {
   }
 }
 
+void skip_entry_value(ByteReader& reader) {
+  const uint64_t tag = reader.read_varint();
+  reader.read_bytes(tag % 2 == 0 ? tag / 2 : tag == kWideIntegerTag ? sizeof(int64_t) : 0);
+}
+
 void append_entry_value(std::string_view value, StreamRecord& output) {
   const std::optional<int64_t> integer = parse_int64(value);
   if (!integer) {

@@ -151,5 +151,7 @@ struct StreamEntry {
 void append_entry_names(StreamFields fields, StreamRecord& output);
 // Appends `value`, as a binary integer if it is the canonical text of one.
 void append_entry_value(std::string_view value, StreamRecord& output);
+// Consumes one result of append_entry_value.
+void skip_entry_value(ByteReader& reader);
 
 }  // namespace slotkv

@@ -1,7 +1,6 @@
-#include <gtest/gtest-spi.h>
-
 #include "simulation/recording_subscriber.h"
 #include "storage/effects/slot_copier.h"
+#include "storage/key_writer.h"
 #include "transaction/broken_transactions.h"
 #include "unit/node/part_fixture.h"
 
@@ -65,6 +64,57 @@ TEST_F(PartTest, PartsObeyThePermissionsOfTheirUser) {
   header.exports = {{seat, /*is_writable=*/true}};
   EXPECT_THAT(decide_transaction(1, {run_part(circuit, header).vote}, {{"SET", seat, "x"}}),
               StartsWith("-CROSSSLOT"));
+}
+
+TEST_F(PartTest, UserWhoMayNotWriteCanNeitherReleaseNorCommitAWrite) {
+  const std::string vote = prepare_commands(1, {{"INCR", seat}});
+  BlockingClient participant_circuit = open_reader_circuit(participant);
+  EXPECT_THAT(run_part(participant_circuit, make_header(1, PartKind::kRelease)).text,
+              StartsWith("-NOPERM"));
+  BlockingClient decider_circuit = open_reader_circuit(decider);
+  PartHeader header = make_header(1, PartKind::kDecide);
+  header.votes = {vote};
+  EXPECT_THAT(run_part(decider_circuit, header).text, StartsWith("-NOPERM"));
+  EXPECT_EQ(decide_transaction(1, {vote}), "[]");
+  EXPECT_EQ(client.run_command({"GET", seat}), "1");
+
+  ASSERT_EQ(run_part(participant_circuit, make_header(2), {{"GET", seat}}).text, "[1]");
+  EXPECT_EQ(run_part(participant_circuit, make_header(2, PartKind::kRelease)).text, "OK");
+}
+
+TEST_F(PartTest, VoteWithAWrongByteInItsStreamGetsAReply) {
+  client.run_command({"XADD", seat, "1-1", "field", "value"});
+  client.run_command({"XGROUP", "CREATE", seat, "group", "0"});
+  client.run_command({"XREADGROUP", "GROUP", "group", "consumer", "STREAMS", seat, ">"});
+  PartHeader header = make_header(1, PartKind::kRead);
+  header.exports = {{seat}};
+  BlockingClient participant_circuit = open_reader_circuit(participant);
+  const std::string vote = run_part(participant_circuit, header).vote;
+  header.exports.clear();
+  header.timeout = 1ms;
+  const auto read_stream = [&](const std::string& changed_vote) {
+    header.votes = {changed_vote};
+    BlockingClient circuit = open_reader_circuit(decider);
+    return run_part(circuit, header, {{"XINFO", "STREAM", seat, "FULL"}, {"DUMP", seat}}).text;
+  };
+  EXPECT_THAT(read_stream(vote), HasSubstr("consumer"));
+  // Without the key's name, the part would be redirected.
+  for (size_t offset = vote.find(seat) + seat.size(); offset < vote.size(); ++offset) {
+    for (const char byte : {'\0', '\1', '\x7f', '\xff'}) {
+      std::string changed_vote = vote;
+      changed_vote[offset] = byte;
+      EXPECT_THAT(read_stream(changed_vote), testing::Not(testing::IsEmpty()));
+    }
+  }
+}
+
+TEST_F(PartTest, StorageRefusesAWriteToALockedKey) {
+  prepare_commands(1, {{"GET", seat}});
+  auto& keyspace = const_cast<Keyspace&>(participant.get_services().keyspace);
+  KeyWriter writer(keyspace, UnixTime{});
+  const SlotKey key = keyspace.get_hasher().make_key(seat);
+  EXPECT_FALSE(writer.run_within_limits([&] { writer.set_string(key, "x", kNoDeadline); }));
+  EXPECT_EQ(writer.find_key(key), nullptr);
 }
 
 TEST_F(PartTest, PartBeyondTheByteLimitNamesIt) {
@@ -310,23 +360,27 @@ TEST_F(PartMemoryTest, UnappliedOutcomesCountTowardTheParticipantsMemory) {
   EXPECT_THAT(decide_transaction(2, {cart_vote}, {{"SET", cart, value}}), StartsWith("-OOM"));
 }
 
-// See docs/known-issues.md.
 TEST_F(PartMemoryTest, DecidersShareTheParticipantsFreeMemory) {
   set_participant_serving_bytes(2 * kMiB);
   const std::string value(3 * kMiB, 'x');
-  const std::string seat_vote = export_key(1, seat);
-  PartHeader header = make_header(2);
-  header.decider_id = third_shard.id;
-  header.exports = {{cart, /*is_writable=*/true}};
-  BlockingClient participant_circuit = open_circuit(participant);
-  const std::string cart_vote = run_part(participant_circuit, header).vote;
+  const auto export_with_allowance = [&](uint64_t number, std::string_view name,
+                                         ShardId decider_id) {
+    PartHeader header = make_header(number);
+    header.decider_id = decider_id;
+    header.exports = {{name, /*is_writable=*/true}};
+    header.uses_owner_rules = true;
+    header.allowance_bytes = value.size() + kMiB / 2;
+    BlockingClient circuit = open_circuit(participant);
+    return run_part(circuit, header).vote;
+  };
+  const std::string seat_vote = export_with_allowance(1, seat, decider_shard.id);
+  const std::string cart_vote = export_with_allowance(2, cart, third_shard.id);
   ASSERT_EQ(decide_transaction(1, {seat_vote}, {{"SET", seat, value}}), "[OK]");
 
-  header = make_header(2, PartKind::kDecide);
+  PartHeader header = make_header(2, PartKind::kDecide);
   header.votes = {cart_vote};
   BlockingClient decider_circuit = open_circuit(*Cluster::find_primary(third_shard));
-  const std::string reply = run_part(decider_circuit, header, {{"SET", cart, value}}).text;
-  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(reply, StartsWith("-OOM")), "[OK]");
+  EXPECT_THAT(run_part(decider_circuit, header, {{"SET", cart, value}}).text, StartsWith("-OOM"));
 }
 
 class PartRecoveryTest : public PartTest {

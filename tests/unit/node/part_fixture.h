@@ -50,6 +50,13 @@ class PartTest : public testing::Test {
     const_cast<Session*>(machine.get_services().control.find_session(id))->is_proxied = true;
     return circuit;
   }
+  BlockingClient open_reader_circuit(Machine& machine) {
+    BlockingClient circuit = open_circuit(machine);
+    const ClientId id{std::stoull(circuit.run_command({"CLIENT", "ID"}))};
+    const_cast<Session*>(machine.get_services().control.find_session(id))
+        ->permissions.erase(Permission::kWrite);
+    return circuit;
+  }
   // A watch keeps the circuit open after a conflict, and its reply a plain error.
   BlockingClient open_decider_circuit() {
     BlockingClient circuit = open_circuit(*Cluster::find_primary(decider_shard));

@@ -76,5 +76,15 @@ TEST_F(ProxyWatchTest, QueuedUnwatchKeepsTheWatchForTheNextAttempt) {
   EXPECT_EQ(client.run_command({"GET", key}), "rival");
 }
 
+TEST_F(ProxyWatchTest, ClientListShowsTheWatchesAndTheQueuedCommands) {
+  ASSERT_EQ(application.run_command({"WATCH", key, foreign_key, key}), "OK");
+  EXPECT_THAT(application.run_command({"CLIENT", "INFO"}), HasSubstr("multi=-1 watch=2 "));
+  ASSERT_EQ(application.run_command({"MULTI"}), "OK");
+  ASSERT_EQ(application.run_command({"INCR", key}), "QUEUED");
+  EXPECT_THAT(other_application.run_command({"CLIENT", "LIST"}), HasSubstr("multi=1 watch=2 "));
+  ASSERT_EQ(application.run_command({"EXEC"}), "[1]");
+  EXPECT_THAT(application.run_command({"CLIENT", "INFO"}), HasSubstr("multi=-1 watch=0 "));
+}
+
 }  // namespace
 }  // namespace slotkv::simulation
