@@ -297,9 +297,9 @@ Admission admit_request(const AdmissionState& state, const AdmissionRequirements
   }
 
   const bool is_replica = state.serving_state == ServingState::kReplica;
-  if (is_replica &&
-      (requirements.is_write ||
-       (!requirements.keys.empty() && (!requirements.allows_replica_reads || state.is_drained)))) {
+  const bool reads_keys = !requirements.keys.empty() || requirements.has_watches;
+  if (is_replica && (requirements.is_write ||
+                     (reads_keys && (!requirements.allows_replica_reads || state.is_drained)))) {
     return defer_to_primary(state, requirements, progress);
   }
   if (needs_recovery_plan(state, requirements)) [[unlikely]] {
@@ -324,7 +324,10 @@ Admission admit_request(const AdmissionState& state, const AdmissionRequirements
   if (is_replica && requirements.is_keyspace_wide) {
     return admit_replica_listing(state, requirements, progress);
   }
-  if (is_replica && state.is_lag_unproven) [[unlikely]] {
+  // A transaction without keys depends only on its watches, which may be from this node's time as
+  // the primary.
+  if (is_replica && (state.is_lag_unproven ||
+                     (requirements.has_watches && requirements.keys.empty()))) [[unlikely]] {
     return admit_after_barrier(BarrierKind::kReadIndex, state, requirements, progress);
   }
   return requirements.is_write ? admit_write(state, requirements) : Admission{};

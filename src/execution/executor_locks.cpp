@@ -49,7 +49,19 @@ Admission Executor::admit_command_locks(const Request& request, const Unit& unit
   if (command.flags.is_pubsub && !(command.is_publication() && attempt.session.is_proxied)) {
     return {};
   }
-  if (reads_unnamed_keys(command) || has_key_pattern(request)) [[unlikely]] {
+  if (part != nullptr && part->collects_keys() && has_key_pattern(request)) [[unlikely]] {
+    Admission admission;
+    visit_pattern_keys(get_reader(), request, [&](const SlotKey& key) {
+      admission =
+          part->is_exported(key.get_name())
+              ? refuse_cross_shard("uses an undeclared key that another shard needs", command)
+              : admit_key_lock(key, LockMode::kRead, unit, attempt);
+      return admission.is_granted();
+    });
+    if (!admission.is_granted()) {
+      return admission;
+    }
+  } else if (reads_unnamed_keys(command) || has_key_pattern(request)) [[unlikely]] {
     if (part != nullptr && (part->collects_keys() ||
                             (part->borrowed_keys != nullptr && !has_listing_scope(command)))) {
       return refuse_cross_shard("reaches unnamed keys, so it must run on the deciding shard alone",

@@ -64,7 +64,8 @@ bool RequestPipeline::convert_to_cross_shard(PendingRequest& request) {
     return false;
   }
   // The parts of a request with watches need the client's circuits to themselves.
-  request.is_exclusive |= request.watch || layout->keys.size() > kMaxRecordedKeyCount;
+  request.is_exclusive |=
+      request.watch || layout->has_remote_pattern || layout->keys.size() > kMaxRecordedKeyCount;
   if (request.retry.is_allocated()) [[unlikely]] {
     request.retry.get_mutable().refusing_link_id = {};
     request.retry.get_mutable().last_error.clear();

@@ -6,6 +6,7 @@
 #include <set>
 
 #include "storage/transaction_table.h"
+#include "transaction/broken_transactions.h"
 #include "util/log.h"
 
 namespace slotkv::simulation {
@@ -324,7 +325,7 @@ void CrossShardWorkload::parse_state(const Reply& journal, const Reply& hold,
   }
 }
 
-Status CrossShardWorkload::check_quiescence() {
+Status CrossShardWorkload::check_quiescence(bool allows_broken_transactions) {
   for (ProxyFaults& faults : proxies_) {
     if (faults.get_proxy().has_unanswered_requests()) {
       return make_error("a proxy has unanswered cross-shard requests");
@@ -340,6 +341,11 @@ Status CrossShardWorkload::check_quiescence() {
           "{} has prepare_count={} outcome_count={} reserved_bytes={} outbox_bytes={}",
           primary.get_name(), table.get_prepares().size(), table.count_outcomes(),
           table.get_reserved_bytes(), table.get_outbox_bytes());
+    }
+    if (!allows_broken_transactions &&
+        !list_broken_transactions(primary.get_services().keyspace).empty()) {
+      return make_error("{} reports a broken transaction without a forced recovery",
+                        primary.get_name());
     }
   }
   return {};

@@ -17,7 +17,7 @@ class CrossShardWorkload final : public Actor {
 
   // Requires a converged cluster. Fails while a request is unanswered, or a node has a prepared
   // transaction or an outbox record.
-  Status check_quiescence();
+  Status check_quiescence(bool allows_broken_transactions);
   // Requires quiescence. Advances the simulation.
   void check_transactions(const ClockToleranceLog& clock_tolerances);
   // Counts the successful transactions whose registers were on several shards.

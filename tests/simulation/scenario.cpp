@@ -396,7 +396,8 @@ class Scenario {
       return make_error("the proxy has unanswered requests");
     }
     if (cross_shard_workload_) {
-      SLOTKV_RETURN_IF_ERROR(cross_shard_workload_->check_quiescence());
+      SLOTKV_RETURN_IF_ERROR(cross_shard_workload_->check_quiescence(
+          /*allows_broken_transactions=*/injector_->count_forced_recoveries() > 0));
     }
     return injector_->check_forced_recoveries();
   }

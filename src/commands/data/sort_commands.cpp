@@ -5,6 +5,7 @@
 
 #include "commands/data/family_support.h"
 #include "commands/data/key_changes.h"
+#include "commands/key_pattern.h"
 #include "storage/collections/large_collection.h"
 #include "util/features.h"
 
@@ -76,29 +77,40 @@ Result<SortOptions> parse_sort_options(const CommandContext& context, bool allow
   return options;
 }
 
-// Replaces the first asterisk of `pattern` with `element`, and returns that string, or the hash
-// field after "->". The pattern "#" stands for `element` itself.
-OptionalText resolve_pattern(KeyReader& reader, std::string_view pattern,
-                             std::string_view element) {
-  reader.report_work(1, pattern.size() + element.size());
+struct PatternTarget {
+  std::string key_name;
+  std::optional<std::string_view> field_name;
+};
+
+// Replaces the first asterisk of `pattern` with `element`. A field name follows "->".
+PatternTarget expand_pattern(std::string_view pattern, std::string_view element) {
   const size_t star_index = pattern.find('*');
-  if (star_index == std::string_view::npos) {
-    return pattern == "#" ? OptionalText(element) : std::nullopt;
-  }
   const size_t arrow_index = pattern.find("->", star_index);
   const bool has_field = arrow_index != std::string_view::npos && arrow_index + 2 < pattern.size();
   std::string name(pattern.substr(0, has_field ? arrow_index : pattern.size()));
   name.replace(star_index, 1, element);
+  return {std::move(name),
+          has_field ? std::optional(pattern.substr(arrow_index + 2)) : std::nullopt};
+}
+
+// Returns the string or the hash field that `pattern` names for `element`. The pattern "#" stands
+// for `element` itself.
+OptionalText resolve_pattern(KeyReader& reader, std::string_view pattern,
+                             std::string_view element) {
+  reader.report_work(1, pattern.size() + element.size());
+  if (pattern.find('*') == std::string_view::npos) {
+    return pattern == "#" ? OptionalText(element) : std::nullopt;
+  }
+  const auto [name, field_name] = expand_pattern(pattern, element);
   const Entry* entry = reader.find_key(reader.get_keyspace().get_hasher().make_key(name));
   if (entry == nullptr ||
-      entry->get_type() != (has_field ? ValueType::kHash : ValueType::kString)) {
+      entry->get_type() != (field_name ? ValueType::kHash : ValueType::kString)) {
     return std::nullopt;
   }
-  if (!has_field) {
+  if (!field_name) {
     return entry->get_string();
   }
-  const std::optional<HashField> field =
-      reader.find_hash_field(entry, pattern.substr(arrow_index + 2));
+  const std::optional<HashField> field = reader.find_hash_field(entry, *field_name);
   return field ? OptionalText(field->value) : std::nullopt;
 }
 
@@ -241,6 +253,26 @@ constexpr auto kCommands = std::to_array<CommandSpec>({
 });
 
 }  // namespace
+
+void visit_pattern_keys(KeyReader& reader, const Request& request,
+                        const std::function<bool(const SlotKey&)>& visitor) {
+  const Entry* entry = reader.find_key(request.keys.front());
+  const Result<std::vector<SortItem>> items =
+      entry != nullptr ? collect_items(*entry) : std::vector<SortItem>();
+  for (const std::string_view pattern : request.arguments.subspan(2)) {
+    // In the other cases, the handler reads no key or fails.
+    if (!items || pattern.find('*') == std::string_view::npos ||
+        !check_pattern_slot("BY", pattern, request.keys.front())) {
+      continue;
+    }
+    for (const SortItem& item : *items) {
+      const PatternTarget target = expand_pattern(pattern, item.element);
+      if (!visitor(reader.get_keyspace().get_hasher().make_key(target.key_name))) {
+        return;
+      }
+    }
+  }
+}
 
 std::span<const CommandSpec> get_sort_commands() { return kCommands; }
 

@@ -16,9 +16,6 @@ std::optional<Slot> find_pinned_slot(const Request& request, Slot first_slot) {
   if (flags.has_slot_argument) {
     return parse_slot(request.arguments[2]);
   }
-  if (has_key_pattern(request)) {
-    return request.keys.front().get_slot();
-  }
   return flags.is_keyspace_wide ? std::optional(first_slot) : std::nullopt;
 }
 
@@ -79,6 +76,7 @@ std::optional<KeyLayout> KeyLayout::create_layout(const RequestList& requests,
   const Slot first_slot = all_keys.empty() ? default_slot : all_keys.front().get_slot();
   std::optional<Slot> pinned_slot;
   std::optional<Slot> channel_slot;
+  std::vector<Slot> pattern_slots;
   bool forbids_exports = false;
   for (size_t index = 0; index < requests.size(); ++index) {
     const Request request = requests.get_request(index);
@@ -91,6 +89,9 @@ std::optional<KeyLayout> KeyLayout::create_layout(const RequestList& requests,
     if (request.command->flags.is_pubsub && !request.keys.empty() && !channel_slot) {
       channel_slot = request.keys.front().get_slot();
     }
+    if (has_key_pattern(request)) {
+      pattern_slots.push_back(request.keys.front().get_slot());
+    }
     // Only the decider can publish a script's messages, or serve its undeclared keys.
     const bool is_script = request.command->is_script();
     layout->reaches_whole_shard |= is_script || slot.has_value();
@@ -101,11 +102,16 @@ std::optional<KeyLayout> KeyLayout::create_layout(const RequestList& requests,
       layout->keys.push_back({key.get_hash(), key.get_slot(), {.runs_on_decider = is_script}});
     }
   }
-  // A participant must lock the channel of a message, so the first one rather selects the decider.
-  if (!pinned_slot && channel_slot) {
-    pinned_slot = channel_slot;
-    forbids_exports = true;
+  // A participant must lock each key of a pattern and the channel of a message, so the first of
+  // those selects the decider.
+  forbids_exports |= !pattern_slots.empty() || channel_slot;
+  layout->reaches_whole_shard |= !pattern_slots.empty();
+  if (!pinned_slot) {
+    pinned_slot = pattern_slots.empty() ? channel_slot : pattern_slots.front();
   }
+  layout->has_remote_pattern = std::ranges::any_of(pattern_slots, [&](Slot slot) {
+    return routes.find_owner(slot) != routes.find_owner(*pinned_slot);
+  });
   layout->is_decider_pinned = pinned_slot.has_value();
   const std::span keys(layout->keys.data(), layout->keys.size());
   layout->decider_slot =

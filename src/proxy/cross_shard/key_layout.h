@@ -44,6 +44,7 @@ struct KeyLayout {
   ShardIndex decider_index = 0;
   bool is_decider_pinned = false;    // A command covers or names the decider's shard.
   bool reaches_whole_shard = false;  // A command can use keys of the decider that it does not name.
+  bool has_remote_pattern = false;   // A SORT can do so on a participant.
   bool has_assertion = false;
   bool may_take_read_lock = false;  // A command with keys is no write.
 };

@@ -132,5 +132,21 @@ TEST_F(MigratingSlotTest, WaitingWriteFollowsTheHandoff) {
   EXPECT_EQ(target_client.run_command({"GET", key}), "a");
 }
 
+TEST_F(TransactionTest, FormerPrimaryDoesNotCheckAWatchAgainstItsLaggingState) {
+  BlockingClient reader = cluster.connect_to(primary);
+  ASSERT_EQ(reader.run_command({"READONLY"}), "OK");
+  for (BlockingClient* connection : {&client, &reader}) {
+    ASSERT_EQ(connection->run_command({"WATCH", key}), "OK");
+  }
+  BlockingClient rival = cluster.connect_to(replica);
+  ASSERT_EQ(rival.run_command({"CLUSTER", "FAILOVER"}), "OK");
+  world.run_for(500ms);
+  cluster.get_network().cut_link(replica, primary);
+  ASSERT_EQ(rival.run_command({"SET", key, "sold"}), "OK");
+  for (BlockingClient* connection : {&client, &reader}) {
+    EXPECT_THAT(connection->run_transaction({}), StartsWith("-"));
+  }
+}
+
 }  // namespace
 }  // namespace slotkv::simulation

@@ -586,5 +586,24 @@ TEST_F(CrossShardRequestTest, TransactionCountsNoShardChannelsOfOtherShards) {
             format_text("[nil, [{}, 0]]", key));
 }
 
+TEST_F(CrossShardRequestTest, TransactionSortsByPatternsOnSeveralShards) {
+  for (const std::string& name : {key, foreign_key}) {
+    ASSERT_EQ(application.run_command({"RPUSH", name, "a", "b"}), "2");
+    ASSERT_EQ(application.run_command({"MSET", name + "a", "2", name + "b", "1"}), "OK");
+  }
+  ASSERT_EQ(client.run_command({"CLIENT", "PAUSE", "100", "WRITE"}), "OK");
+  send_transaction(
+      {{"SORT", key, "BY", key + "*"}, {"SORT", foreign_key, "BY", foreign_key + "*"}});
+  application.send_command({"SET", foreign_key + "a", "0"});
+  world.run_for(50ms);
+  const Keyspace& keyspace = foreign_primary.get_services().keyspace;
+  EXPECT_EQ(keyspace.get_transactions()
+                .get_lock_holders(keyspace.get_hasher().make_key(foreign_key + "b"))
+                .size(),
+            1);
+  EXPECT_EQ(receive_transaction(), "[[b, a], [b, a]]");
+  EXPECT_EQ(application.receive_text(), "OK");
+}
+
 }  // namespace
 }  // namespace slotkv::simulation

@@ -90,9 +90,7 @@ TEST_P(OwnerRulesTest, ConcurrentWritesStayWithinTheOwnersMemory) {
   constexpr uint64_t kServingBytes = 4 * kMiB;
   set_serving_bytes(kServingBytes);
   std::vector<BlockingClient> connections;
-  for (int index = 0; index < 20; ++index) {
-    connections.push_back(proxy.connect());
-  }
+  std::generate_n(std::back_inserter(connections), 20, [this] { return proxy.connect(); });
   for (size_t index = 0; index < connections.size(); ++index) {
     const std::string suffix = std::to_string(index);
     send_write(connections[index], foreign_key + suffix,
