@@ -60,6 +60,7 @@ spec:
             - --availability-zone
             - $(ZONE)
             - --password-file=/run/secrets/slotkv/password
+            - --users-file=/run/secrets/slotkv/users
             - --cluster-secret-file=/run/secrets/slotkv/cluster-secret
             - --metrics-bind=0.0.0.0
             - --metrics-port=19100

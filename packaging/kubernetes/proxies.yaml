@@ -49,7 +49,7 @@ spec:
             - --announce-host=slotkv-proxy.$(POD_NAMESPACE).svc
             - --availability-zone
             - $(ZONE)
-            - --password-file=/run/secrets/slotkv/password
+            - --users-file=/run/secrets/slotkv/users
             - --metrics-bind=0.0.0.0
             - --metrics-port=19100
           env:
@@ -83,4 +83,4 @@ spec:
         - name: secret
           secret:
             secretName: slotkv
-            items: [{key: password, path: password}]
+            items: [{key: users, path: users}]

@@ -209,10 +209,11 @@ Status run_proxy_server(const ProxyOptions& options) {
   if (!settings.pid_file.empty()) {
     SLOTKV_RETURN_IF_ERROR(write_pid_file(settings.pid_file));
   }
-  const std::jthread reloader = start_certificate_reloader([&] {
+  const auto reload_files = [&] {
     loop->request_user_reload();
     return reload_proxy_tls(options, tls);
-  });
+  };
+  SLOTKV_ASSIGN_OR_RETURN(const std::jthread reloader, start_certificate_reloader(reload_files));
   SLOTKV_RETURN_IF_ERROR(handle_termination_signals(poller, settings.pid_file));
   log_info("slotkv-proxy {} is listening on {} with port={}", SLOTKV_VERSION, settings.bind_host,
            settings.address.client_port);

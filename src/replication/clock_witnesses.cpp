@@ -81,13 +81,14 @@ void ClockWitnesses::overrule_samples(MonotonicTime now, UnixTime time) {
 }
 
 ClockEvidence ClockWitnesses::collect_evidence(ClockReading now, Duration count,
-                                               MonotonicTime min_request_time) const {
+                                               MonotonicTime min_request_time,
+                                               const WitnessFilter& is_witness) const {
   ClockEvidence evidence{
       .local = {TimeInterval::from_reading(now.wall),
                 now.wall.time_since_epoch() - std::chrono::floor<Milliseconds>(count)}};
   for (const Member& member : members_) {
     const ClockSample& sample = member.sample;
-    if (is_recent(member, now, min_request_time)) {
+    if (is_recent(member, now, min_request_time) && is_witness(sample.member_id)) {
       evidence.remotes.push_back(
           {TimeInterval::from_reading(sample.wall_time) + sample.get_age(now.monotonic),
            sample.wall_time - sample.report.estimate.value_or(sample.wall_time)});

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <algorithm>
+#include <functional>
 #include <optional>
 #include <vector>
 
@@ -76,6 +77,9 @@ struct ClockEvidence {
   std::optional<TimeBounds> bound_time(Duration min_time) const;
 };
 
+// Whether a member's clocks count as evidence.
+using WitnessFilter = std::function<bool(NodeId)>;
+
 // A leader's latest sample of each member's clocks.
 class ClockWitnesses {
  public:
@@ -95,8 +99,8 @@ class ClockWitnesses {
   // Makes a sole voter's `time` the answer to the samples that were received at `now`.
   void overrule_samples(MonotonicTime now, UnixTime time);
   // Uses the samples requested at `min_request_time` or later. `count` is the local one.
-  ClockEvidence collect_evidence(ClockReading now, Duration count,
-                                 MonotonicTime min_request_time) const;
+  ClockEvidence collect_evidence(ClockReading now, Duration count, MonotonicTime min_request_time,
+                                 const WitnessFilter& is_witness) const;
 
  private:
   bool is_recent(const Member& member, ClockReading now, MonotonicTime min_request_time) const {

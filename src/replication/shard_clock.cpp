@@ -79,7 +79,11 @@ void ShardClock::advance_to(UnixTime time) {
 }
 
 ClockHealth ShardClock::get_health() const {
-  const Milliseconds offset = is_tracking_time() ? reading_.wall - get_time() : 0ms;
+  // An unconfirmed leader's time stands still, which says nothing about the wall clock.
+  const bool has_estimate = estimate_ && is_synchronized_ && !rate_.is_faulty();
+  const Duration time = has_estimate ? std::max(time_, *estimate_) : time_;
+  const Milliseconds offset =
+      is_tracking_time() ? reading_.wall - UnixTime(std::chrono::floor<Milliseconds>(time)) : 0ms;
   return {.wall_offset = offset,
           .is_wall_faulty = std::chrono::abs(offset) > kAgreementTolerance,
           .is_monotonic_faulty = rate_.is_faulty()};
@@ -217,7 +221,7 @@ void ShardClock::suspect_pause() {
   }
 }
 
-void ShardClock::record_sample(const ClockSample& sample) {
+void ShardClock::record_sample(const ClockSample& sample, const WitnessFilter& is_witness) {
   if (!witnesses_) {
     return;
   }
@@ -229,7 +233,16 @@ void ShardClock::record_sample(const ClockSample& sample) {
     return;
   }
   ClockWitnesses::Member& member = witnesses_->record_sample(sample, reading_.wall);
-  const ClockEvidence evidence = witnesses_->collect_evidence(reading_, count_, gap_end_time_);
+  const auto answer_sample = [&] {
+    member.receive_shard_time = get_time();
+    member.standstill = time_ - *estimate_ - excess_;
+    member.has_majority = has_majority_ && excess_ == Duration{};
+  };
+  if (!is_witness(sample.member_id)) [[unlikely]] {
+    return is_confirmed_ ? answer_sample() : void();
+  }
+  const ClockEvidence evidence =
+      witnesses_->collect_evidence(reading_, count_, gap_end_time_, is_witness);
   if (!verify_forward_step(sample, evidence.wall_median.earliest)) {
     return;
   }
@@ -245,9 +258,8 @@ void ShardClock::record_sample(const ClockSample& sample) {
   }
   correct_count(bounds->wall);
   confirm_time(*time, bounds->wall.latest - sample.get_round_trip() - *time);
-  member.receive_shard_time = get_time();
-  member.standstill = time_ - *time - excess_;
-  member.has_majority = bounds->has_majority && excess_ == Duration{};
+  has_majority_ = bounds->has_majority;
+  answer_sample();
   rate_.record_sample({reading_.monotonic, time_}, member.has_majority);
 }
 

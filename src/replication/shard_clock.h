@@ -64,7 +64,9 @@ class ShardClock {
   // Whether the samples since then have not sufficed. See also follow_dispute.
   bool is_disputed() const { return is_disputed_; }
   bool is_too_slow_to_lead() const { return rate_.is_too_slow_to_lead(); }
-  void record_sample(const ClockSample& sample);
+  // The sample of a member that is no witness changes no time, and only gets an echo.
+  void record_sample(
+      const ClockSample& sample, const WitnessFilter& is_witness = [](NodeId) { return true; });
   // Each begins a gap if the member's message suggests a pause that no local clock has counted.
   void record_wall_time(NodeId member_id, UnixTime wall_time);
   void record_pre_vote(NodeId member_id);
@@ -120,6 +122,7 @@ class ShardClock {
   // How far the wall clock may gain on the monotonic one before the confirmation ends.
   Duration max_wall_gain_ = kMaxWallDisagreement;
   bool is_confirmed_ = false;
+  bool has_majority_ = false;  // Of the last confirmation. See ClockEcho.
   bool was_confirmed_in_term_ = false;
   bool is_disputed_ = false;
   MissedPauseDetector pause_detector_;

@@ -3,6 +3,7 @@
 #include <sys/eventfd.h>
 
 #include "runtime/time_slice.h"
+#include "util/thread_start.h"
 
 namespace slotkv {
 namespace {
@@ -49,7 +50,7 @@ Status DiskThreads::attach_poller(Poller& poller) {
   }
   for (size_t index = 0; index < kDiskTaskKindCount; ++index) {
     while (pools_[index].threads.size() < kPoolSpecs[index].initial_thread_count) {
-      add_thread(static_cast<DiskTaskKind>(index));
+      SLOTKV_RETURN_IF_ERROR(add_thread(static_cast<DiskTaskKind>(index)));
     }
   }
   return poller.add_descriptor(wakeup_event_, {EventSource::kWakeup}, EPOLLIN | EPOLLET);
@@ -59,7 +60,7 @@ void DiskThreads::start_task(DiskTask task) {
   const auto index = static_cast<size_t>(task.kind);
   Pool& pool = pools_[index];
   if (std::min(++pool.unfinished_count, kPoolSpecs[index].max_thread_count) > pool.threads.size()) {
-    add_thread(task.kind);
+    std::ignore = add_thread(task.kind);  // The task then waits for one of the present threads.
   }
   {
     const std::scoped_lock lock(pool.mutex);
@@ -68,14 +69,17 @@ void DiskThreads::start_task(DiskTask task) {
   ::sem_post(&pool.task_count);
 }
 
-void DiskThreads::add_thread(DiskTaskKind kind) {
+Status DiskThreads::add_thread(DiskTaskKind kind) {
   Pool& pool = pools_[static_cast<size_t>(kind)];
-  pool.threads.emplace_back([this, kind, &pool] {
+  const auto run = [this, kind, &pool] {
     ::pthread_setname_np(::pthread_self(), kPoolSpecs[static_cast<size_t>(kind)].thread_name);
     // A new thread has the event loop's time slice. Zero restores the default.
     request_time_slice(kind <= DiskTaskKind::kState ? kLogThreadTimeSlice : Duration{});
     run_tasks(pool);
-  });
+  };
+  SLOTKV_ASSIGN_OR_RETURN(std::thread thread, try_start_thread([&] { return std::thread(run); }));
+  pool.threads.push_back(std::move(thread));
+  return {};
 }
 
 // This and publish_completion each set their own flag before they read the other's, so at least

@@ -47,7 +47,7 @@ class DiskThreads final : public DiskExecutor {
     std::vector<std::thread> threads;
   };
 
-  void add_thread(DiskTaskKind kind);
+  Status add_thread(DiskTaskKind kind);
   void run_tasks(Pool& pool);
   void publish_completion(DiskTask task);
 

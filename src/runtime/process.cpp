@@ -7,6 +7,7 @@
 #include <fstream>
 
 #include "util/text_file.h"
+#include "util/thread_start.h"
 
 // Null in programs that are linked without jemalloc.
 extern "C" [[gnu::weak]] int mallctl(const char* name, void* old_value, size_t* old_size,
@@ -60,17 +61,18 @@ void wait_for_hangup_signal() {
   SLOTKV_CHECK(::sigwait(&signals, &signal_number) == 0);
 }
 
-std::jthread start_thread_with_blocked_signals(std::function<void(const std::stop_token&)> run) {
+Result<std::jthread> start_thread_with_blocked_signals(
+    std::function<void(const std::stop_token&)> run) {
   sigset_t all_signals;
   sigset_t previous_signals;
   ::sigfillset(&all_signals);
   ::pthread_sigmask(SIG_SETMASK, &all_signals, &previous_signals);
-  std::jthread thread(std::move(run));
+  Result<std::jthread> thread = try_start_thread([&] { return std::jthread(std::move(run)); });
   ::pthread_sigmask(SIG_SETMASK, &previous_signals, nullptr);
   return thread;
 }
 
-std::jthread start_hangup_handler(std::function<void()> handler) {
+Result<std::jthread> start_hangup_handler(std::function<void()> handler) {
   return start_thread_with_blocked_signals(
       [handle = std::move(handler)](const std::stop_token& stop_token) {
         const std::stop_callback wake_thread(stop_token, [] { ::kill(::getpid(), SIGHUP); });

@@ -29,10 +29,11 @@ sigset_t make_signal_set(std::initializer_list<int> signal_numbers);
 void block_hangup_signal();
 void wait_for_hangup_signal();
 // Starts a thread that calls `handler` at each SIGHUP, which every thread must block.
-std::jthread start_hangup_handler(std::function<void()> handler);
+Result<std::jthread> start_hangup_handler(std::function<void()> handler);
 
 // For a thread that starts before block_termination_signals, and must never receive SIGTERM.
-std::jthread start_thread_with_blocked_signals(std::function<void(const std::stop_token&)> run);
+Result<std::jthread> start_thread_with_blocked_signals(
+    std::function<void(const std::stop_token&)> run);
 
 // Starts jemalloc's thread, which returns freed pages to the kernel in an idle process too.
 void start_allocator_thread();

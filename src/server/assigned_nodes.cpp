@@ -7,6 +7,7 @@
 #include "runtime/stderr_log.h"
 #include "server/startup_settings.h"
 #include "util/log.h"
+#include "util/thread_start.h"
 
 namespace slotkv {
 namespace {
@@ -120,10 +121,17 @@ void AssignedNodes::update_node(uint16_t port, NodeEntry& entry) {
              read_monotonic_clock() >= entry.backoff.get_retry_time() &&
              !is_data_directory_locked(entry.locked_directory)) {
     entry.is_running = true;
-    entry.thread = std::jthread([this, port, &entry](const std::stop_token& stop_token) {
+    const auto run = [this, port, &entry](const std::stop_token& stop_token) {
       run_node(port, entry, stop_token);
       entry.is_running = false;
-    });
+    };
+    if (Result<std::jthread> thread = try_start_thread([&] { return std::jthread(run); })) {
+      entry.thread = *std::move(thread);
+    } else {
+      log_warning("cannot start the node on port {}: {}", port, thread.get_error().message);
+      entry.is_running = false;
+      entry.backoff.record_failure(read_monotonic_clock());
+    }
   }
 }
 

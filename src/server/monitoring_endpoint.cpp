@@ -34,13 +34,14 @@ Status MonitoringEndpoint::start_thread() {
       poller_.add_descriptor(thread_event_, {EventSource::kMonitoring}, EPOLLIN | EPOLLET));
   SLOTKV_RETURN_IF_ERROR(http_.start_listening());
 
-  thread_ = start_thread_with_blocked_signals([this](const std::stop_token& stop_token) {
+  const auto run = [this](const std::stop_token& stop_token) {
     const std::stop_callback wake_thread(stop_token,
                                          [this] { ::eventfd_write(thread_event_.get(), 1); });
     while (!stop_token.stop_requested()) {
       run_iteration();
     }
-  });
+  };
+  SLOTKV_ASSIGN_OR_RETURN(thread_, start_thread_with_blocked_signals(run));
   return {};
 }
 

@@ -25,8 +25,8 @@ namespace slotkv {
 namespace {
 
 // Returns once the threads of the nodes may be joined, unless it ends or replaces the process.
-void run_server(Server& server, const std::string& pid_file, const std::atomic<bool>& has_failed) {
-  std::jthread reloader = start_hangup_handler([&] { server.reload_files(); });
+void run_server(Server& server, std::jthread reloader, const std::string& pid_file,
+                const std::atomic<bool>& has_failed) {
   server.run_until_stopped();
   reloader = {};
   bool is_failure = has_failed;
@@ -91,13 +91,16 @@ Status run_dedicated_server(const ServerArguments& arguments, bool is_check) {
                 std::move(resources));
   SLOTKV_RETURN_IF_ERROR(server.initialize_loop());
   std::atomic<bool> has_failed = false;
-  std::jthread node_thread = start_thread_with_blocked_signals([&](const std::stop_token& token) {
+  const auto run_node = [&](const std::stop_token& token) {
     if (!server.run_node(settings, std::move(node_resources), token)) {
       has_failed = true;
       server.request_stop();
     }
-  });
-  run_server(server, /*pid_file=*/"", has_failed);
+  };
+  SLOTKV_ASSIGN_OR_RETURN(std::jthread reloader,
+                          start_hangup_handler([&] { server.reload_files(); }));
+  SLOTKV_ASSIGN_OR_RETURN(std::jthread node_thread, start_thread_with_blocked_signals(run_node));
+  run_server(server, std::move(reloader), /*pid_file=*/"", has_failed);
   node_thread = {};
   if (has_failed) {
     std::_Exit(EXIT_FAILURE);  // The node has logged the error.
@@ -129,9 +132,12 @@ Status run_shared_server(const LocalServer& files, bool is_check) {
   log_info("slotkv-server {} is starting: pid={} node_count={}", SLOTKV_VERSION, ::getpid(),
            shared.node_count);
   AssignedNodes nodes(files, shared.settings, server);
-  const std::jthread assignment_thread =
-      start_thread_with_blocked_signals(std::bind_front(&AssignedNodes::run_until_stopped, &nodes));
-  run_server(server, files.get_pid_path(), /*has_failed=*/false);
+  SLOTKV_ASSIGN_OR_RETURN(std::jthread reloader,
+                          start_hangup_handler([&] { server.reload_files(); }));
+  SLOTKV_ASSIGN_OR_RETURN(const std::jthread assignment_thread,
+                          start_thread_with_blocked_signals(
+                              std::bind_front(&AssignedNodes::run_until_stopped, &nodes)));
+  run_server(server, std::move(reloader), files.get_pid_path(), /*has_failed=*/false);
   return {};
 }
 

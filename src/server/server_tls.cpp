@@ -51,7 +51,7 @@ Result<ServerTlsContexts> load_tls_contexts(const NodeSettings& settings) {
   return contexts;
 }
 
-std::jthread start_certificate_reloader(std::function<Status()> reload_files) {
+Result<std::jthread> start_certificate_reloader(std::function<Status()> reload_files) {
   return start_hangup_handler([reload = std::move(reload_files)] { log_reload(reload()); });
 }
 

@@ -22,6 +22,6 @@ Result<ServerTlsContexts> load_tls_contexts(const NodeSettings& settings);
 void reload_certificates(const NodeSettings& settings, const ServerTlsContexts& contexts);
 
 // Starts a thread that calls `reload_files` at each SIGHUP, and logs the result.
-std::jthread start_certificate_reloader(std::function<Status()> reload_files);
+Result<std::jthread> start_certificate_reloader(std::function<Status()> reload_files);
 
 }  // namespace slotkv

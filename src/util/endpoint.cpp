@@ -3,6 +3,9 @@
 namespace slotkv {
 
 Result<Endpoint> parse_endpoint(std::string_view text) {
+  if (text.find('@') != std::string_view::npos) {  // A password may precede it.
+    return Error{"an address cannot have a user or password: expected HOST:PORT"};
+  }
   const size_t separator = text.rfind(':');
   if (separator == std::string_view::npos || separator == 0 || text.starts_with("[]")) {
     return make_error("'{}' is not an address: expected HOST:PORT", sanitize_text(text));

@@ -133,7 +133,8 @@ class PodNetwork:
         self._cleanup = cleanup
         self._host_records: dict[str, str] = {}
         self._secret = {"password": secrets.token_hex(), "cluster-secret": secrets.token_hex()}
-        self.password = self._secret["password"]
+        self.admin_password, self.password = self._secret["password"], secrets.token_hex()
+        self._secret["users"] = f"shop = application {self.password}"
         (directory / "etc").mkdir()
         (directory / "etc/nsswitch.conf").write_text("hosts: files\n")
         self._bridge_namespace = self._create_namespace(cleanup)

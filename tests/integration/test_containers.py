@@ -18,7 +18,7 @@ from harness.programs import skip_outside_ci
 
 STATEFUL_SET = read_manifest("StatefulSet", "slotkv")
 POD_INDEXES = range(STATEFUL_SET["spec"]["replicas"])
-CLIENT_FLAGS = ["--seed=slotkv-0.slotkv:7000", "--password-file=/run/secrets/slotkv/password"]
+CLIENT_FLAGS = ["--seed=slotkv-0.slotkv:7000", "--password-file=/run/secrets/operator/password"]
 ONSALE_FLAGS = ["--proxy=slotkv-proxy:6379", "--keys=2000", "--rate=1000", "--duration=240"]
 ORDERS = {f"order:{index}": f"seat-{index}" for index in range(200)}
 
@@ -43,6 +43,12 @@ class Installation:
 
     def start_proxy(self, host_number: int) -> None:
         deployment = read_manifest("Deployment", "slotkv-proxy")
+        # The operator's commands run in this pod too, and need the admin's password.
+        pod_spec = deployment["spec"]["template"]["spec"]
+        pod_spec["volumes"].append({"name": "operator", "secret": {}})
+        pod_spec["containers"][0]["volumeMounts"].append(
+            {"name": "operator", "mountPath": "/run/secrets/operator", "readOnly": True}
+        )
         self.proxy = self.network.start_pod(deployment, "proxy", host_number, "zone-0")
         self.network.publish_name("slotkv-proxy", host_number)
         self.proxy.wait_for_probe("livenessProbe")
@@ -65,7 +71,7 @@ class Installation:
         return self.proxy.execute("slotkv", "cluster", "status", *CLIENT_FLAGS, check=False).stdout
 
     def execute_commands(self, *commands: str) -> list[str]:
-        client = ["redis-cli", "-h", "slotkv-proxy", "-a", self.network.password]
+        client = ["redis-cli", "-h", "slotkv-proxy", "--user", "shop", "-a", self.network.password]
         return self.proxy.execute(*client, input_text="\n".join(commands)).stdout.splitlines()
 
     def write_orders(self) -> None:
@@ -156,6 +162,13 @@ def test_packaged_programs_serve_a_checked_onsale_with_transfers(
     totals = finish_onsale()
     for name in ["orders_confirmed", "migrated_slots", "imports_committed"]:
         assert totals[name] > 0, name
+
+
+def test_applications_get_no_admin_rights(installation):
+    assert installation.execute_commands("FLUSHALL")[0].startswith("NOPERM")
+    admin_login = f"AUTH default {installation.network.admin_password}"
+    assert installation.execute_commands(admin_login)[0].startswith("WRONGPASS")
+    assert installation.proxy.execute("ls", "/run/secrets/slotkv").stdout.split() == ["users"]
 
 
 def test_rolling_update_to_new_addresses_loses_no_write(installation, start_packaged_onsale):

@@ -2,6 +2,8 @@
 
 #include <thread>
 
+#include "util/thread_start.h"
+
 namespace slotkv {
 namespace {
 
@@ -28,11 +30,10 @@ std::optional<Result<SocketAddress>> HostResolver::poll_address(const Endpoint& 
   } else if (lookups_.size() < kMaxLookupCount) {
     std::packaged_task<Result<SocketAddress>(const Endpoint&)> task(resolve_endpoint);
     Lookup lookup = {task.get_future(), now};
-    try {
-      std::thread(std::move(task), endpoint).detach();  // getaddrinfo cannot be cancelled.
-    } catch (const std::system_error& error) {
-      return make_error("cannot start a thread to resolve {}: {}", endpoint.host, error.what());
-    }
+    SLOTKV_ASSIGN_OR_RETURN(std::thread thread, try_start_thread([&] {
+                              return std::thread(std::move(task), endpoint);
+                            }));
+    thread.detach();  // getaddrinfo cannot be cancelled.
     lookups_.emplace(endpoint, std::move(lookup));
   }
   return std::nullopt;

@@ -9,6 +9,7 @@
 #include <thread>
 
 #include "util/byte_size.h"
+#include "util/thread_start.h"
 
 namespace slotkv {
 namespace {
@@ -154,6 +155,17 @@ TlsAcceptor::TlsAcceptor(Poller& poller, PollToken token, TlsContext tls)
 
 TlsAcceptor::~TlsAcceptor() = default;
 
+Status TlsAcceptor::add_worker() {
+  SLOTKV_ASSIGN_OR_RETURN(Poller poller, Poller::create());
+  SLOTKV_ASSIGN_OR_RETURN(FileDescriptor event, open_event(poller, {EventSource::kWakeup}));
+  SLOTKV_ASSIGN_OR_RETURN(std::unique_ptr<Worker> worker, try_start_thread([&] {
+                            return std::make_unique<Worker>(*this, std::move(poller),
+                                                            std::move(event));
+                          }));
+  workers_.push_back(std::move(worker));
+  return {};
+}
+
 Status TlsAcceptor::start_handshake(uint64_t listener_id, AcceptedSocket accepted) {
   if (count_handshakes() >= kMaxHandshakeCount) {
     return make_error("{} TLS handshakes are in progress", kMaxHandshakeCount);
@@ -163,9 +175,9 @@ Status TlsAcceptor::start_handshake(uint64_t listener_id, AcceptedSocket accepte
   }
   if (count_handshakes() >= kHandshakesPerWorker * workers_.size() &&
       workers_.size() < std::min(kMaxWorkerCount, core_count_)) {
-    SLOTKV_ASSIGN_OR_RETURN(Poller poller, Poller::create());
-    SLOTKV_ASSIGN_OR_RETURN(FileDescriptor event, open_event(poller, {EventSource::kWakeup}));
-    workers_.push_back(std::make_unique<Worker>(*this, std::move(poller), std::move(event)));
+    if (const Status status = add_worker(); !status && workers_.empty()) {
+      return status;
+    }
   }
   ++handshake_count_;
   workers_[++last_worker_index_ % workers_.size()]->add_socket(listener_id, std::move(accepted));

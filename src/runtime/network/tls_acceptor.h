@@ -43,6 +43,7 @@ class TlsAcceptor {
  private:
   class Worker;
 
+  Status add_worker();
   void publish_connection(IncomingConnection connection);
 
   Poller& poller_;

@@ -24,6 +24,15 @@ TEST_F(ShardClockTest, OneWrongWallClockHasNoEffect) {
   }
 }
 
+TEST_F(ShardClockTest, StoppedShardReportsNoWrongClock) {
+  replica.pause_process(10s);
+  other_replica.pause_process(10s);
+  for (int step = 0; step < 50; ++step) {
+    shard.run_for(100ms);
+    ASSERT_FALSE(primary.get_log().get_clock_health().is_wall_faulty) << "step=" << step;
+  }
+}
+
 TEST_F(ShardClockTest, DelayedRepliesCauseNoCorrection) {
   shard.get_options().network_delay = 100ms;
   for (const Milliseconds offset : {0h, -1h, 1h}) {
