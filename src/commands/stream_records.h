@@ -52,7 +52,8 @@ inline constexpr std::string_view kRetainedChangesRecordName = "retained-changes
 // The third element of a reply to BACKUP READ on a resumable stream, if that has caught up.
 struct StreamShardState {
   bool is_drained = false;  // The shard has no slot and no outcome of a transaction.
-  SlotSet lost_slots;       // They were handed to the shard, and a forced recovery has lost them.
+  // Its slots that have no data: they are reserved, or a forced recovery has lost their handoff.
+  SlotSet lost_slots;
 };
 
 }  // namespace slotkv

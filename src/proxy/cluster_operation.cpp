@@ -51,9 +51,9 @@ class FlushOperation final : public ClusterOperation {
 
   bool has_effects() const override { return true; }
 
-  // A node of format version 4 takes no command ID.
+  // A node of format version 4 takes no command ID, and refuses to queue the command.
   bool can_repeat_after_error(std::string_view error) const override {
-    return !command_id_.empty() && error.starts_with("ERR wrong number of arguments");
+    return !command_id_.empty() && error.starts_with("EXECABORT");
   }
 
   std::optional<Round> plan_round(std::vector<ShardReply> replies, ReplyWriter& reply) override {

@@ -19,6 +19,7 @@ from harness.datasets import assert_equal_contents, read_cluster_contents
 from harness.frozen_clusters import compute_digests, extract_archive, install_directories
 from harness.frozen_followers import extract_continuous_backup, read_expected_restores
 from harness.imports import run_import
+from harness.proxy import Proxy
 from harness.upgrades import find_previous_release, upgrade_node, wait_for_latest_version
 
 StartCluster = Callable[..., Cluster]
@@ -185,3 +186,15 @@ def test_follower_of_format_4_records_an_upgrade_and_is_succeeded(
     [event] = follower.get_status()["events"]
     for flags in (["--until", restore_time], ["--before", event["time"]]):
         assert restore_values(target, follower, *flags) == {make_key(0): "sold"}
+
+
+def test_proxy_flushes_nodes_that_take_no_command_id(
+    start_cluster: StartCluster, start_proxy: Callable[..., Proxy]
+) -> None:
+    cluster = start_cluster(2, program_directory=find_previous_release(4), host_count=0)
+    with start_proxy(cluster).connect() as client:
+        client.execute("MSET", make_key(0), "sold", make_key(16383), "held")
+
+        assert client.execute("FLUSHALL") == "OK"
+
+    assert read_cluster_contents(cluster) == {}

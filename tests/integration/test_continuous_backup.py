@@ -322,6 +322,37 @@ def test_slot_that_a_recovery_has_lost_does_not_prevent_a_restore_of_the_others(
     first_range, *_, last_range = earlier_follower.get_status()["ranges"]
     assert (first_range.get("lost_slots"), last_range["lost_slots"]) == (None, "0")
     assert restore_values(target, earlier_follower) == {make_key(0): "paid", make_key(1): "sold"}
+    assert restore_values(target, earlier_follower, "--slots", "1-16383") == {make_key(1): "free"}
+
+
+def test_reserved_slots_are_never_restored_as_empty(
+    start_cluster: StartCluster, start_follower: StartFollower, tmp_path: Path
+) -> None:
+    cluster, target = start_cluster(2), start_cluster(1)
+    (lost_shard, other_shard), new_nodes = cluster.shards, cluster.start_spare_nodes(3)
+    lost_values, other_values = {make_key(0): "sold"}, {make_key(16383): "held"}
+    for key, value in (lost_values | other_values).items():
+        cluster.execute("SET", key, value)
+    follower = start_follower(cluster, "--retention", 1)
+    follower.wait_until_current()
+    for node in lost_shard.nodes:
+        node.kill()
+    seed_flags = ["--seed", other_shard.wait_for_primary().address]
+    recreate_flags = ["--shard", lost_shard.nodes[0].address, "--accept-data-loss", "--fenced"]
+    recreate_flags += ["--reserve", "0-8191", *(node.address for node in new_nodes)]
+    run_program("slotkv", "shard", "recreate", *seed_flags, *recreate_flags)
+    run_program("slotkv", "backup", *seed_flags, "--dir", tmp_path)
+    reserved_time = follower.wait_until_current()
+    wait_until(lambda: follower.list_ranges()[-1][0] > reserved_time, "the retention has passed")
+    follower.terminate()
+
+    last_range = follower.get_status()["ranges"][-1]
+    assert last_range["lost_slots"] == "0-8191"
+    for arguments in ([tmp_path], [follower.directory, "--until", last_range["end"]]):
+        assert "no data of slots 0-8191" in run_failing_import(target, *arguments)
+    run_import(target, tmp_path, "--slots", "8192-16383")
+    assert {key: target.execute("GET", key) for key in other_values} == other_values
+    assert restore_values(target, follower, "--slots", "0-8191") == lost_values
 
 
 def test_backup_and_restore_use_tls_and_a_password(

@@ -127,10 +127,11 @@ void execute_backup_begin(ServerContext& context, ReplyWriter& reply) {
   options.follows_writes ? reply.write_integer(static_cast<int64_t>(options.id)) : reply.write_ok();
 }
 
-// The map shows a handoff to this shard, of which its log has neither the job nor the activation.
+// A handoff is lost if the map shows it, and the log has neither its job nor its activation.
 SlotSet list_lost_slots(const NodeServices& node) {
   SlotSet lost_slots;
-  if (node.log.get_recovery_epoch().value == 0) {
+  if (node.log.get_recovery_epoch().value == 0 &&
+      node.keyspace.count_slots(SlotState::kReserved) == 0) {
     return lost_slots;
   }
   for (const auto& [range, assignment] : node.cluster_map.get_assigned_ranges()) {
@@ -139,8 +140,9 @@ SlotSet list_lost_slots(const NodeServices& node) {
     }
     for (const Slot slot : SlotSet{{range}}.list_slots()) {
       if (const SlotStatus& status = node.keyspace.get_slot_status(slot);
-          status.state == SlotState::kAbsent && status.epoch < assignment.epoch &&
-          !node.transfers.find_move(slot)) {
+          status.state == SlotState::kReserved ||
+          (status.state == SlotState::kAbsent && status.epoch < assignment.epoch &&
+           !node.transfers.find_move(slot))) {
         lost_slots.insert_slot(slot);
       }
     }

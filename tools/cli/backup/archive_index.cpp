@@ -3,6 +3,7 @@
 #include <fmt/ranges.h>
 
 #include <boost/icl/interval_set.hpp>
+#include <ranges>
 #include <set>
 
 #include "cli/backup/checked_file.h"
@@ -78,9 +79,10 @@ std::vector<RestorablePeriod> list_restorable_periods(const ArchiveIndex& index)
   std::vector<RestorablePeriod> losses;
   std::set<UnixTime> boundaries;  // Each starts a period.
   for (const ArchivedStream& stream : index.streams) {
-    for (const auto& [slots, end_time] : stream.slot_losses) {
-      const TimeRange times{stream.times.start, std::min(end_time, stream.times.end)};
-      losses.push_back({times, slots});
+    for (const RestorablePeriod& loss : stream.slot_losses) {
+      const TimeRange times{std::max(loss.times.start, stream.times.start),
+                            std::min(loss.times.end, stream.times.end)};
+      losses.push_back({times, loss.lost_slots});
       boundaries.insert({times.start, times.end + 1ms});
     }
   }
@@ -111,6 +113,42 @@ std::optional<UnixTime> find_newest_time(const ArchiveIndex& index, const SlotSe
     time = period.lost_slots.overlaps(slots) ? time : period.times.end;
   }
   return time;
+}
+
+std::vector<UnixTime> list_newest_slot_times(const ArchiveIndex& index) {
+  const std::vector<RestorablePeriod> periods = list_restorable_periods(index);
+  std::vector<UnixTime> times;
+  SlotSet missing_slots{{kAllSlots}};
+  for (const RestorablePeriod& period : periods | std::views::reverse) {
+    SlotSet found_slots = missing_slots;
+    found_slots.erase_set(period.lost_slots);
+    if (!found_slots.is_empty()) {
+      times.push_back(period.times.end);
+      missing_slots.erase_set(found_slots);
+    }
+  }
+  return times;
+}
+
+// Only restorable times count, so an outage deletes nothing, and neither does its end.
+std::vector<TimeRange> list_retained_ranges(const ArchiveIndex& index) {
+  const std::vector<TimeRange> ranges = list_restorable_ranges(index);
+  const auto find_start_time = [&](UnixTime end_time) {
+    Milliseconds remaining_duration = index.retention;
+    for (const TimeRange& range : ranges | std::views::reverse) {
+      remaining_duration -= std::max(std::min(range.end, end_time) - range.start, 0ms);
+      if (remaining_duration <= 0ms) {
+        return range.start - remaining_duration - kShardClockMargin;
+      }
+    }
+    return UnixTime::min();
+  };
+  std::vector<TimeRange> retained_ranges{
+      {find_start_time(ranges.empty() ? UnixTime::min() : ranges.back().end), UnixTime::max()}};
+  for (const UnixTime time : list_newest_slot_times(index)) {
+    retained_ranges.push_back({find_start_time(time), time});
+  }
+  return retained_ranges;
 }
 
 std::string describe_gap(const ArchiveIndex& index, TimeRange gap) {

@@ -45,10 +45,10 @@ struct StreamEvent {
   bool is_valid() const { return kind <= ArchiveEventKind::kImport; }
 };
 
-// No shard has `slots` from the start of a stream through `end_time`.
-struct SlotLoss {
-  SlotSet slots;
-  UnixTime end_time;
+// Times at which some slots have no data. See StreamShardState::lost_slots.
+struct RestorablePeriod {
+  TimeRange times;
+  SlotSet lost_slots;
 };
 
 // A copy of one shard, and the writes that follow it.
@@ -67,7 +67,7 @@ struct ArchivedStream {
   uint64_t copy_bytes = 0;  // About the size of the file at the first mark.
   // On the archive's clock, which the marks share. Each later write has committed after this time.
   MonotonicTime end_commit_time;
-  std::vector<SlotLoss> slot_losses;
+  std::vector<RestorablePeriod> slot_losses;  // Ascending. They may extend beyond `times`.
 
   bool is_restorable() const { return times.start <= times.end; }
   std::string get_file_name() const;
@@ -85,12 +85,6 @@ struct ArchiveIndex {
   std::vector<ArchivedStream> streams;
 };
 
-// A part of a restorable range.
-struct RestorablePeriod {
-  TimeRange times;
-  SlotSet lost_slots;  // A restore to these times must omit them.
-};
-
 bool has_archive_index(const std::filesystem::path& directory);
 bool is_stream_file_name(std::string_view name);
 Result<ArchiveIndex> read_archive_index(const std::filesystem::path& directory);
@@ -99,10 +93,14 @@ Status write_archive_index(FileSystem& directory, const ArchiveIndex& index);
 
 // Ascending and disjoint.
 std::vector<TimeRange> list_restorable_ranges(const ArchiveIndex& index);
-// The same times, divided where a forced recovery has lost slots.
+// The same times, divided where the lost slots change.
 std::vector<RestorablePeriod> list_restorable_periods(const ArchiveIndex& index);
 // Returns the newest restorable time at which none of `slots` is lost.
 std::optional<UnixTime> find_newest_time(const ArchiveIndex& index, const SlotSet& slots);
+// Returns the newest restorable time of each slot that has one, without repetitions. Descending.
+std::vector<UnixTime> list_newest_slot_times(const ArchiveIndex& index);
+// Returns the times whose streams the retention keeps. The first range has no end.
+std::vector<TimeRange> list_retained_ranges(const ArchiveIndex& index);
 // Names the shards for which `gap` is not restorable.
 std::string describe_gap(const ArchiveIndex& index, TimeRange gap);
 

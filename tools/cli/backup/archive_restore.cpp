@@ -240,6 +240,7 @@ class ArchiveRestorer {
     std::set<ShardId> absent_shard_ids;
     SLOTKV_RETURN_IF_ERROR(assign_cut_slots(states_, list_missing_deciders(states_), cut,
                                             absent_shard_ids, required_slots));
+    SLOTKV_RETURN_IF_ERROR(check_reserved_slots(list_reserved_slots(cut), required_slots));
     return cut;
   }
 
@@ -288,7 +289,7 @@ Result<RestorePoint> select_restore_point(const ArchiveIndex& index,
       until_time.value_or(find_newest_time(index, required_slots).value_or(ranges.back().end));
   if (!until_time && time < ranges.back().end) {
     print_warning(
-        "a forced recovery has lost slots after {}. Omit them with --slots to restore the others "
+        "some slots are lost or reserved after {}. Omit them with --slots to restore the others "
         "as of {}",
         describe_restore_time(time), describe_restore_time(ranges.back().end));
   }

@@ -29,9 +29,10 @@ struct RestorePoint {
 Result<RestorePoint> select_restore_point(const ArchiveIndex& index,
                                           std::optional<UnixTime> until_time,
                                           std::optional<UnixTime> event_time,
-                                          const SlotSet& required_slots = {{kAllSlots}});
+                                          const SlotSet& required_slots);
 
-// Fails if no shard has one of `required_slots`. `output_directory` also holds temporary files.
+// Fails if one of `required_slots` is lost or reserved. `output_directory` also holds temporary
+// files.
 Result<BackupManifest> write_restored_files(const std::filesystem::path& archive_directory,
                                             const RestorePoint& point,
                                             const SlotSet& required_slots,

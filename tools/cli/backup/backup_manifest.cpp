@@ -46,8 +46,19 @@ std::string format_rdb_checksum(std::string_view last_bytes) {
   return text;
 }
 
+Status check_reserved_slots(const SlotSet& reserved_slots, const SlotSet& selected_slots) {
+  if (!reserved_slots.overlaps(selected_slots)) {
+    return {};
+  }
+  return make_error(
+      "the backup has no data of slots {}, which were reserved for an import. Restore them from an "
+      "earlier time, or omit them with --slots",
+      sanitize_text(format_slot_set(reserved_slots)));
+}
+
 Status write_backup_manifest(FileSystem& directory, std::span<const BackupFile> files,
-                             std::span<const SlotGroup> slot_groups) {
+                             std::span<const SlotGroup> slot_groups,
+                             const SlotSet& reserved_slots) {
   nlohmann::json manifest{{"version", kManifestVersion}};
   for (const BackupFile& file : files) {
     manifest["files"].push_back({{"name", file.name},
@@ -60,6 +71,9 @@ Status write_backup_manifest(FileSystem& directory, std::span<const BackupFile> 
   }
   for (const SlotGroup& group : slot_groups) {
     manifest["slot_groups"][group.name] = format_slot_set(group.slots);
+  }
+  if (!reserved_slots.is_empty()) {
+    manifest["reserved_slots"] = format_slot_set(reserved_slots);
   }
   // A group's name need not be UTF-8.
   const std::string text =
@@ -105,6 +119,13 @@ Result<BackupManifest> read_backup_manifest(const std::filesystem::path& directo
                           slots.get_error().message);
       }
       result.slot_groups.push_back({name, *slots});
+    }
+    if (manifest.contains("reserved_slots")) {
+      Result<SlotSet> slots = parse_slot_set(manifest.at("reserved_slots").get<std::string>());
+      if (!slots) {
+        return make_error("{}: reserved_slots: {}", path, slots.get_error().message);
+      }
+      result.reserved_slots = *std::move(slots);
     }
     return result;
   } catch (const nlohmann::json::exception& error) {

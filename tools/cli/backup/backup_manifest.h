@@ -30,13 +30,17 @@ std::string format_rdb_checksum(std::string_view last_bytes);
 struct BackupManifest {
   std::vector<std::string> file_names;
   std::vector<SlotGroup> slot_groups;
+  SlotSet reserved_slots;
 };
+
+// Fails if a restore of `selected_slots` would serve one of a backup's `reserved_slots` as empty.
+Status check_reserved_slots(const SlotSet& reserved_slots, const SlotSet& selected_slots);
 
 // Atomic. The names of the other files in `directory` become durable first.
 Status replace_file_durably(FileSystem& directory, const std::string& name, std::string_view bytes);
 
 Status write_backup_manifest(FileSystem& directory, std::span<const BackupFile> files,
-                             std::span<const SlotGroup> slot_groups);
+                             std::span<const SlotGroup> slot_groups, const SlotSet& reserved_slots);
 // Fails if a file in `directory` has another size or checksum than the manifest lists.
 Result<BackupManifest> read_backup_manifest(const std::filesystem::path& directory);
 

@@ -170,6 +170,9 @@ Status assign_cut_slots(const ControlStates& states, const std::set<ShardId>& re
     const Slot slot = make_slot(index);
     if (location.is_activated) {
       cut.at(location.owner).slots.insert_slot(slot);
+      if (states.at(location.owner)->get_slot_state(slot) == SlotState::kReserved) {
+        cut.at(location.owner).reserved_slots.insert_slot(slot);
+      }
       continue;
     }
     // Only the target's own state shows that it has not activated the slot and changed its keys.
@@ -205,6 +208,14 @@ std::vector<SlotGroup> list_slot_groups(const ClusterCut& cut) {
     std::ranges::copy(shard_cut.slot_groups, std::back_inserter(groups));
   }
   return groups;
+}
+
+SlotSet list_reserved_slots(const ClusterCut& cut) {
+  SlotSet slots;
+  for (const auto& [shard_id, shard_cut] : cut) {
+    slots.insert_set(shard_cut.reserved_slots);
+  }
+  return slots;
 }
 
 Result<BackupFile> write_shard_file(FileSystem& directory, ShardId shard_id, const ShardCut& cut,

@@ -23,6 +23,7 @@ struct ShardCut {
   std::vector<SlotGroup> slot_groups;            // Includes those that the shard is handing off.
   std::string pending_effects;  // Of the committed transactions that the shard has yet to apply.
   bool has_committing_import = false;
+  SlotSet reserved_slots;  // Those of `slots` that await an import, and have no data.
 };
 using ClusterCut = std::map<ShardId, ShardCut>;
 
@@ -41,6 +42,7 @@ Status assign_cut_slots(const ControlStates& states, const std::set<ShardId>& re
 void activate_staged_slots(const ShardCut& cut, Keyspace& partition);
 
 std::vector<SlotGroup> list_slot_groups(const ClusterCut& cut);
+SlotSet list_reserved_slots(const ClusterCut& cut);
 
 // Writes and syncs the RDB file of one shard.
 Result<BackupFile> write_shard_file(FileSystem& directory, ShardId shard_id, const ShardCut& cut,

@@ -241,14 +241,14 @@ class ClusterFollower {
     }
   }
 
-  // The retention counts from the newest restorable time, so an outage deletes nothing.
   void drop_expired_streams(std::vector<std::string>& obsolete_names) {
-    if (ranges_.empty()) {
-      return;
-    }
-    const UnixTime oldest_time = ranges_.back().end - index_.retention - kShardClockMargin;
+    const std::vector<TimeRange> retained_ranges = list_retained_ranges(index_);
     std::erase_if(index_.streams, [&](const ArchivedStream& stream) {
-      const bool is_expired = stream.times.end < oldest_time && !is_recording(stream);
+      const auto overlaps_stream = [&](TimeRange range) {
+        return stream.times.end >= range.start && stream.times.start <= range.end;
+      };
+      const bool is_expired =
+          std::ranges::none_of(retained_ranges, overlaps_stream) && !is_recording(stream);
       if (is_expired) {
         obsolete_names.push_back(stream.get_file_name());
       }

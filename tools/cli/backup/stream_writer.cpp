@@ -19,7 +19,8 @@ StreamWriter::StreamWriter(File& file, ArchivedStream stream)
     : file_(file),
       progress_{std::move(stream)},
       file_bytes_(progress_.stream.file_bytes),
-      mark_count_(progress_.stream.mark_count) {
+      mark_count_(progress_.stream.mark_count),
+      last_catch_up_end_time_(progress_.stream.times.end) {
   for (const StreamEvent& event : progress_.stream.events) {
     if (event.kind == ArchiveEventKind::kImport) {
       import_names_.insert(event.name);
@@ -46,7 +47,8 @@ Status StreamWriter::write_chunk(const StreamChunk& chunk, MonotonicTime request
   if (chunk.snapshot_time) {
     stream.times.end = std::max(stream.times.end, *chunk.snapshot_time);
     stream.end_commit_time = std::max(stream.end_commit_time, request_time);
-    record_lost_slots(chunk.shard_state.lost_slots);
+    record_lost_slots(chunk.shard_state.lost_slots,
+                      std::exchange(last_catch_up_end_time_, stream.times.end));
     clock_mapping_.discard_samples_before(MonotonicTime::max());
   }
   return {};
@@ -129,18 +131,17 @@ void StreamWriter::handle_mark(UnixTime time, const MarkDetails& details) {
   std::ranges::move(std::exchange(timed_events_, {}), std::back_inserter(stream.events));
 }
 
-// A recovery precedes the stream, so only later plans change `slots`.
-void StreamWriter::record_lost_slots(const SlotSet& slots) {
-  ArchivedStream& stream = progress_.stream;
-  std::vector<SlotLoss>& losses = stream.slot_losses;
-  if (!losses.empty() && losses.back().end_time == UnixTime::max()) {
-    if (losses.back().slots == slots) {
+// The slots have changed at an unknown time since `previous_end_time`.
+void StreamWriter::record_lost_slots(const SlotSet& slots, UnixTime previous_end_time) {
+  std::vector<RestorablePeriod>& losses = progress_.stream.slot_losses;
+  if (!losses.empty() && losses.back().times.end == UnixTime::max()) {
+    if (losses.back().lost_slots == slots) {
       return;
     }
-    losses.back().end_time = stream.times.end;
+    losses.back().times.end = progress_.stream.times.end;
   }
   if (!slots.is_empty()) {
-    losses.push_back({slots, UnixTime::max()});
+    losses.push_back({{previous_end_time + 1ms, UnixTime::max()}, slots});
   }
 }
 

@@ -39,7 +39,7 @@ class StreamWriter {
   void detect_event(const Effect& effect);
   void handle_mark(UnixTime time, const MarkDetails& details);
   Status write_output();
-  void record_lost_slots(const SlotSet& slots);
+  void record_lost_slots(const SlotSet& slots, UnixTime previous_end_time);
 
   File& file_;
   StreamProgress progress_;
@@ -55,6 +55,7 @@ class StreamWriter {
   std::vector<StreamEvent> timed_events_;
 
   size_t resumable_output_bytes_ = 0;  // Of `output_`, through the last mark with a position.
+  UnixTime last_catch_up_end_time_;
   std::set<std::string> import_names_;
   JobNumber last_import_number_;  // Before the first mark.
 };

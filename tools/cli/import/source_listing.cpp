@@ -81,6 +81,7 @@ class SourceLister {
       }
     }
     SLOTKV_ASSIGN_OR_RETURN(const BackupManifest manifest, read_backup_manifest(directory));
+    SLOTKV_RETURN_IF_ERROR(check_reserved_slots(manifest.reserved_slots, context_.options.slots));
     std::ranges::copy(manifest.slot_groups, std::back_inserter(slot_groups_));
     for (const std::string& name : manifest.file_names) {
       SLOTKV_RETURN_IF_ERROR(add_single_file(directory / name));
@@ -198,8 +199,9 @@ Result<SourceListing> open_archive(const ImportOptions& options) {
     return Error{"--from takes a continuous backup only as the single source"};
   }
   SLOTKV_ASSIGN_OR_RETURN(const ArchiveIndex index, read_archive_index(options.sources.front()));
-  SLOTKV_ASSIGN_OR_RETURN(const RestorePoint point,
-                          select_restore_point(index, options.until_time, options.event_time));
+  SLOTKV_ASSIGN_OR_RETURN(
+      const RestorePoint point,
+      select_restore_point(index, options.until_time, options.event_time, options.slots));
   print_line("Restoring the state {}", point.description);
   std::string directory = Path(options.spool_directory) / "slotkv-restore-XXXXXX";
   if (::mkdtemp(directory.data()) == nullptr) {

@@ -36,7 +36,13 @@ class BackupWriter {
   Status write_backup() {
     SLOTKV_ASSIGN_OR_RETURN(const ClusterCut cut, copy_until_cut());
     SLOTKV_ASSIGN_OR_RETURN(const std::vector<BackupFile> files, write_files(cut));
-    SLOTKV_RETURN_IF_ERROR(write_backup_manifest(directory_, files, list_slot_groups(cut)));
+    const SlotSet reserved_slots = list_reserved_slots(cut);
+    SLOTKV_RETURN_IF_ERROR(
+        write_backup_manifest(directory_, files, list_slot_groups(cut), reserved_slots));
+    if (!reserved_slots.is_empty()) {
+      print_warning("slots {} are reserved for an import, so this backup cannot restore them",
+                    sanitize_text(format_slot_set(reserved_slots)));
+    }
     print_line("The backup is complete, with {} files", files.size());
     return {};
   }

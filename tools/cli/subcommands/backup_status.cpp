@@ -44,7 +44,7 @@ Result<std::vector<std::string>> list_file_errors(const std::string& directory,
 struct ArchiveStatus {
   std::vector<RestorablePeriod> periods;
   std::vector<ClusterEvent> events;
-  std::optional<Milliseconds> age;  // Of the newest restorable time with all slots.
+  std::optional<Milliseconds> age;  // Of the newest restorable time, for the slot with the oldest.
   uint64_t byte_count = 0;
 
   bool is_restorable(UnixTime time) const {
@@ -108,8 +108,10 @@ void print_archive_text(const ArchiveIndex& index, const ArchiveStatus& status) 
 Status run_backup_status(const std::string& directory, bool verifies_checksums, bool is_json) {
   SLOTKV_ASSIGN_OR_RETURN(const ArchiveIndex index, read_archive_index(directory));
   ArchiveStatus status{list_restorable_periods(index), list_cluster_events(index)};
-  if (const std::optional<UnixTime> time = find_newest_time(index, {{kAllSlots}})) {
-    status.age = read_clocks().wall - *time;
+  if (!status.periods.empty()) {
+    const std::vector<UnixTime> times = list_newest_slot_times(index);
+    status.age =
+        read_clocks().wall - (times.empty() ? status.periods.back().times.end : times.back());
   }
   for (const ArchivedStream& stream : index.streams) {
     status.byte_count += stream.file_bytes;
