@@ -134,7 +134,9 @@ class PodNetwork:
         self._host_records: dict[str, str] = {}
         self._secret = {"password": secrets.token_hex(), "cluster-secret": secrets.token_hex()}
         self.admin_password, self.password = self._secret["password"], secrets.token_hex()
-        self._secret["users"] = f"shop = application {self.password}"
+        # The load generator starts transfers, and uses that same user on the proxies.
+        users = [f"shop = application {self.password}", f"bench = admin {self.admin_password}"]
+        self._secret["users"] = "\n".join(users)
         (directory / "etc").mkdir()
         (directory / "etc/nsswitch.conf").write_text("hosts: files\n")
         self._bridge_namespace = self._create_namespace(cleanup)

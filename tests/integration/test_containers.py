@@ -117,7 +117,15 @@ def start_packaged_onsale(installation, tmp_path, cleanup):
     """Starts a checked on-sale. Returns a function that ends it and returns its totals."""
 
     def start(*flags: str) -> Callable[[], dict[str, int]]:
-        command = ["slotkv-bench", "onsale", *CLIENT_FLAGS, *ONSALE_FLAGS, "--json", *flags]
+        command = [
+            "slotkv-bench",
+            "onsale",
+            *CLIENT_FLAGS,
+            "--user=bench",
+            *ONSALE_FLAGS,
+            "--json",
+            *flags,
+        ]
         progress_path = tmp_path / "onsale.log"
         with progress_path.open("w") as progress_file:
             process = subprocess.Popen(
