@@ -1,5 +1,6 @@
 #include "node/publish_forwarder.h"
 
+#include "execution/disk_admission.h"
 #include "pubsub/feed_producer.h"
 
 namespace slotkv {
@@ -135,7 +136,12 @@ void PublishForwarder::log_requests(const Executor& executor) {
           shard_channels.push_back(keyspace_.get_hasher().make_key(effect.name));
         }
       });
-      const Admission admission = executor.admit_publication(shard_channels, {});
+      Admission admission = executor.admit_publication(shard_channels, {});
+      if (admission.is_granted()) {
+        admission = admit_effect_bytes(
+            node_.log, {}, received.request.effects,
+            keyspace_.get_open_effects().size() + received.request.effects.size());
+      }
       if (admission.wait_reason != WaitReason::kNone || node_.feeds.has_congested_consumer()) {
         has_new_request_ = true;
         continue;

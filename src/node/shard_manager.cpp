@@ -9,7 +9,6 @@
 namespace slotkv {
 namespace {
 
-constexpr Duration kDiskSampleInterval = 200ms;
 constexpr std::string_view kDeletedDirectoryProblem =
     "the data directory has been deleted; restart the node, which then copies its shard's data";
 
@@ -68,15 +67,14 @@ void ShardManager::run_before_requests() {
   arbiter_.run_timers();
   locator_.run_timers();
   health_.sample_write_capacity(now);
-  sample_disk_space(now);
+  sample_disk_space();
 }
 
-void ShardManager::sample_disk_space(MonotonicTime now) {
-  if (now >= next_disk_sample_time_ && node_.process != nullptr) [[unlikely]] {
-    next_disk_sample_time_ = now + kDiskSampleInterval;
-    const uint64_t free_bytes = node_.process->read_free_disk_bytes();
-    is_disk_space_low_ =
-        log_.record_free_disk_bytes(free_bytes, node_.settings.min_free_disk_bytes);
+void ShardManager::sample_disk_space() {
+  log_.sample_disk_space(node_.settings.min_free_disk_bytes);
+  if (log_.is_awaiting_log_space()) [[unlikely]] {  // This wakes the waiting writes.
+    const uint64_t credit = log_.get_write_credit();
+    has_routing_change_ |= credit > std::exchange(last_write_credit_, credit);
   }
 }
 
@@ -130,7 +128,7 @@ std::vector<HealthProblem> ShardManager::list_health_problems() const {
                           "a recovery has skipped shards, so no slot can migrate; run `slotkv "
                           "cluster recover` once every shard has a primary");
   }
-  if (is_disk_space_low_) {
+  if (log_.is_disk_space_low()) {
     problems.emplace_back(
         HealthProblemKind::kCheckpoints,
         format_text("the disk has less free space than min-free-disk-space={} plus a checkpoint",

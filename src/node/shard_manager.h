@@ -77,7 +77,7 @@ class ShardManager final : public ShardControl {
  private:
   ServingState read_serving_state() const;
   void update_recovery_state();
-  void sample_disk_space(MonotonicTime now);
+  void sample_disk_space();
 
   NodeServices& node_;
   Keyspace& keyspace_;
@@ -86,8 +86,7 @@ class ShardManager final : public ShardControl {
   ReplicatedLog& log_ = node_.log;
   ClusterMap& map_ = node_.cluster_map;
   bool has_routing_change_ = false;
-  bool is_disk_space_low_ = false;
-  MonotonicTime next_disk_sample_time_ = MonotonicTime::min();
+  uint64_t last_write_credit_ = 0;
   // The map version and the number of absent slots from which the in-doubt slots derive.
   std::pair<uint64_t, size_t> in_doubt_inputs_;
 

@@ -15,7 +15,8 @@ void CheckpointOutput::submit_request(RequestKind kind, DiskRequest request) {
 void CheckpointOutput::begin_file() {
   SLOTKV_CHECK(phase_ == Phase::kClosed);
   phase_ = Phase::kWriting;
-  appended_count_ = written_count_ = file_bytes_ = 0;
+  appended_count_ = written_count_ = file_bytes_ = written_bytes_ = 0;
+  unwritten_chunk_sizes_.clear();
   submit_request(RequestKind::kBegin, BeginCheckpoint{});
 }
 
@@ -23,6 +24,7 @@ void CheckpointOutput::append_chunk(ByteBuffer chunk) {
   SLOTKV_CHECK(phase_ == Phase::kWriting);
   ++appended_count_;
   file_bytes_ += chunk.size();
+  unwritten_chunk_sizes_.push_back(chunk.size());
   submit_request(RequestKind::kAppend, AppendCheckpoint{std::move(chunk)});
 }
 
@@ -90,6 +92,9 @@ void CheckpointOutput::handle_bulk_completion(const Status& status) {
     phase_ = Phase::kFailed;
   } else if (kind == RequestKind::kAppend) {
     ++written_count_;
+    written_bytes_ += unwritten_chunk_sizes_.front();
+    total_written_bytes_ += unwritten_chunk_sizes_.front();
+    unwritten_chunk_sizes_.pop_front();
   } else if (kind == RequestKind::kFinish) {
     phase_ = Phase::kActivating;
     log_.get_writer().request_activation({discards_log_}, superseded_index_);

@@ -18,6 +18,8 @@ class CheckpointOutput {
   uint64_t get_appended_count() const { return appended_count_; }
   uint64_t get_appended_bytes() const { return file_bytes_; }
   uint64_t get_written_count() const { return written_count_; }
+  uint64_t get_written_bytes() const { return written_bytes_; }
+  uint64_t get_total_written_bytes() const { return total_written_bytes_; }  // Of all files.
   // Bulk requests in flight, including those of closed files.
   size_t count_pending_requests() const { return pending_.size(); }
   // Valid after finish_file.
@@ -39,6 +41,7 @@ class CheckpointOutput {
   // These describe the active checkpoint.
   LogIndex get_active_index() const { return active_index_; }
   uint64_t get_active_bytes() const { return active_bytes_; }
+  uint64_t get_active_state_bytes() const { return active_state_bytes_; }
   // The size of the committed entries after it.
   uint64_t count_log_bytes() const;
   // The same, but as many bytes as the state has grown since count
@@ -66,6 +69,9 @@ class CheckpointOutput {
   uint64_t appended_count_ = 0;
   uint64_t written_count_ = 0;
   uint64_t file_bytes_ = 0;
+  std::deque<uint64_t> unwritten_chunk_sizes_;
+  uint64_t written_bytes_ = 0;
+  uint64_t total_written_bytes_ = 0;
   CheckpointMetadata metadata_;
   bool discards_log_ = false;
   LogIndex superseded_index_;  // The last entry of the present log that the file supersedes.

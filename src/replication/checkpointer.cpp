@@ -33,11 +33,19 @@ bool Checkpointer::poll_start() {
       clock_.get_time() < backoff_.get_retry_time() || log_.get_commit().index <= active_index) {
     return output_.poll_turn(/*is_due=*/false);
   }
+  if (requested_index_ > active_index) {
+    return budget_.try_reserve_checkpoint(/*is_forced=*/true);
+  }
+  if (!budget_.has_room_for_checkpoint()) {
+    return output_.poll_turn(/*is_due=*/false);
+  }
+  return (output_.is_checkpoint_required() || poll_schedule()) &&
+         budget_.try_reserve_checkpoint(/*is_forced=*/false);
+}
+
+bool Checkpointer::poll_schedule() {
   const std::vector<Member>& members = log_.get_committed_membership().members;
   const auto member = std::ranges::find(members, log_.get_node_id(), &Member::id);
-  if (requested_index_ > active_index || output_.is_checkpoint_required()) {
-    return true;
-  }
   const CheckpointSchedule::Inputs inputs{
       .shard_time = shard_clock_.get_time(),
       .member_index = static_cast<size_t>(member - members.begin()),
@@ -48,8 +56,9 @@ bool Checkpointer::poll_start() {
   const bool is_scheduled = schedule_.poll_start(inputs);
   const bool is_low_space_start_due = is_due_for_low_space();
   const bool is_early_start_due =
-      is_space_scarce() &&
-      free_space_.permits_checkpoint(output_.count_log_bytes(), inputs.state_bytes);
+      budget_.is_checkpoint_due() ||
+      (is_space_scarce() &&
+       free_space_.permits_checkpoint(output_.count_log_bytes(), inputs.state_bytes));
   if (!output_.poll_turn(is_scheduled || is_early_start_due || is_low_space_start_due)) {
     // The nodes of a server take turns, unless that makes a log half as long again.
     return is_scheduled && inputs.log_bytes > inputs.max_log_bytes * 3 / 2;
@@ -64,28 +73,12 @@ bool Checkpointer::poll_start() {
 // With low space, writes may be refused, so that no log grows. Even a short one must then be
 // released, because it pins the later segments of its server. That is limited to a low mean rate.
 bool Checkpointer::is_due_for_low_space() const {
-  return is_space_low() && log_.get_state_bytes() < free_space_.get_free_bytes() &&
-         clock_.get_time() >= next_low_space_start_time_;
-}
-
-DiskSpaceLevel Checkpointer::record_free_disk_bytes(uint64_t byte_count, uint64_t min_free_bytes) {
-  free_space_.record_free_bytes(byte_count, min_free_bytes);
-  // A node that awaits a snapshot has no state, but will get one like its last.
-  uint64_t checkpoint_bytes =
-      log_.has_state() ? log_.get_state_bytes() : output_.get_active_bytes();
-  // A checkpoint may use the space that was reserved for it, until its predecessor is removed.
-  if (is_releasing_files_ || output_.get_phase() != CheckpointOutput::Phase::kClosed) {
-    checkpoint_bytes = subtract_saturating(checkpoint_bytes, output_.get_appended_bytes());
-  }
-  return free_space_.get_level(checkpoint_bytes);
-}
-
-bool Checkpointer::is_space_low() const {
-  return free_space_.get_level(log_.get_state_bytes()) >= DiskSpaceLevel::kLow;
+  return budget_.is_low() && clock_.get_time() >= next_low_space_start_time_;
 }
 
 bool Checkpointer::is_space_scarce() const {
-  return is_space_low() || free_space_.is_space_scarce(output_.count_log_bytes());
+  return budget_.is_low() || budget_.is_scarce() ||
+         free_space_.is_space_scarce(output_.count_log_bytes());
 }
 
 uint64_t Checkpointer::get_log_offset() const {
@@ -140,9 +133,8 @@ void Checkpointer::remove_unused_files_if_idle() {
 
 // Files that wait for reuse must not take the space that a checkpoint needs.
 void Checkpointer::remove_unused_files_if_scarce() {
-  const uint64_t needed_bytes = std::max(2 * log_.get_state_bytes(), config_.checkpoint_log_bytes);
-  if ((is_space_scarce() || free_space_.get_free_bytes() < needed_bytes) &&
-      clock_.get_time() >= next_removal_time_ && output_.count_pending_requests() == 0) {
+  if ((is_space_scarce() || budget_.is_tight()) && clock_.get_time() >= next_removal_time_ &&
+      output_.count_pending_requests() == 0) {
     next_removal_time_ = clock_.get_time() + 1s;
     output_.remove_unused_files(/*is_space_scarce=*/true);
   }
@@ -150,7 +142,6 @@ void Checkpointer::remove_unused_files_if_scarce() {
 
 void Checkpointer::flush_output() {
   if (!reader_) {
-    is_releasing_files_ = is_releasing_files_ && output_.count_pending_requests() > 0;
     if (!poll_start()) {
       remove_unused_files_if_scarce();
       return remove_unused_files_if_idle();
@@ -170,10 +161,9 @@ void Checkpointer::flush_output() {
              output_.get_active_bytes());
     backoff_.clear_failures();
     close_checkpoint();
-    if (is_space_scarce()) {
+    if (is_space_scarce() || budget_.is_tight()) {
       output_.remove_unused_files(/*is_space_scarce=*/true);
     }
-    is_releasing_files_ = true;
     free_space_.record_checkpoint();
   } else if (output_.get_phase() == CheckpointOutput::Phase::kFailed ||
              reader_->get_phase() == SnapshotReader::Phase::kFailed) {
@@ -183,8 +173,8 @@ void Checkpointer::flush_output() {
                     : "its file cannot be written");
     backoff_.record_failure(clock_.get_time());
     if (is_space_scarce()) {
-      // Checkpoints of several servers that fit only one at a time fail together. Each node has its
-      // own share of the delay, so that they do not retry together.
+      // Checkpoints in several containers that fit only one at a time fail together. Each node has
+      // its own share of the delay, so that they do not retry together.
       constexpr int64_t kShareCount = 16;
       const auto share = static_cast<int64_t>(log_.get_node_id().value % kShareCount);
       backoff_.set_delay(clock_.get_time(),

@@ -64,6 +64,7 @@ void RaftFollower::handle_append(const Endpoint& sender, const AppendRequest& re
   }
   session_.address_digest = request.address_digest;
   trim_index_ = request.trim_index;
+  budget_.request_log_bytes(request.requested_log_bytes);
 
   accept_entries(request, message.entries, is_serving);
   const bool knows_incarnation =
@@ -202,8 +203,9 @@ void RaftFollower::flush_output(bool is_serving) {
       .moved_members = session_.address_digest == log_.get_addresses().get_digest()
                            ? std::vector<MemberAddress>{}
                            : log_.get_addresses().get_members(),
-      .is_disk_space_low = resources_.disk_space_level >= DiskSpaceLevel::kLow,
-      .is_disk_space_critical = resources_.disk_space_level == DiskSpaceLevel::kCritical};
+      .is_disk_space_low = budget_.is_low(),
+      .is_disk_space_critical = budget_.is_critical(),
+      .log_space = budget_.get_log_space()};
   messenger_.send_message(session_.leader, reply);
 }
 

@@ -5,7 +5,7 @@
 #include "health/disk_health_monitor.h"
 #include "health/observer_clock.h"
 #include "replication/barrier_tracker.h"
-#include "replication/disk_space_level.h"
+#include "replication/disk_budget.h"
 #include "replication/lag_tracker.h"
 #include "replication/local_log.h"
 #include "replication/replication_config.h"
@@ -18,7 +18,6 @@ namespace slotkv {
 struct MemberResources {
   MemoryLimits memory_limits;
   bool is_copier_backlogged = false;
-  DiskSpaceLevel disk_space_level = DiskSpaceLevel::kSufficient;
   NodeProfile profile;
 };
 
@@ -27,14 +26,16 @@ class RaftFollower {
  public:
   RaftFollower(const ReplicationConfig& config, const ObserverClock& clock, LocalLog& log,
                ShardMessenger& messenger, ShardClock& shard_clock,
-               const DiskHealthMonitor& disk_health, const MemberResources& resources)
+               const DiskHealthMonitor& disk_health, const MemberResources& resources,
+               DiskBudget& budget)
       : config_(config),
         clock_(clock),
         log_(log),
         messenger_(messenger),
         shard_clock_(shard_clock),
         disk_health_(disk_health),
-        resources_(resources) {}
+        resources_(resources),
+        budget_(budget) {}
 
   // The leader of the present term. Null if unknown or presumed dead.
   const ShardPeer* find_leader() const;
@@ -57,6 +58,7 @@ class RaftFollower {
   BarrierId request_barrier(BarrierKind kind);
   BarrierId get_completed_barrier(BarrierKind kind) const;
   void request_leadership();
+  void request_reply() { session_.needs_reply = true; }
 
   // For both, the message's term must be the present one.
   void handle_append(const Endpoint& sender, const AppendRequest& request,
@@ -103,6 +105,7 @@ class RaftFollower {
   ShardClock& shard_clock_;
   const DiskHealthMonitor& disk_health_;
   const MemberResources& resources_;
+  DiskBudget& budget_;
   LeaderSession session_;
   LogIndex trim_index_;     // No member needs the entries through this index.
   BarrierId last_barrier_;  // Of either kind.

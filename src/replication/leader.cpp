@@ -23,7 +23,7 @@ Impairment get_space_impairment(bool is_disk_space_critical) {
 
 RaftLeader::RaftLeader(const ReplicationConfig& config, const ObserverClock& clock, LocalLog& log,
                        ShardMessenger& messenger, ShardClock& shard_clock,
-                       DiskHealthMonitor& disk_health, HealthExchange& health,
+                       DiskHealthMonitor& disk_health, HealthExchange& health, DiskBudget& budget,
                        QuorumRound last_round)
     : config_(config),
       clock_(clock),
@@ -32,6 +32,7 @@ RaftLeader::RaftLeader(const ReplicationConfig& config, const ObserverClock& clo
       shard_clock_(shard_clock),
       disk_health_(disk_health),
       health_(health),
+      budget_(budget),
       heartbeat_time_(clock_.get_time() + config_.heartbeat_interval),
       first_index_(log_.get_last().index + 1),
       status_{.last_round = last_round},
@@ -150,7 +151,8 @@ bool RaftLeader::has_backlogged_member() const {
   });
 }
 
-bool RaftLeader::needs_low_disk(bool is_own_disk_low) const {
+bool RaftLeader::needs_low_disk() const {
+  const bool is_own_disk_low = budget_.is_low();
   const auto is_low = [](const Replicator& replicator) {
     return replicator.get_last_reply() && replicator.get_last_reply()->is_disk_space_low;
   };
@@ -166,10 +168,21 @@ bool RaftLeader::needs_low_disk(bool is_own_disk_low) const {
   });
 }
 
-void RaftLeader::update_disk_space(DiskSpaceLevel own_level) {
-  is_disk_space_critical_ = own_level == DiskSpaceLevel::kCritical;
+// Handing over leadership takes longer than a checkpoint that is under way.
+bool RaftLeader::is_disk_space_critical() const {
+  return budget_.is_critical() && !budget_.get_log_space().value_or(LogSpace{}).is_worth_awaiting;
+}
+
+void RaftLeader::update_disk_space() {
+  status_.requested_log_bytes = space_arbiter_.get_requested_bytes();
+  budget_.request_log_bytes(status_.requested_log_bytes);
   for (Replicator& replicator : replicators_) {
-    replicator.set_paused(replicator.is_disk_space_critical() && can_pause_member(replicator));
+    replicator.set_paused(replicator.is_disk_space_critical() &&
+                          !replicator.get_log_space().is_worth_awaiting &&
+                          can_pause_member(replicator));
+    replicator.set_throttled(
+        replicator.lacks_space() &&
+        (replicator.get_log_space().is_reclaiming || can_pause_member(replicator)));
   }
 }
 
@@ -179,12 +192,12 @@ bool RaftLeader::can_pause_member(const Replicator& member) const {
   const bool is_behind = member.is_paused() || !member.is_serving();
   return has_quorum(log_, [&](NodeId id) {
     if (id == log_.get_node_id()) {
-      return is_behind || !is_disk_space_critical_;
+      return is_behind || !budget_.is_critical();
     }
     const Replicator& other = get_replicator(id);
     return &other != &member && !other.is_paused() && other.is_serving() &&
            other.get_last_reply()->is_disk_healthy &&
-           (is_behind || !other.is_disk_space_critical());
+           (is_behind || !(other.is_disk_space_critical() || other.lacks_space()));
   });
 }
 
@@ -484,7 +497,7 @@ Impairment RaftLeader::get_own_impairment() const {
   return shard_clock_.is_too_slow_to_lead()
              ? Impairment::kSlowClock
              : std::max(health_.get_impairment(log_.get_node_id(), /*is_primary=*/true),
-                        get_space_impairment(is_disk_space_critical_));
+                        get_space_impairment(is_disk_space_critical()));
 }
 
 void RaftLeader::check_primary_selection() {
@@ -689,6 +702,7 @@ void RaftLeader::flush_output() {
     selection_commit_index_ = log_.get_commit().index;
   }
   advance_leadership_transfer();
+  update_disk_space();
   flush_replicators();
   update_trim_index();
 }

@@ -9,9 +9,9 @@
 #include "health/disk_health_monitor.h"
 #include "health/observer_clock.h"
 #include "replication/commit_window.h"
-#include "replication/disk_space_level.h"
 #include "replication/health_exchange.h"
 #include "replication/local_log.h"
+#include "replication/log_space_arbiter.h"
 #include "replication/replication_config.h"
 #include "replication/replicator.h"
 #include "replication/shard_clock.h"
@@ -26,7 +26,7 @@ class RaftLeader {
   // Appends the first entry of the term. Its rounds follow `last_round`.
   RaftLeader(const ReplicationConfig& config, const ObserverClock& clock, LocalLog& log,
              ShardMessenger& messenger, ShardClock& shard_clock, DiskHealthMonitor& disk_health,
-             HealthExchange& health, QuorumRound last_round);
+             HealthExchange& health, DiskBudget& budget, QuorumRound last_round);
   RaftLeader(const RaftLeader&) = delete;
   ~RaftLeader() { shard_clock_.end_leading(); }
 
@@ -43,9 +43,9 @@ class RaftLeader {
   // Whether a quorum of other members has written entries that this node has not.
   bool is_behind_quorum() const;
   // Whether the voters that answer are no quorum without one whose disk space is low.
-  bool needs_low_disk(bool is_own_disk_low) const;
-  // Takes this node's level, and decides whether members with a critical one are needed.
-  void update_disk_space(DiskSpaceLevel own_level);
+  bool needs_low_disk() const;
+  LogSpaceArbiter& get_space_arbiter() { return space_arbiter_; }
+  const LogSpaceArbiter& get_space_arbiter() const { return space_arbiter_; }
   bool has_lagging_member() const;
   bool has_backlogged_member() const;
   uint64_t count_uncommitted_bytes() const;
@@ -116,6 +116,9 @@ class RaftLeader {
   LogIndex compute_remote_quorum_index() const;
   void record_log_progress();
   bool has_failed_disk() const;
+  bool is_disk_space_critical() const;
+  // Decides which of the members that lack disk space have to get entries nevertheless.
+  void update_disk_space();
   bool can_pause_member(const Replicator& member) const;
   bool must_leave_at_once() const;
   bool needs_disk_probe() const;
@@ -133,6 +136,7 @@ class RaftLeader {
   ShardClock& shard_clock_;
   DiskHealthMonitor& disk_health_;
   HealthExchange& health_;
+  DiskBudget& budget_;
   // One for each other member, and for those just removed. The fastest come first.
   std::list<Replicator> replicators_;
   MonotonicTime heartbeat_time_;
@@ -141,7 +145,7 @@ class RaftLeader {
   uint64_t address_digest_ = 0;     // Of the AddressTable at the last reply.
   LeaderStatus status_;
   CommitWindow commit_window_;
-  bool is_disk_space_critical_ = false;
+  LogSpaceArbiter space_arbiter_{clock_, log_, budget_, replicators_};
   bool is_waiting_for_clocks_ = false;
   std::optional<MonotonicTime> clock_wait_start_time_;  // Set while the time is unconfirmed.
   // The latest request of each member that arrived in that interval.

@@ -10,6 +10,7 @@
 
 #include "health/health_report.h"
 #include "replication/clock_messages.h"
+#include "replication/log_space.h"
 #include "replication/membership.h"
 #include "replication/replication_types.h"
 #include "util/memory_limits.h"
@@ -42,6 +43,8 @@ struct AppendRequest {
   bool is_time_disputed = false;        // See ShardClock::is_disputed.
   static constexpr size_t kVersion3FieldCount = 15;
   uint64_t address_digest = 0;  // Of the recipient's last AddressTable that the leader has merged.
+  static constexpr size_t kVersion4FieldCount = 16;
+  uint64_t requested_log_bytes = 0;  // Of an entry that exceeds the recipient's LogSpace.
 
   bool is_valid() const;
 };
@@ -72,8 +75,11 @@ struct AppendReply {
   // The sender's AddressTable, unless the leader has it. A member that has recovered without the
   // leader may have lost what it acknowledged, and every quorum includes a voter that knows this.
   std::vector<MemberAddress> moved_members;
-  bool is_disk_space_low = false;
-  bool is_disk_space_critical = false;  // See DiskSpaceLevel.
+  bool is_disk_space_low = false;  // Writes that add data need a quorum without the sender.
+  // Unless the shard needs the sender, it neither leads nor receives entries.
+  bool is_disk_space_critical = false;
+  static constexpr size_t kVersion4FieldCount = 23;
+  std::optional<LogSpace> log_space;  // Absent if it is ample.
 
   bool is_valid() const;
 };
@@ -158,6 +164,8 @@ struct SnapshotChunk {
   uint64_t acknowledged_count = 0;
   // Marks the last chunk, which has no data and is sent once the snapshot's position is committed.
   std::optional<CheckpointMetadata> metadata;
+  static constexpr size_t kVersion4FieldCount = 5;
+  uint64_t state_bytes = 0;  // The sender's estimate.
 
   bool is_valid() const;
 };

@@ -12,6 +12,11 @@ class ObservedDiskQueue final : public DiskQueue {
 
   void submit_request(DiskRequest request) override;
   bool poll_checkpoint_turn(bool is_due) override { return disk_.poll_checkpoint_turn(is_due); }
+  std::optional<uint64_t> read_free_bytes() override { return disk_.read_free_bytes(); }
+  DiskDemand exchange_demand(const DiskDemand& demand) override {
+    return disk_.exchange_demand(demand);
+  }
+  void set_export_advice(const ExportAdvice& advice) override { disk_.set_export_advice(advice); }
   bool is_checkpoint_required() const override { return disk_.is_checkpoint_required(); }
   uint64_t count_other_log_bytes() const override { return disk_.count_other_log_bytes(); }
   void record_completion(const DiskCompletion& completion);

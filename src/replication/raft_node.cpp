@@ -29,11 +29,14 @@ RaftNode::RaftNode(const ReplicationConfig& config, NodeAddress address,
       address_(std::move(address)),
       initial_node_id_{std::max<uint64_t>(random_(), 1)},
       checkpoint_output_(log_, disk_),
-      checkpointer_(config_, clock_, log_, shard_clock_, checkpoint_output_),
-      snapshot_receiver_(config_, clock_, log_, messenger_, checkpoint_output_, checkpointer_),
+      disk_budget_(clock_, log_, checkpoint_output_, disk_),
+      checkpointer_(config_, clock_, log_, shard_clock_, checkpoint_output_, disk_budget_),
+      snapshot_receiver_(config_, clock_, log_, messenger_, checkpoint_output_, checkpointer_,
+                         disk_budget_),
       fetch_responder_(config_, clock_, log_, messenger_),
       election_(config_, clock_, log_, messenger_, disk_health_, random_),
-      follower_(config_, clock_, log_, messenger_, shard_clock_, disk_health_, resources_) {}
+      follower_(config_, clock_, log_, messenger_, shard_clock_, disk_health_, resources_,
+                disk_budget_) {}
 
 void RaftNode::finish_loading(const HardState& hard_state, DiskTrust trust) {
   const bool is_log_empty = log_.get_commit().index == LogIndex{};
@@ -319,6 +322,23 @@ void RaftNode::handle_disk_completion(const DiskCompletion& completion) {
   }
 }
 
+// The leader may be waiting for the credit, and has then nothing to send that would get a reply.
+void RaftNode::record_free_disk_bytes(uint64_t byte_count, uint64_t min_free_bytes) {
+  if (!leader_ && follower_.find_leader() == nullptr) {
+    disk_budget_.request_log_bytes(0);
+  }
+  const LogSpace old_space = disk_budget_.get_log_space().value_or(LogSpace{});
+  disk_budget_.record_free_bytes(byte_count, min_free_bytes);
+  checkpointer_.record_free_disk_bytes(byte_count);
+  const LogSpace space = disk_budget_.get_log_space().value_or(LogSpace{});
+  const uint64_t requested_bytes = disk_budget_.get_requested_bytes();
+  if (!leader_ &&
+      ((old_space.write_bytes < requested_bytes && space.write_bytes >= requested_bytes) ||
+       (old_space.catch_up_bytes < requested_bytes && space.catch_up_bytes >= requested_bytes))) {
+    follower_.request_reply();
+  }
+}
+
 void RaftNode::start_recovery(RecoveringMember state) {
   is_recovery_optional_ = false;
   messenger_.set_held_epoch(std::nullopt);
@@ -396,7 +416,7 @@ void RaftNode::run_timers() {
       fetch_responder_.cancel_snapshots();
       discard_outdated_entries();
       leader_.emplace(config_, clock_, log_, messenger_, shard_clock_, disk_health_, health_,
-                      last_round_);
+                      disk_budget_, last_round_);
     }
   }
   if (health_.is_sample_due() && !is_discarded()) {
@@ -420,7 +440,6 @@ void RaftNode::flush_output() {
   if (leader_) {
     advance_replacement(*leader_, get_node_id());
     advance_suspension(*leader_, log_);
-    leader_->update_disk_space(resources_.disk_space_level);
     leader_->flush_output();
   } else if (!is_inactive()) {
     if (recovery_) {

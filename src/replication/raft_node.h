@@ -85,6 +85,9 @@ class RaftNode {
   RaftLeader* find_leader() { return leader_ ? &*leader_ : nullptr; }
   RaftFollower& get_follower() { return follower_; }
   CheckpointOutput& get_checkpoint_output() { return checkpoint_output_; }
+  std::optional<uint64_t> read_free_disk_bytes() { return disk_.read_free_bytes(); }
+  const DiskBudget& get_disk_budget() const { return disk_budget_; }
+  void record_free_disk_bytes(uint64_t byte_count, uint64_t min_free_bytes);
   Checkpointer& get_checkpointer() { return checkpointer_; }
 
  private:
@@ -183,6 +186,7 @@ class RaftNode {
   std::optional<Term> outdated_term_;
 
   CheckpointOutput checkpoint_output_;
+  DiskBudget disk_budget_;
   Checkpointer checkpointer_;
   SnapshotReceiver snapshot_receiver_;
   FetchResponder fetch_responder_;

@@ -145,8 +145,11 @@ uint64_t ReplicatedLog::get_max_proposal_capacity() const {
     return 0;
   }
   const RaftLeader* leader = node_->find_leader();
-  return subtract_saturating(node_->get_config().max_uncommitted_bytes,
-                             leader != nullptr ? leader->count_uncommitted_bytes() : 0);
+  const uint64_t max_bytes = node_->get_config().max_uncommitted_bytes;
+  return leader != nullptr
+             ? std::min(subtract_saturating(max_bytes, leader->count_uncommitted_bytes()),
+                        leader->get_space_arbiter().compute_entry_credit())
+             : max_bytes;
 }
 
 bool ReplicatedLog::has_backlogged_member() const {
@@ -154,17 +157,42 @@ bool ReplicatedLog::has_backlogged_member() const {
   return leader != nullptr && leader->has_backlogged_member();
 }
 
-bool ReplicatedLog::record_free_disk_bytes(uint64_t byte_count, uint64_t min_free_bytes) {
-  const DiskSpaceLevel level =
-      node_->get_checkpointer().record_free_disk_bytes(byte_count, min_free_bytes);
-  node_->get_resources().disk_space_level = level;
-  return level >= DiskSpaceLevel::kLow;
+void ReplicatedLog::sample_disk_space(uint64_t min_free_bytes) {
+  if (node_->get_disk_budget().is_sample_due()) [[unlikely]] {
+    if (const std::optional<uint64_t> byte_count = node_->read_free_disk_bytes()) {
+      record_free_disk_bytes(*byte_count, min_free_bytes);
+    }
+  }
 }
+
+void ReplicatedLog::record_free_disk_bytes(uint64_t byte_count, uint64_t min_free_bytes) {
+  node_->record_free_disk_bytes(byte_count, min_free_bytes);
+}
+
+bool ReplicatedLog::is_disk_space_low() const { return node_->get_disk_budget().is_low(); }
 
 bool ReplicatedLog::needs_low_disk() const {
   const RaftLeader* leader = node_->find_leader();
-  return leader != nullptr &&
-         leader->needs_low_disk(node_->get_resources().disk_space_level >= DiskSpaceLevel::kLow);
+  return leader != nullptr && leader->needs_low_disk();
+}
+
+uint64_t ReplicatedLog::get_write_credit() const {
+  const RaftLeader* leader = node_->find_leader();
+  if (leader == nullptr) {
+    return UINT64_MAX;
+  }
+  return leader->needs_low_disk() ? 0 : leader->get_space_arbiter().compute_write_credit();
+}
+
+LogSpaceVerdict ReplicatedLog::request_log_space(uint64_t byte_count) {
+  RaftLeader& leader = *node_->find_leader();
+  return leader.needs_low_disk() ? LogSpaceVerdict::kRefused
+                                 : leader.get_space_arbiter().request_bytes(byte_count);
+}
+
+bool ReplicatedLog::is_awaiting_log_space() const {
+  const RaftLeader* leader = node_->find_leader();
+  return leader != nullptr && leader->get_space_arbiter().get_requested_bytes() > 0;
 }
 
 void ReplicatedLog::set_copier_backlogged(bool is_backlogged) {

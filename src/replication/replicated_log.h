@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "metrics/primary_move_reason.h"
+#include "replication/log_space.h"
 #include "replication/membership.h"
 #include "replication/replication_config.h"
 #include "replication/replication_types.h"
@@ -81,8 +82,8 @@ class ReplicatedLog : public StoredStateLoader {
 
   // Requests of a kPrimary.
 
-  // False at the CommitWindow's limit, during a pause, and unless is_time_confirmed. The caller
-  // then stops executing writes.
+  // False at the CommitWindow's limit, during a pause, while only checkpoints may use the disks,
+  // and unless is_time_confirmed. The caller then stops executing writes.
   bool has_proposal_capacity() const { return get_proposal_capacity() > 0; }
   // The size from which an entry exhausts that capacity.
   uint64_t get_proposal_capacity() const;
@@ -97,6 +98,11 @@ class ReplicatedLog : public StoredStateLoader {
   bool has_backlogged_member() const;
   // Whether commits depend on a member whose disk space is low.
   bool needs_low_disk() const;
+  // The size of the effects that add data, and that the members' disks accept now.
+  uint64_t get_write_credit() const;
+  // For such effects beyond that credit. A caller repeats a pending request at least every 250 ms.
+  LogSpaceVerdict request_log_space(uint64_t byte_count);
+  bool is_awaiting_log_space() const;
   // Whether a forced recovery has left one voter, so that an entry commits with only one copy.
   bool has_single_voter() const { return get_committed_membership().count_voters() == 1; }
   // Appends effects that the state already includes, with the time get_shard_time.
@@ -163,9 +169,11 @@ class ReplicatedLog : public StoredStateLoader {
   void set_memory_limits(const MemoryLimits& limits, bool are_cluster_wide = false);
   // Sets whether this node reports that its checkpoint has fallen behind the writes.
   void set_copier_backlogged(bool is_backlogged);
-  // Sets whether this node reports that its disk is almost full.
-  // Returns whether `byte_count` is less than `min_free_bytes` plus the space for a checkpoint.
-  bool record_free_disk_bytes(uint64_t byte_count, uint64_t min_free_bytes);
+  // Calls record_free_disk_bytes if a sample is due, and the DiskQueue knows its free space.
+  void sample_disk_space(uint64_t min_free_bytes);
+  void record_free_disk_bytes(uint64_t byte_count, uint64_t min_free_bytes);
+  // Whether no checkpoints can raise the free space above `min_free_bytes` plus their own space.
+  bool is_disk_space_low() const;
   // Sets the profile that this node reports to its primary.
   void set_profile(const NodeProfile& profile);
 

@@ -46,7 +46,53 @@ bool Replicator::is_lagging() const {
   return state != nullptr && state->window_index < commit_index &&
          state->window_index >= entries.get_base().index &&
          entries.count_bytes(state->window_index, commit_index) > 2 * config_.max_inflight_bytes &&
-         is_responsive() && last_reply_ && last_reply_->is_disk_healthy;
+         is_responsive() && last_reply_ && last_reply_->is_disk_healthy &&
+         (!is_throttled_ || get_log_space().is_worth_awaiting);
+}
+
+LogSpace Replicator::get_log_space_after(LogIndex index) const {
+  if (!has_limited_space()) [[likely]] {
+    return {};
+  }
+  LogSpace space = *last_reply_->log_space;
+  const MemoryLog& entries = log_.get_entries();
+  const LogIndex known_index = entries.contains(last_reply_->last)
+                                   ? last_reply_->last.index
+                                   : std::max(match_index_, entries.get_base().index);
+  const uint64_t used_bytes = known_index < index ? entries.count_bytes(known_index, index) : 0;
+  space.write_bytes = subtract_saturating(space.write_bytes, used_bytes);
+  space.catch_up_bytes = subtract_saturating(space.catch_up_bytes, used_bytes);
+  return space;
+}
+
+uint64_t Replicator::count_excess_entry_bytes() const {
+  const MemoryLog& entries = log_.get_entries();
+  const LogIndex index = get_sent_index();
+  if (!has_limited_space() || !is_replicating() || index < entries.get_base().index ||
+      index >= entries.get_last().index) [[likely]] {
+    return 0;
+  }
+  const uint64_t entry_bytes = entries.count_bytes(index, index + 1);
+  return entry_bytes > get_log_space_after(index).catch_up_bytes ? entry_bytes : 0;
+}
+
+uint64_t Replicator::get_requested_log_bytes() const {
+  return has_limited_space() ? std::max(leader_.requested_log_bytes, count_excess_entry_bytes())
+                             : 0;
+}
+
+// A paused member gets no deletions either. It needs a snapshot if it has lost its state, or if
+// only the smaller state of the leader fits on its disk.
+bool Replicator::should_replace_state(const AppendReply& reply) const {
+  if (!is_paused_ || !reply.log_space || !reply.is_disk_healthy || is_sending_snapshot() ||
+      clock_.get_time() < snapshot_backoff_.get_retry_time()) [[likely]] {
+    return false;
+  }
+  const LogSpace& space = *reply.log_space;
+  const uint64_t state_bytes = log_.get_state_bytes();
+  const bool has_shrunk = state_bytes < space.state_bytes - space.state_bytes / 8 &&
+                          reply.last.index < log_.get_commit().index && !space.is_reclaiming;
+  return state_bytes < space.available_bytes && (!reply.has_state || has_shrunk);
 }
 
 size_t Replicator::count_inflight_bytes() const {
@@ -118,6 +164,11 @@ bool Replicator::handle_reply(IncarnationId incarnation, const AppendReply& repl
   match_index_ = std::max(match_index_, reply.match_index);
   resume_index_ = std::max(resume_index_, match_index_);
   update_progress(*last_reply_);
+  if (should_replace_state(reply)) [[unlikely]] {
+    exchange_id_ = messenger_.allocate_exchange_id();
+    progress_ = SnapshotState{std::make_unique<SnapshotSender>(config_, clock_, log_, messenger_,
+                                                               peer_, log_.get_commit())};
+  }
   update_wait_start_time();
   return true;
 }
@@ -194,7 +245,7 @@ bool Replicator::can_send_entries() const {
   const MemoryLog& entries = log_.get_entries();
   const auto* state = std::get_if<ReplicateState>(&progress_);
   return state != nullptr && state->sent_index < entries.get_last().index && is_responsive() &&
-         !is_paused_ && state->window_index >= entries.get_base().index &&
+         !is_paused_ && !is_throttled_ && state->window_index >= entries.get_base().index &&
          entries.count_bytes(state->window_index, state->sent_index) < config_.max_inflight_bytes;
 }
 
@@ -250,6 +301,7 @@ void Replicator::flush_output(bool should_campaign) {
     advance_snapshot(*sender);
   }
   next_send_time_ = compute_send_time();
+  needs_heartbeat_ = needs_heartbeat_ || get_requested_log_bytes() > sent_requested_bytes_;
   if (needs_heartbeat_ || clock_.get_time() >= next_send_time_) {
     send_request(should_campaign);
     next_send_time_ = compute_send_time();
@@ -262,7 +314,7 @@ void Replicator::send_request(bool should_campaign) {
   const bool needs_reply = needs_heartbeat_ || (!has_entries && needs_round());
   const MemoryLog& entries = log_.get_entries();
   const LogIndex previous = std::max(get_sent_index(), entries.get_base().index);
-  const AppendRequest request{
+  AppendRequest request{
       .exchange_id = exchange_id_,
       .previous = entries.get_position(previous),
       .commit_index = log_.get_commit().index,
@@ -283,9 +335,12 @@ void Replicator::send_request(bool should_campaign) {
     auto& state = std::get<ReplicateState>(progress_);
     const size_t window_bytes =
         config_.max_inflight_bytes - entries.count_bytes(state.window_index, previous);
-    state.sent_index =
-        entries.find_batch_end(previous, std::min(window_bytes, config_.max_append_bytes));
+    const uint64_t space_bytes =
+        lacks_space() ? UINT64_MAX : get_log_space_after(previous).catch_up_bytes;
+    state.sent_index = entries.find_batch_end(
+        previous, std::min({window_bytes, config_.max_append_bytes, space_bytes}));
   }
+  request.requested_log_bytes = sent_requested_bytes_ = get_requested_log_bytes();
   messenger_.send_entries(peer_, request, previous, get_sent_index());
   sent_round_ = request.round;
   sent_commit_index_ = std::min(request.commit_index, get_sent_index());

@@ -18,6 +18,7 @@ struct LeaderStatus {
   QuorumRound last_round;  // The latest round that this node began, in any term.
   LogIndex trim_index;     // No member needs the entries through this index.
   bool is_established = false;
+  uint64_t requested_log_bytes = 0;  // See LogSpaceArbiter.
 };
 
 // The leader's side of replication to one member. Entries are pipelined within a window. No timer
@@ -42,6 +43,11 @@ class Replicator {
     return std::holds_alternative<ReplicateState>(progress_) && is_responsive();
   }
   bool is_disk_space_critical() const { return last_reply_ && last_reply_->is_disk_space_critical; }
+  bool has_limited_space() const { return last_reply_ && last_reply_->log_space; }
+  // What the member accepts after the leader's log.
+  LogSpace get_log_space() const { return get_log_space_after(log_.get_last().index); }
+  // Whether its next entry exceeds that.
+  bool lacks_space() const { return count_excess_entry_bytes() > 0; }
   // Whether the member is writing entries, but is more than two windows behind the commit index.
   bool is_lagging() const;
   // The size of the entries that are sent and not yet durable on the member.
@@ -78,6 +84,8 @@ class Replicator {
   // A paused member gets no entries or snapshot, so that its own checkpoint fits on its disk.
   void set_paused(bool is_paused);
   bool is_paused() const { return is_paused_; }
+  // While `is_throttled`, only the entries wait.
+  void set_throttled(bool is_throttled) { is_throttled_ = is_throttled; }
 
   // Sends at most one AppendRequest.
   void flush_output(bool should_campaign);
@@ -87,6 +95,11 @@ class Replicator {
   // The end of the entries in flight, or the match index if the state allows none.
   LogIndex get_sent_index() const;
   SnapshotSender* find_snapshot_sender() const;
+  LogSpace get_log_space_after(LogIndex index) const;
+  // Returns the size of the next entry if the member has no space for it, or else zero.
+  uint64_t count_excess_entry_bytes() const;
+  uint64_t get_requested_log_bytes() const;
+  bool should_replace_state(const AppendReply& reply) const;
   void update_progress(const AppendReply& reply);
   void rewind_replicator(const AppendReply& reply);
   void advance_snapshot(SnapshotSender& sender);
@@ -130,7 +143,9 @@ class Replicator {
   MonotonicTime next_send_time_;
   MonotonicTime hedge_time_;
   std::optional<MonotonicTime> wait_start_time_;
+  uint64_t sent_requested_bytes_ = 0;
   bool is_paused_ = false;
+  bool is_throttled_ = false;
   bool is_eager_ = true;
   bool needs_heartbeat_ = true;
   RetryBackoff snapshot_backoff_ = kSnapshotBackoff;

@@ -29,9 +29,16 @@ bool SnapshotReceiver::try_begin_transfer(const ShardPeer& sender, const Snapsho
     return false;
   }
   // The sender retransmits, so a transfer that cannot begin yet is only delayed.
-  if (!is_superseded_by(sender, chunk.transfer_id) || !checkpointer_.try_cancel() ||
-      output_.count_pending_requests() > 2 * kSnapshotWindowChunks ||
+  // A checkpoint that frees scarce space finishes first, because only the state can write it.
+  const bool is_freeing_space = budget_.is_scarce() && !is_receiving() &&
+                                output_.get_phase() != CheckpointOutput::Phase::kClosed;
+  if (!is_superseded_by(sender, chunk.transfer_id) || is_freeing_space ||
+      !checkpointer_.try_cancel() || output_.count_pending_requests() > 2 * kSnapshotWindowChunks ||
       (is_receiving() && output_.get_phase() != CheckpointOutput::Phase::kWriting)) {
+    return false;
+  }
+  if (!budget_.try_reserve_snapshot(chunk.state_bytes)) {
+    messenger_.send_message(sender, SnapshotReply{chunk.transfer_id, SnapshotOutcome::kFailed});
     return false;
   }
   log_info("receiving a snapshot from {}: last_index={}", format_endpoint(sender.endpoint),
@@ -117,7 +124,7 @@ void SnapshotReceiver::run_timers() {
     log_info("installed a snapshot: index={} bytes={}", output_.get_active_index().value,
              output_.get_active_bytes());
     end_transfer(SnapshotOutcome::kInstalled);
-  } else if (phase == CheckpointOutput::Phase::kFailed ||
+  } else if (phase == CheckpointOutput::Phase::kFailed || budget_.is_file_overflowing() ||
              (phase == CheckpointOutput::Phase::kWriting && is_sender_silent)) {
     log_warning("the snapshot from {} failed", format_endpoint(transfer_.sender.endpoint));
     end_transfer(SnapshotOutcome::kFailed);

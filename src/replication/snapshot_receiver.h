@@ -19,13 +19,15 @@ namespace slotkv {
 class SnapshotReceiver {
  public:
   SnapshotReceiver(const ReplicationConfig& config, const ObserverClock& clock, LocalLog& log,
-                   ShardMessenger& messenger, CheckpointOutput& output, Checkpointer& checkpointer)
+                   ShardMessenger& messenger, CheckpointOutput& output, Checkpointer& checkpointer,
+                   DiskBudget& budget)
       : config_(config),
         clock_(clock),
         log_(log),
         messenger_(messenger),
         output_(output),
-        checkpointer_(checkpointer) {}
+        checkpointer_(checkpointer),
+        budget_(budget) {}
 
   bool is_receiving() const { return transfer_.outcome == SnapshotOutcome::kInProgress; }
 
@@ -65,6 +67,7 @@ class SnapshotReceiver {
   ShardMessenger& messenger_;
   CheckpointOutput& output_;
   Checkpointer& checkpointer_;
+  DiskBudget& budget_;
   Transfer transfer_;  // The present or the last one.
 };
 

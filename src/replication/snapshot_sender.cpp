@@ -106,7 +106,8 @@ void SnapshotSender::send_chunk(size_t offset) {
   SnapshotChunk chunk{.transfer_id = transfer_id_,
                       .missing_position = missing_position_,
                       .sequence = acknowledged_count_ + offset,
-                      .acknowledged_count = acknowledged_count_};
+                      .acknowledged_count = acknowledged_count_,
+                      .state_bytes = std::max<uint64_t>(log_.get_state_bytes(), 1)};
   if (offset < unacknowledged_.size()) {
     if (chunk.sequence == 0 && unacknowledged_[offset].size() >= kMinAnnouncedChunkBytes) {
       // The recipient reports progress only for a transfer that it knows. A sequence beyond every

@@ -85,7 +85,6 @@ class ServedNode final : private ProcessMonitor, private ProcessControl {
   MonotonicTime read_profiling_time() override { return read_time(); }
   MonotonicTime read_time() override { return read_monotonic_clock(); }
 
-  uint64_t read_free_disk_bytes() const override;
   bool is_data_directory_deleted() const override { return requests_.is_data_directory_deleted(); }
   DrainReason get_drain_reason() const override { return requests_.get_drain_reason(); }
   Status store_drain_reason(DrainReason reason) override {
@@ -101,13 +100,14 @@ class ServedNode final : private ProcessMonitor, private ProcessControl {
 
   uint16_t get_port() const { return settings_.address.client_port; }
   Result<pid_t> find_agent_process() const;
+  uint64_t read_free_disk_bytes() const;
 
   NodeSettings settings_;  // As of the start. The node has the current ones.
   ServerIo io_;
   NodeResources resources_;
   StoredRequests requests_;
   DataDirectory directory_;
-  NodeDiskQueue disk_{directory_};
+  NodeDiskQueue disk_{directory_, [this] { return read_free_disk_bytes(); }};
   std::optional<MultiplexedClientIo> client_io_;
   PeerPort* peer_port_ = nullptr;
   std::unique_ptr<MonitoringEndpoint> monitoring_;  // Null without metrics-port.

@@ -8,6 +8,7 @@
 #include "server/loop_task_queue.h"
 #include "server/served_node.h"
 #include "server/usage_divider.h"
+#include "wal/disk_ledger.h"
 
 namespace slotkv {
 
@@ -83,7 +84,11 @@ class Server final : private LoopHost, private NodeHost {
                                run_id_};
   PeerTransport peers_;
   CommonLog log_;
-  DiskScheduler disk_scheduler_{log_, disk_threads_};
+  DiskLedger disk_ledger_{options_.settings.marker_directory, options_.log_path};
+  DiskScheduler disk_scheduler_{log_, disk_threads_, [this](const DiskDemand& demand) {
+                                  return disk_ledger_.exchange_demand(demand,
+                                                                      read_monotonic_clock());
+                                }};
   DiskThreads disk_threads_;
   MemoryPrefaulter prefaulter_;
   EventLoop loop_{*this, options_.settings};

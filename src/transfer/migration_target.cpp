@@ -348,6 +348,12 @@ Result<MigrationTarget::ChunkOutcome> MigrationTarget::stage_chunk(const Incomin
     return ChunkOutcome::kAwaitsCommit;
   }
   Keyspace& keyspace = context_.keyspace;
+  SLOTKV_ASSIGN_OR_RETURN(const bool has_log_space,
+                          context_.environment.request_log_space(
+                              keyspace.get_open_effects().size() + chunk.effects.size()));
+  if (!has_log_space) {
+    return ChunkOutcome::kAwaitsCommit;
+  }
   const StagingId staging_id = get_staging_id(job.number);
   const ChunkStager::StagingSavepoint savepoint = stager_.get_savepoint();
   const bool is_freeing_memory = context_.budget.is_freeing_memory();

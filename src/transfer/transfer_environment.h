@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <string>
 #include <string_view>
 
@@ -7,6 +8,7 @@
 #include "util/format_version.h"
 #include "util/identifiers.h"
 #include "util/memory_limits.h"
+#include "util/result.h"
 
 namespace slotkv {
 
@@ -35,6 +37,8 @@ struct TransferEnvironment {
   uint64_t next_log_index = 0;                          // Of the entry with the open effects.
   uint64_t commit_index = 0;
   std::string outdated_member_address;  // See ShardRegistrar.
+  // Returns whether the members' disks accept a batch of that size now. Fails if they never will.
+  std::function<Result<bool>(uint64_t)> request_log_space = [](uint64_t) { return true; };
 };
 
 }  // namespace slotkv

@@ -31,8 +31,6 @@ class ProcessControl {
 
   // Whether the next run would find no data, although this one keeps writing to its open files.
   virtual bool is_data_directory_deleted() const = 0;
-  // The space that this process may still use on the data directory's file system.
-  virtual uint64_t read_free_disk_bytes() const = 0;
   virtual DrainReason get_drain_reason() const = 0;
   // Later runs of this node start with `reason`.
   virtual Status store_drain_reason(DrainReason reason) = 0;

@@ -1,7 +1,6 @@
 #include "wal/common_log.h"
 
 #include <algorithm>
-#include <set>
 
 #include "util/log.h"
 
@@ -93,7 +92,11 @@ void CommonLog::unload_log() {
 Status CommonLog::read_files() {
   writer_.reset();
   has_gap_ = false;
-  pool_.emplace(file_system_, options_, random_());
+  LogOptions pool_options = options_;
+  pool_options.read_free_bytes = [this] {
+    return subtract_saturating(options_.read_free_bytes(), reserved_bytes_);
+  };
+  pool_.emplace(file_system_, pool_options, random_());
   // The previous process may have died between a directory operation and its sync.
   SLOTKV_RETURN_IF_ERROR(file_system_.sync_directory());
   SLOTKV_RETURN_IF_ERROR(state_store_.load_state());
@@ -151,11 +154,20 @@ std::deque<CommonLog::Segment>::iterator CommonLog::find_first_used_segment() {
                            [](const Segment& segment) { return segment.start.segment_number; });
 }
 
+void CommonLog::update_releasable_bytes() {
+  uint64_t byte_count = 0;
+  for (const Segment& segment : segments_) {
+    byte_count += segment.record_bytes;
+  }
+  releasable_bytes_ = byte_count - segments_.back().record_bytes;
+}
+
 Status CommonLog::write_state(CommonLogState state) {
   state.partitions.clear();
   {
     const std::scoped_lock lock(index_mutex_);
     segments_.erase(segments_.begin(), find_first_used_segment());
+    update_releasable_bytes();
     state.start = segments_.front().start;
     for (const auto& [tag, partition] : partitions_) {
       state.partitions.push_back(partition.descriptor);
@@ -295,6 +307,7 @@ Status CommonLog::append_batch(std::span<PartitionWrite> writes, bool requires_s
   batch_count_ = start.batch_count + 1;
   if (segments_.back().start.segment_number != start.segment_number) {
     segments_.push_back({start});
+    update_releasable_bytes();
   }
   uint64_t body_bytes = 0;
   for (size_t index = 0; index < writes.size(); ++index) {
@@ -366,7 +379,7 @@ void CommonLog::keep_fewer_segments() {
 
 // A node that is about to write its regular checkpoint must not count as pinning, although all the
 // others may just have written theirs. So a partition needs what it had before its last release.
-std::vector<PartitionOwnerPath> CommonLog::list_pinning_owners() {
+std::map<PartitionOwnerPath, uint64_t> CommonLog::list_pinning_owners(bool is_space_scarce) {
   const std::scoped_lock lock(index_mutex_);
   const auto first_segment = find_first_used_segment();
   uint64_t log_bytes = 0;
@@ -377,19 +390,21 @@ std::vector<PartitionOwnerPath> CommonLog::list_pinning_owners() {
   for (const auto& [tag, partition] : partitions_) {
     needed_bytes += std::max(partition.byte_count, partition.byte_count_at_release);
   }
-  if (!has_gap_ && 100 * log_bytes <= options_.max_log_percent * needed_bytes) {
+  const bool is_too_long = 100 * log_bytes > options_.max_log_percent * needed_bytes;
+  if (!is_too_long && !has_gap_ && !(is_space_scarce && first_segment + 1 != segments_.end())) {
     return {};
   }
-  std::set<PartitionOwnerPath> owners;
+  std::map<PartitionOwnerPath, uint64_t> owners;
   for (const auto& [tag, partition] : partitions_) {
     const bool is_oldest = !partition.extents.empty() && partition.extents.front().segment_number ==
                                                              first_segment->start.segment_number;
-    if (is_oldest || !partition.is_owner_running || (has_gap_ && !partition.extents.empty())) {
-      owners.insert({resolve_relative_path(path_, partition.descriptor.owner_path),
-                     partition.is_owner_running});
+    if (is_oldest || (is_too_long && !partition.is_owner_running) ||
+        (has_gap_ && !partition.extents.empty())) {
+      owners[{resolve_relative_path(path_, partition.descriptor.owner_path),
+              partition.is_owner_running}] += partition.byte_count;
     }
   }
-  return {owners.begin(), owners.end()};
+  return owners;
 }
 
 // After any step, the remaining files are an empty log and not a corrupt one.

@@ -82,6 +82,10 @@ class CommonLog {
   bool take_maintenance_request();
   // Of all records that this process has appended.
   uint64_t get_appended_bytes() const { return appended_bytes_; }
+  // Of the records before the last segment, which is never released.
+  uint64_t get_releasable_bytes() const { return releasable_bytes_; }
+  // Sets the part of the free space that new segments must leave.
+  void set_reserved_bytes(uint64_t byte_count) { reserved_bytes_ = byte_count; }
 
   // Removes or recycles the segments that no node needs, and starts to prepare the next one.
   Status maintain_files(bool should_recycle);
@@ -92,8 +96,9 @@ class CommonLog {
   // Frees space on a disk that may be full.
   void keep_fewer_segments();
   // Returns the nodes whose entries must be exported, because they make the log much longer than
-  // its partitions need, or because it has a gap.
-  std::vector<PartitionOwnerPath> list_pinning_owners();
+  // its partitions need, because it has a gap, or because they pin a segment and `is_space_scarce`.
+  // The values are their bytes in the log.
+  std::map<PartitionOwnerPath, uint64_t> list_pinning_owners(bool is_space_scarce);
 
  private:
   struct Segment {
@@ -110,6 +115,7 @@ class CommonLog {
   Status write_state(CommonLogState state);
   // Requires `index_mutex_`.
   std::deque<Segment>::iterator find_first_used_segment();
+  void update_releasable_bytes();  // The same.
 
   FileSystem& file_system_;
   const std::string path_;
@@ -136,6 +142,8 @@ class CommonLog {
   uint64_t batch_count_ = 0;
 
   std::atomic<uint64_t> appended_bytes_ = 0;
+  std::atomic<uint64_t> releasable_bytes_ = 0;
+  std::atomic<uint64_t> reserved_bytes_ = 0;
   std::atomic<bool> has_gap_ = false;  // See SegmentWriter.
 };
 

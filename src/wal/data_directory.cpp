@@ -413,7 +413,7 @@ Status DataDirectory::remove_unused_entry_files() {
   return {};
 }
 
-Status DataDirectory::leave_log() {
+Status DataDirectory::leave_log(bool has_space) {
   if (has_log_in_directory()) {
     return {};
   }
@@ -430,7 +430,9 @@ Status DataDirectory::leave_log() {
     SLOTKV_RETURN_IF_ERROR(update_marker());
     return remove_unused_entry_files();
   };
-  const Status status = export_entries();
+  const Status status =
+      has_space ? export_entries()
+                : make_error("the free disk space is reserved for the next checkpoints");
   const Status seal_status = log_.seal_partitions(path_);
   return status ? seal_status : status;
 }

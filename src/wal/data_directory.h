@@ -65,8 +65,9 @@ class DataDirectory {
   Status activate_export(const LogExport& log_export);
   // Belongs to no lane.
   Status remove_unused_entry_files();
-  // Makes the directory complete by itself. No other call may be running or follow.
-  Status leave_log();
+  // Makes the directory complete by itself, if it `has_space`. No other call may be running or
+  // follow.
+  Status leave_log(bool has_space = true);
 
  private:
   bool has_log_in_directory() const { return path_ == log_.get_path(); }

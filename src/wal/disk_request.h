@@ -11,6 +11,7 @@
 
 #include "util/byte_buffer.h"
 #include "util/endpoint.h"
+#include "wal/disk_demand.h"
 #include "wal/log_entry.h"
 #include "wal/member_lifecycle.h"
 
@@ -129,6 +130,11 @@ class DiskQueue {
   // time, in the order in which they became due. A node loses its position when it is no longer
   // due.
   virtual bool poll_checkpoint_turn(bool is_due) { return is_due; }
+  // Of the node's directory or of its server's log, whichever is less. Absent if it is unknown.
+  virtual std::optional<uint64_t> read_free_bytes() { return std::nullopt; }
+  // Records this node's `demand`, and returns that of all nodes on its file system.
+  virtual DiskDemand exchange_demand(const DiskDemand& demand) { return demand; }
+  virtual void set_export_advice(const ExportAdvice& /*advice*/) {}
   // Whether only a checkpoint can release this node's entries, because their export has failed.
   virtual bool is_checkpoint_required() const { return false; }
   // The running total of the entries that the other nodes of this server have written.

@@ -57,6 +57,11 @@ bool NodeDiskQueue::poll_checkpoint_turn(bool is_due) {
          });
 }
 
+DiskDemand NodeDiskQueue::exchange_demand(const DiskDemand& demand) {
+  demand_ = demand;
+  return scheduler_ != nullptr && !is_leaving_ ? scheduler_->compute_total_demand() : demand;
+}
+
 uint64_t NodeDiskQueue::count_other_log_bytes() const {
   return scheduler_ != nullptr ? scheduler_->log_bytes_ - log_bytes_ : 0;
 }
@@ -119,7 +124,7 @@ void DiskScheduler::start_request(NodeDiskQueue& queue, DiskLane lane) {
        [this, &queue, lane, is_maintenance = std::holds_alternative<MaintainFiles>(request)] {
          complete_request(queue, lane);
          if (is_maintenance) {
-           request_exports();
+           request_exports(queue.export_advice_);
          }
        }});
 }
@@ -208,16 +213,48 @@ void DiskScheduler::start_due_prewrite() {
                         [this] { is_prewriting_ = false; }});
 }
 
-void DiskScheduler::request_exports() {
+DiskDemand DiskScheduler::compute_total_demand() {
+  DiskDemand demand;
+  for (const NodeDiskQueue* queue : queues_) {
+    demand.add_demand(queue->demand_);
+  }
+  demand.pending_bytes += count_exporting_bytes();
+  // The segments also hold superseded writes, and those of nodes that do not run.
+  demand.log_bytes = std::max(demand.log_bytes, log_.get_releasable_bytes());
+  const DiskDemand total = exchange_demand_(demand);
+  log_.set_reserved_bytes(total.compute_reserve());
+  return total;
+}
+
+uint64_t DiskScheduler::count_exporting_bytes() const {
+  uint64_t byte_count = 0;
+  for (const NodeDiskQueue* queue : queues_) {
+    if (queue->export_phase_ != NodeDiskQueue::ExportPhase::kNone) {
+      byte_count += queue->demand_.log_bytes;
+    }
+  }
+  return byte_count;
+}
+
+// While space is scarce, a node with a long log writes a checkpoint instead.
+void DiskScheduler::request_exports(const ExportAdvice& advice) {
   std::vector<std::string> absent_paths;
-  for (const PartitionOwnerPath& owner : log_.list_pinning_owners()) {
-    if (!owner.is_running) {
+  uint64_t max_export_bytes = advice.available_bytes / 2;
+  const auto try_charge = [&](uint64_t byte_count) {
+    const bool fits = byte_count <= max_export_bytes;
+    max_export_bytes -= fits ? byte_count : 0;
+    return fits;
+  };
+  for (const auto& [owner, byte_count] : log_.list_pinning_owners(advice.is_space_scarce)) {
+    if (!owner.is_running && try_charge(byte_count)) {
       absent_paths.push_back(owner.path);
     }
     for (NodeDiskQueue* queue : queues_) {
       if (owner.is_running && queue->directory_.get_path() == owner.path &&
           queue->export_phase_ == NodeDiskQueue::ExportPhase::kNone &&
-          log_bytes_ >= queue->next_export_log_bytes_) {
+          log_bytes_ >= queue->next_export_log_bytes_ &&
+          (!advice.is_space_scarce || queue->export_advice_.prefers_export) &&
+          try_charge(queue->demand_.log_bytes)) {
         queue->export_phase_ = NodeDiskQueue::ExportPhase::kRequested;
         advance_node(*queue);
       }
@@ -285,7 +322,10 @@ void DiskScheduler::finish_export_activation(NodeDiskQueue& queue) {
 void DiskScheduler::start_removal(NodeDiskQueue& queue) {
   queue.get_queue(DiskLane::kLog).is_busy = true;
   executor_.start_task(
-      {DiskTaskKind::kExport, [&queue] { queue.removal_status_ = queue.directory_.leave_log(); },
+      {DiskTaskKind::kExport,
+       [&queue] {
+         queue.removal_status_ = queue.directory_.leave_log(queue.export_advice_.fits_at_stop);
+       },
        // The handler may destroy `queue`.
        [&queue] { std::exchange(queue.handle_removal_, {})(queue.removal_status_); }});
 }

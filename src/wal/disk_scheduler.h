@@ -17,10 +17,16 @@ class DiskScheduler;
 // so the node may submit some while it loads on another thread.
 class NodeDiskQueue final : public DiskQueue {
  public:
-  explicit NodeDiskQueue(DataDirectory& directory) : directory_(directory) {}
+  explicit NodeDiskQueue(DataDirectory& directory, std::function<uint64_t()> read_free_bytes = {})
+      : directory_(directory), read_free_bytes_(std::move(read_free_bytes)) {}
 
   void submit_request(DiskRequest request) override;
   bool poll_checkpoint_turn(bool is_due) override;
+  std::optional<uint64_t> read_free_bytes() override {
+    return read_free_bytes_ ? std::optional(read_free_bytes_()) : std::nullopt;
+  }
+  DiskDemand exchange_demand(const DiskDemand& demand) override;
+  void set_export_advice(const ExportAdvice& advice) override { export_advice_ = advice; }
   bool is_checkpoint_required() const override { return is_checkpoint_required_; }
   uint64_t count_other_log_bytes() const override;
 
@@ -37,6 +43,7 @@ class NodeDiskQueue final : public DiskQueue {
   Lane& get_queue(DiskLane lane) { return lanes_[static_cast<size_t>(lane)]; }
 
   DataDirectory& directory_;
+  std::function<uint64_t()> read_free_bytes_;
   DiskScheduler* scheduler_ = nullptr;
   std::function<void(const DiskCompletion&)> handle_completion_;
   std::function<void(Status)> handle_removal_;  // Set while the node leaves.
@@ -45,6 +52,8 @@ class NodeDiskQueue final : public DiskQueue {
   bool is_checkpoint_open_ = false;
   bool is_leaving_ = false;
   ExportPhase export_phase_ = ExportPhase::kNone;
+  DiskDemand demand_;
+  ExportAdvice export_advice_;
   LogExport export_;
   Status export_status_;
   bool is_checkpoint_required_ = false;
@@ -56,14 +65,19 @@ class NodeDiskQueue final : public DiskQueue {
 // does no I/O itself, reads no clock and belongs to the event loop. Destroy the executor first.
 class DiskScheduler {
  public:
-  DiskScheduler(CommonLog& log, DiskExecutor& executor) : log_(log), executor_(executor) {}
+  // Takes the demand of this server, and returns that of all servers on its file system.
+  using DemandExchange = std::function<DiskDemand(const DiskDemand&)>;
+
+  DiskScheduler(CommonLog& log, DiskExecutor& executor,
+                DemandExchange exchange_demand = std::identity())
+      : log_(log), executor_(executor), exchange_demand_(std::move(exchange_demand)) {}
 
   // The directory of `queue` must be loaded. DiskTask::finish_task calls `handle_completion`.
   void add_node(NodeDiskQueue& queue, std::function<void(const DiskCompletion&)> handle_completion);
   // Drops the node's waiting requests and delivers no more completions, so the node may be
   // destroyed at once. Then exports its entries, after which its directory is complete by itself.
   // `queue` and its directory must exist until a DiskTask::finish_task calls `handle_removal`.
-  // After an error the entries remain in the common log, as after a crash.
+  // After an error, or without the space, the entries remain in the common log, as after a crash.
   void remove_node(NodeDiskQueue& queue, std::function<void(Status)> handle_removal);
 
   // Whether entries wait for start_log_write. A completion can make this true.
@@ -82,7 +96,9 @@ class DiskScheduler {
   void finish_group_commit();
   void start_due_prewrite();
 
-  void request_exports();
+  DiskDemand compute_total_demand();
+  uint64_t count_exporting_bytes() const;
+  void request_exports(const ExportAdvice& advice);
   void start_export_copy(NodeDiskQueue& queue);
   void start_export_activation(NodeDiskQueue& queue);
   void finish_export_activation(NodeDiskQueue& queue);
@@ -90,6 +106,7 @@ class DiskScheduler {
 
   CommonLog& log_;
   DiskExecutor& executor_;
+  DemandExchange exchange_demand_;
   std::vector<NodeDiskQueue*> queues_;
   std::vector<NodeDiskQueue*> pending_writers_;
   // The log is released only once every node has had a turn, so none may be overtaken.

@@ -85,6 +85,40 @@ Duration Host::draw_disk_latency(DiskTaskKind kind) {
                   resume_time - world_.get_elapsed());
 }
 
+uint64_t Host::count_used_disk_bytes() {
+  uint64_t byte_count = 0;
+  for (const MemoryFileSystem* directory : list_directories()) {
+    byte_count += directory->count_used_bytes();
+  }
+  return byte_count;
+}
+
+std::optional<uint64_t> Host::count_free_disk_bytes() {
+  return disk_capacity_
+             ? std::optional(subtract_saturating(*disk_capacity_, count_used_disk_bytes()))
+             : std::nullopt;
+}
+
+void Host::run_disk_task(const DiskTask& task) {
+  const uint64_t old_bytes = disk_capacity_ ? count_used_disk_bytes() : 0;
+  task.run_io();
+  if (disk_capacity_ && old_bytes <= *disk_capacity_ && count_used_disk_bytes() > *disk_capacity_) {
+    world_.report_violation(format_text("a task of kind {} has filled the disk of {}: capacity={}",
+                                        static_cast<int>(task.kind), machines_.front()->get_name(),
+                                        *disk_capacity_));
+  }
+}
+
+DiskDemand Host::exchange_demand(const Server& server, const DiskDemand& demand) {
+  demands_[&server] = demand;
+  std::erase_if(demands_, [](const auto& entry) { return !entry.first->is_running(); });
+  DiskDemand total;
+  for (const auto& [owner, server_demand] : demands_) {
+    total.add_demand(server_demand);
+  }
+  return total;
+}
+
 void Host::wake_servers() {
   for (Machine* machine : machines_) {
     machine->post_input([](Node& /*node*/) {});

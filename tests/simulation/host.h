@@ -1,6 +1,7 @@
 #pragma once
 
 #include <deque>
+#include <map>
 #include <string>
 #include <vector>
 
@@ -51,6 +52,14 @@ class Host {
   void set_extra_disk_latency(Duration latency) { extra_disk_latency_ = latency; }
   Duration draw_disk_latency(DiskTaskKind kind);
 
+  // The space that the directories may use. A disk task that exceeds it is a violation.
+  void set_disk_capacity(uint64_t byte_count) { disk_capacity_ = byte_count; }
+  uint64_t count_used_disk_bytes();
+  std::optional<uint64_t> count_free_disk_bytes();  // Absent without a capacity.
+  void run_disk_task(const DiskTask& task);
+  // Replaces the DiskLedger.
+  DiskDemand exchange_demand(const Server& server, const DiskDemand& demand);
+
  private:
   // Runs an iteration of each server, which converts its next wake-up to true time again.
   void wake_servers();
@@ -67,6 +76,8 @@ class Host {
   std::array<Duration, kDiskTaskKindCount> task_resume_times_{};
   Duration extra_disk_latency_{};
   bool has_disk_outliers_ = true;
+  std::optional<uint64_t> disk_capacity_;
+  std::map<const Server*, DiskDemand> demands_;
 };
 
 }  // namespace slotkv::simulation

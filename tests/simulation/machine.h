@@ -160,6 +160,13 @@ class Machine final : public SocketServer, PeerSender, DiskQueue, ProcessMonitor
   bool poll_checkpoint_turn(bool is_due) override {
     return run_->disk_queue->poll_checkpoint_turn(is_due);
   }
+  std::optional<uint64_t> read_free_bytes() override { return host_.count_free_disk_bytes(); }
+  DiskDemand exchange_demand(const DiskDemand& demand) override {
+    return run_->disk_queue->exchange_demand(demand);
+  }
+  void set_export_advice(const ExportAdvice& advice) override {
+    run_->disk_queue->set_export_advice(advice);
+  }
   bool is_checkpoint_required() const override {
     return run_->disk_queue->is_checkpoint_required();
   }

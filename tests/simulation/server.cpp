@@ -18,7 +18,8 @@ Server::Process::Process(Server& server, const NodeSettings& settings)
     : log(server.log_directory_, server.get_log_path(),
           std::bind_front(&Host::open_directory, &server.host_),
           server.make_log_options(settings.durability), server.world_.get_random()()),
-      disk_scheduler(log, server),
+      disk_scheduler(log, server,
+                     std::bind_front(&Host::exchange_demand, &server.host_, std::cref(server))),
       multiplexer(
           server,
           [this](ClientId id, ClientReceiver& receiver) {
@@ -187,7 +188,7 @@ void Server::start_task(DiskTask task) {
   const Duration latency = host_.draw_disk_latency(task.kind);
   std::list<DiskTask>& tasks = process_->running_disk_tasks;
   schedule_process_event(latency, [this, running = tasks.insert(tasks.end(), std::move(task))] {
-    running->run_io();
+    host_.run_disk_task(*running);
     process_->completed_disk_tasks.push_back(std::move(*running));
     process_->running_disk_tasks.erase(running);
     wake_event_loop();

@@ -25,17 +25,6 @@ TEST(FreeSpaceTrackerTest, PermitsOnlyACheckpointThatFitsAndReleasesEnough) {
   EXPECT_FALSE(tracker.permits_checkpoint(200 * kMiB, 101 * kMiB));
 }
 
-TEST(FreeSpaceTrackerTest, LevelReservesTheSpaceForACheckpoint) {
-  FreeSpaceTracker tracker;
-  EXPECT_EQ(tracker.get_level(kGiB), DiskSpaceLevel::kSufficient);
-  tracker.record_free_bytes(200 * kMiB, 64 * kMiB);
-  EXPECT_EQ(tracker.get_level(136 * kMiB), DiskSpaceLevel::kSufficient);
-  EXPECT_EQ(tracker.get_level(137 * kMiB), DiskSpaceLevel::kLow);
-  EXPECT_EQ(tracker.get_level(169 * kMiB), DiskSpaceLevel::kCritical);
-  tracker.record_free_bytes(200 * kMiB, kGiB);
-  EXPECT_EQ(tracker.get_level(168 * kMiB), DiskSpaceLevel::kLow);
-}
-
 class FreeSpaceTest : public ShardFixture {
  protected:
   static constexpr uint64_t kMinFreeBytes = 64 * kMiB;
