@@ -45,7 +45,8 @@ bool decode_part(std::string_view encoded_header, ShardId shard_id, PartHeader& 
   votes.reserve(header.votes.size());
   for (const std::string_view encoded_vote : header.votes) {
     std::optional<Vote> vote = decode_value<Vote>(encoded_vote);
-    if (!vote || vote->id != header.id || is_decision != static_cast<bool>(vote->decider_id)) {
+    if (!vote || vote->id != header.id || vote->participant_id == shard_id ||
+        is_decision != static_cast<bool>(vote->decider_id)) {
       return false;
     }
     votes.push_back(*std::move(vote));

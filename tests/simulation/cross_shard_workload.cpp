@@ -342,8 +342,16 @@ Status CrossShardWorkload::check_quiescence(bool allows_broken_transactions) {
           primary.get_name(), table.get_prepares().size(), table.count_outcomes(),
           table.get_reserved_bytes(), table.get_outbox_bytes());
     }
+    // An overflow of the election number begins an epoch too, in which an abort proves nothing.
+    const auto is_unexplained = [&](const BrokenTransaction& transaction) {
+      const ShardRecord* decider =
+          primary.get_services().cluster_map.find_shard(transaction.decider_id);
+      return transaction.reason != BreakReason::kUnknownDecision || decider == nullptr ||
+             get_recovery_epoch(decider->term).value == 0;
+    };
     if (!allows_broken_transactions &&
-        !list_broken_transactions(primary.get_services().keyspace).empty()) {
+        std::ranges::any_of(list_broken_transactions(primary.get_services().keyspace),
+                            is_unexplained)) {
       return make_error("{} reports a broken transaction without a forced recovery",
                         primary.get_name());
     }
