@@ -191,7 +191,7 @@ void WaitQueue::wake_connections() {
   completed_entry_barrier_ = log.get_completed_barrier(BarrierKind::kLogEntry);
   const Member* primary = log.find_primary();
   const RoleState role{log.get_serving_role(), primary != nullptr ? primary->id : NodeId{},
-                       log.get_term()};
+                       log.get_term(), node_.settings.is_read_only};
   if (std::exchange(role_, role) != role) {
     node_.keyspace.get_wait_queues().signal_all_keys();  // For the waiters of proxies.
     while (!waiters_.empty()) {

@@ -60,6 +60,7 @@ class WaitQueue {
     ServingRole role = ServingRole::kUnconfigured;
     NodeId primary_id;
     Term term;
+    bool is_read_only = false;
 
     friend bool operator==(const RoleState&, const RoleState&) = default;
   };

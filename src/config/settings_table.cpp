@@ -346,6 +346,8 @@ std::vector<SettingSpec> build_settings_table() {
 
       define_setting<BooleanCodec>("read-only", kClusterOnly, FIELD(is_read_only),
           "Refuse all writes except those of slotkv mirror"),
+      define_setting<LocationCodec>("mirror-owner", kClusterOnly, FIELD(mirror_owner),
+          "The ID of the mirror that has claimed this standby"),
       define_setting<EventFlagsCodec>("notify-keyspace-events", kRuntime,
           FIELD(keyspace_event_flags),
           "The keyspace events that this node publishes, such as Ex for expiries (default: none)"),

@@ -2,13 +2,13 @@
 
 #include <algorithm>
 
+#include "commands/mirror_session.h"
 #include "commands/server/node_role.h"
 #include "execution/memory_admission.h"
 #include "execution/transaction_part.h"
 #include "protocol/link_frame.h"
 #include "storage/transaction_table.h"
 #include "transaction/part_protocol.h"
-#include "util/mirror_names.h"
 
 namespace slotkv {
 namespace {
@@ -364,7 +364,8 @@ ExecutionResult Executor::execute_unit(Unit& unit, Attempt& attempt) {
   if (node_.now.monotonic < node_.client_pause.end_time && is_paused(unit)) [[unlikely]] {
     return {WaitReason::kPause};
   }
-  unit.requirements.is_from_mirror = attempt.session.name.starts_with(kMirrorClientPrefix);
+  unit.requirements.is_from_mirror =
+      is_mirror_session(attempt.session, node_.settings, node_.log.get_term());
   if (const Admission admission =
           admit_request(admission_state_, unit.requirements, attempt.progress);
       !admission.is_granted()) [[unlikely]] {

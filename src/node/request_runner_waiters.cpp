@@ -42,15 +42,17 @@ void RequestRunner::serve_waiters(bool honors_reservations) {
 }
 
 void RequestRunner::serve_queue(KeyWaitQueues::Queue& queue, bool honors_reservations) {
-  // The waiters of a slot that has left the shard run to get their redirects.
-  const bool is_slot_lost = !can_hold_keys(node_.keyspace.get_slot_state(queue.key.get_slot()));
+  // The waiters of a slot that has left the shard run to get their redirects, and those of a
+  // read-only cluster to get their refusals.
+  const bool runs_all_waiters = node_.settings.is_read_only ||
+                                !can_hold_keys(node_.keyspace.get_slot_state(queue.key.get_slot()));
   std::optional<std::string> exhausted_group;  // It has no entry for another waiter in this pass.
   for (auto next = queue.sleepers.begin(); next != queue.sleepers.end();) {
     const KeyWaitQueues::Position& position = *next++;
     const Entry* entry = executor_.make_key_reader().find_key(queue.key);
     const bool has_free_element =
         count_poppable_elements(entry) > (honors_reservations ? queue.reserved_count : 0);
-    if (!has_free_element && queue.observer_count == 0 && !is_slot_lost) {
+    if (!has_free_element && queue.observer_count == 0 && !runs_all_waiters) {
       return;
     }
     ClientConnection& connection = clients_.get_connection(position.client_id);
@@ -62,8 +64,9 @@ void RequestRunner::serve_queue(KeyWaitQueues::Queue& queue, bool honors_reserva
     }
     const size_t reserved_count =
         honors_reservations ? blocked.registration->count_group_reservations(queue) : 0;
-    if (!is_slot_lost && !((is_observer || has_free_element) &&
-                           blocked.wait.is_key_ready(position.key_index, entry, reserved_count))) {
+    if (!runs_all_waiters &&
+        !((is_observer || has_free_element) &&
+          blocked.wait.is_key_ready(position.key_index, entry, reserved_count))) {
       exhausted_group = blocked.wait.group_name;
       continue;
     }

@@ -55,7 +55,8 @@ void append_hash(ByteBuffer& output, HashView hash) {
   });
 }
 
-void append_value(ByteBuffer& output, KeyReader& reader, const Entry& entry) {
+void append_value(ByteBuffer& output, KeyReader& reader, const Entry& entry,
+                  BackLengthWidth width) {
   switch (entry.get_type()) {
     case ValueType::kString:
       return append_string(output, entry.get_string());
@@ -70,17 +71,17 @@ void append_value(ByteBuffer& output, KeyReader& reader, const Entry& entry) {
     case ValueType::kList:
       return append_list(output, entry.get_list());
     case ValueType::kStream:
-      return append_rdb_stream(output, StreamView(entry));
+      return append_rdb_stream(output, StreamView(entry), width);
   }
 }
 
 }  // namespace
 
-ByteBuffer encode_dump_payload(KeyReader& reader, const Entry& entry) {
+ByteBuffer encode_dump_payload(KeyReader& reader, const Entry& entry, BackLengthWidth width) {
   ByteBuffer payload;
   const RdbTag tag = select_value_tag(reader, entry);
   append_tag(payload, tag);
-  append_value(payload, reader, entry);
+  append_value(payload, reader, entry, width);
   append_fixed(payload,
                select_rdb_version({.has_field_deadlines = tag == RdbTag::kValkeyExpiringHash,
                                    .has_streams = tag == RdbTag::kStream3}));
@@ -108,7 +109,7 @@ void RdbWriter::append_entry(KeyReader& reader, const Entry& entry) {
   }
   append_tag(output_, select_value_tag(reader, entry));
   append_string(output_, entry.get_key());
-  append_value(output_, reader, entry);
+  append_value(output_, reader, entry, BackLengthWidth::kStandard);
 }
 
 void RdbWriter::finish_snapshot() {

@@ -1,12 +1,14 @@
 #pragma once
 
+#include "rdb/back_length_width.h"
 #include "storage/key_reader.h"
 #include "util/byte_buffer.h"
 
 namespace slotkv {
 
 // Returns the reply of DUMP for `entry`, which `reader` has found.
-ByteBuffer encode_dump_payload(KeyReader& reader, const Entry& entry);
+ByteBuffer encode_dump_payload(KeyReader& reader, const Entry& entry,
+                               BackLengthWidth width = BackLengthWidth::kStandard);
 
 // What a snapshot holds that needs a later RDB version.
 struct RdbContents {

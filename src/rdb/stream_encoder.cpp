@@ -13,6 +13,8 @@ constexpr size_t kMaxNodeValueBytes = 4 * kKiB;
 
 class ListpackBuilder {
  public:
+  explicit ListpackBuilder(BackLengthWidth width) : width_(width) {}
+
   void append_integer(uint64_t bits) {
     const size_t start = items_.size();
     if (bits < 0x80) {
@@ -57,10 +59,13 @@ class ListpackBuilder {
   }
 
  private:
-  // Appends the item's size with 7 bits per byte. Valkey gives 2^14 - 1 and 2^21 - 1 an extra byte.
+  // Appends the item's size with 7 bits per byte.
   void finish_item(size_t start) {
     const size_t size = items_.size() - start;
-    const size_t byte_count = size < 0x80 ? 1 : (std::bit_width(size + 1) + 6) / 7;
+    const size_t byte_count =
+        size < 0x80
+            ? 1
+            : (std::bit_width(width_ == BackLengthWidth::kStandard ? size + 1 : size) + 6) / 7;
     for (size_t index = 0; index < byte_count; ++index) {
       append_fixed<uint8_t>(items_,
                             (size >> 7 * (byte_count - 1 - index) & 0x7f) | (index > 0 ? 0x80 : 0));
@@ -68,6 +73,7 @@ class ListpackBuilder {
     ++item_count_;
   }
 
+  BackLengthWidth width_;
   ByteBuffer items_;
   size_t item_count_ = 0;
 };
@@ -82,11 +88,11 @@ void append_raw_id(ByteBuffer& output, StreamId id) {
   append_fixed(output, __builtin_bswap64(id.sequence));
 }
 
-void append_node(ByteBuffer& output, std::span<const StreamEntry> entries) {
+void append_node(ByteBuffer& output, std::span<const StreamEntry> entries, BackLengthWidth width) {
   const StreamEntry& first = entries.front();
   append_length(output, sizeof(StreamId));
   append_raw_id(output, first.id);
-  ListpackBuilder listpack;
+  ListpackBuilder listpack(width);
   listpack.append_integer(entries.size());
   listpack.append_integer(0);
   listpack.append_integer(first.count_fields());
@@ -131,7 +137,11 @@ void visit_nodes(const StreamView& stream,
 void append_group(ByteBuffer& output, const StreamView& stream, const StreamGroup& group) {
   append_string(output, group.name);
   append_id(output, group.last_delivered_id);
-  append_length(output, group.read_count);
+  // From 8.10, Redis refuses a stream whose group has read more entries than were added.
+  const uint64_t added_count = stream.get_summary().added_count;
+  append_length(output, std::cmp_greater(group.read_count, added_count)
+                            ? added_count
+                            : static_cast<uint64_t>(group.read_count));
   append_length(output, stream.count_pending_entries(group));
   stream.visit_pending_entries(group, nullptr, {}, [&](const PendingEntry& entry) {
     append_raw_id(output, entry.id);
@@ -154,11 +164,12 @@ void append_group(ByteBuffer& output, const StreamView& stream, const StreamGrou
 
 }  // namespace
 
-void append_rdb_stream(ByteBuffer& output, const StreamView& stream) {
+void append_rdb_stream(ByteBuffer& output, const StreamView& stream, BackLengthWidth width) {
   size_t node_count = 0;
   visit_nodes(stream, [&](std::span<const StreamEntry>) { ++node_count; });
   append_length(output, node_count);
-  visit_nodes(stream, [&](std::span<const StreamEntry> entries) { append_node(output, entries); });
+  visit_nodes(stream,
+              [&](std::span<const StreamEntry> entries) { append_node(output, entries, width); });
   const StreamSummary summary = stream.get_summary();
   append_length(output, summary.length);
   append_id(output, summary.last_id);

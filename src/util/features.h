@@ -48,6 +48,7 @@ inline constexpr Feature kHotSlotsFeature{"automatic moves of hot slots", kForma
 inline constexpr Feature kStreamsFeature{"streams", kFormatVersion4};
 inline constexpr Feature kContinuousBackupFeature{"continuous backups", kFormatVersion4};
 inline constexpr Feature kResumableBackupFeature{"resumable continuous backups", kFormatVersion5};
+inline constexpr Feature kMirrorOwnersFeature{"owned fences of mirrors", kFormatVersion5};
 
 // This one depends on the version of a link.
 inline constexpr Feature kSharedLinksFeature{"links shared by nodes", kFormatVersion4};

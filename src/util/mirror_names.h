@@ -1,13 +1,18 @@
 #pragma once
 
-// A cluster with read-only=yes accepts only the writes of `slotkv mirror`, and any other cluster
-// refuses those. The client name prevents mistakes, and is no access control.
+// A cluster with read-only=yes accepts only the writes of the `slotkv mirror` that owns this fence,
+// and any other cluster refuses those. A mirror is an admin connection with one of these names.
 
 #include <string_view>
 
 namespace slotkv {
 
+// Starts the client name of every mirror. One of release 0.4.0 continues with its ID.
 inline constexpr std::string_view kMirrorClientPrefix = "slotkv-mirror-";
+// Continues with the value that the setting kMirrorOwnerSetting must have, "-" and the node's term.
+inline constexpr std::string_view kMirrorOwnerClientPrefix = "slotkv-mirror-owner-";
+// The change that ends read-only=yes also unsets it.
+inline constexpr std::string_view kMirrorOwnerSetting = "mirror-owner";
 inline constexpr std::string_view kReadOnlyClusterError =
     "READONLY The cluster has the setting read-only=yes";
 

@@ -10,7 +10,10 @@
 #include "commands/scripts/script_support.h"
 #include "commands/server/server_flags.h"
 #include "config/settings_table.h"
+#include "replication/replicated_log.h"
 #include "topology/cluster_map.h"
+#include "util/features.h"
+#include "util/mirror_names.h"
 
 namespace slotkv {
 namespace {
@@ -45,6 +48,19 @@ Result<std::string> normalize_value(const SettingSpec& setting, std::string_view
 Status check_zone_has_member(const ClusterMap& map, std::string_view zone) {
   if (!zone.empty() && std::ranges::count(map.list_members(), zone, &NodeRecord::get_zone) == 0) {
     return make_error("ERR primary-zone: no member has availability-zone '{}'", zone);
+  }
+  return {};
+}
+
+// A mirror's claim ends with the fence, so that it cannot overwrite the writes that follow.
+Status update_mirror_owner(std::vector<CatalogEntry>& entries, FormatVersion format_version) {
+  if (std::ranges::count(entries, kMirrorOwnerSetting, &CatalogEntry::get_name) > 0) {
+    return kMirrorOwnersFeature.check_enabled(format_version);
+  }
+  const auto fence = std::ranges::find(entries, "read-only", &CatalogEntry::get_name);
+  if (fence != entries.end() && get_setting_value(*fence) != "yes" &&
+      kMirrorOwnersFeature.is_enabled(format_version)) {
+    entries.push_back(make_setting_entry(kMirrorOwnerSetting, std::nullopt));
   }
   return {};
 }
@@ -92,6 +108,7 @@ Status execute_change(ScriptContext& context, ReplyWriter& reply) {
     if (!context.host.admit_writes(/*grows_memory=*/false)) {
       return {};
     }
+    SLOTKV_RETURN_IF_ERROR(update_mirror_owner(entries, context.node.log.get_format_version()));
     start_catalog_change({.entries = std::move(entries)}, context);
   }
   if (const std::shared_ptr<CatalogChange> change = await_catalog_change(context)) {
