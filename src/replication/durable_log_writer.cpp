@@ -33,8 +33,13 @@ void DurableLogWriter::handle_completion(const Status& status, bool is_hard_stat
     }
     complete_write(request, status, now);
   } else if (status) {
-    durable_index_ = request.last_index.value_or(durable_index_);
     activation_.reset();
+    if (request.last_index) {
+      durable_index_ = *request.last_index;
+      // Only a successful write makes the disk healthy again, and no entry may be left to write.
+      write_backoff_.clear_failures();
+      ++hard_state_version_;
+    }
   } else {
     if (!activation_->backoff.has_failed()) {
       log_error("checkpoint activation failed and will be retried: {}", status.get_error().message);

@@ -83,6 +83,7 @@ TEST_F(FreeSpaceTest, CheckpointReplacesTheEntriesThatCannotBeWritten) {
   replica.run_iteration([](ReplicatedLog& log) { log.request_checkpoint(); });
   ASSERT_TRUE(shard.run_until([&] { return replica.get_log().get_checkpoint_index() == index; }));
   replica.set_log_writes_failing(false);
+  EXPECT_TRUE(shard.run_until([&] { return replica.get_log().is_disk_healthy(); }));
   shard.commit_writes(10);
   shard.run_for(1s);  // Until the next retry of the write.
   replica.kill_process();
