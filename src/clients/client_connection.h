@@ -2,6 +2,7 @@
 
 #include <boost/intrusive/list.hpp>
 #include <boost/intrusive/set.hpp>
+#include <list>
 #include <optional>
 
 #include "clients/lockstep_detector.h"
@@ -82,6 +83,14 @@ struct RequestWait {
   InputBarrier next_barrier;  // Requested in advance. It completes while earlier requests run.
 };
 
+enum class ConfirmationKind : uint8_t { kSubscription, kBroadcast };
+
+// In a proxy, the output from `offset` on waits for the confirmation of a request.
+struct UnconfirmedReply {
+  uint64_t offset = 0;
+  ConfirmationKind kind = ConfirmationKind::kSubscription;
+};
+
 // A client connection inside the node. Bytes flow from `input` through `held_replies` to `output`.
 struct ClientConnection {
   using ListHook = boost::intrusive::list_member_hook<
@@ -105,8 +114,10 @@ struct ClientConnection {
   RequestParser parser;
   ByteBuffer held_replies;  // Waiting for a commit. The connection is not destroyed until empty.
   ByteBuffer output;
-  SharedValueQueue shared_values;  // Of `output`, and then of `held_replies`.
-  size_t forwarded_bytes = 0;      // In a proxy: the unanswered requests and their replies so far.
+  uint64_t output_offset = 0;                       // Of the first byte of `output`.
+  std::list<UnconfirmedReply> unconfirmed_replies;  // Ascending.
+  SharedValueQueue shared_values;                   // Of `output`, and then of `held_replies`.
+  size_t forwarded_bytes = 0;  // In a proxy: the unanswered requests and their replies so far.
   ByteCharge input_charge;
   ByteCharge output_charge;
   ByteCharge unauthenticated_charge;

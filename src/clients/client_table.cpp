@@ -36,9 +36,26 @@ bool should_coalesce_replies(const ClientConnection& connection, MonotonicTime n
          now - connection.last_send_time < kMaxSendInterval;
 }
 
+void consume_output(ClientConnection& connection, size_t byte_count) {
+  connection.output.consume_front(byte_count);
+  connection.output_offset += byte_count;
+}
+
+// Returns how many bytes of the buffered output may be sent.
+size_t count_sendable_bytes(const ClientConnection& connection) {
+  if (!connection.session.is_output_held()) [[likely]] {
+    return connection.output.size();
+  }
+  return connection.unconfirmed_replies.empty()
+             ? 0
+             : std::min<size_t>(
+                   connection.output.size(),
+                   connection.unconfirmed_replies.front().offset - connection.output_offset);
+}
+
 void record_send(ClientConnection& connection, MonotonicTime now) {
   constexpr Duration kSlowReadDuration = 100ms;
-  connection.is_socket_full = !connection.output.empty();
+  connection.is_socket_full = count_sendable_bytes(connection) > 0;
   connection.has_released_replies = false;
   connection.last_send_time = now;
   const MonotonicTime start_time = connection.blocked_since.value_or(now);
@@ -372,9 +389,10 @@ void ClientTable::update_connection(ClientConnection& connection,
     }
     return;
   }
-  const bool should_read = memory_.should_read(connection) && !connection.has_ended_input &&
-                           !connection.session.is_output_held() &&
-                           import_flow_.allows_reading(connection);
+  const bool should_read =
+      memory_.should_read(connection) && !connection.has_ended_input &&
+      (!connection.session.is_output_held() || !connection.unconfirmed_replies.empty()) &&
+      import_flow_.allows_reading(connection);
   if (should_read != connection.is_reading) {
     connection.is_reading = !connection.is_reading;
     connection.last_input_time = now_;
@@ -385,15 +403,16 @@ void ClientTable::update_connection(ClientConnection& connection,
 void ClientTable::send_output(ClientConnection& connection) {
   // Replies that need no commit, such as QUEUED, share one send with the held reply behind them.
   const bool is_due = connection.has_released_replies || connection.held_replies.empty();
-  if (connection.output.empty() || connection.is_socket_full || !is_due ||
-      connection.session.is_output_held() || should_coalesce_replies(connection, now_)) {
+  const size_t sendable_bytes = count_sendable_bytes(connection);
+  if (sendable_bytes == 0 || connection.is_socket_full || !is_due ||
+      should_coalesce_replies(connection, now_)) {
     return;
   }
   if (connection.shared_values.empty()) [[likely]] {
-    const size_t sent_bytes =
-        io_.send_to_client(connection.session.id, connection.output.get_view());
+    const size_t sent_bytes = io_.send_to_client(
+        connection.session.id, connection.output.get_view().substr(0, sendable_bytes));
     statistics_.output_bytes += sent_bytes;
-    connection.output.consume_front(sent_bytes);
+    consume_output(connection, sent_bytes);
   } else {
     send_output_parts(connection);
   }
@@ -405,13 +424,14 @@ void ClientTable::send_output(ClientConnection& connection) {
 
 void ClientTable::send_output_parts(ClientConnection& connection) {
   constexpr size_t kMaxValuesPerSend = 256;
-  for (bool is_socket_full = false; !is_socket_full && !connection.output.empty();) {
-    const std::vector<std::string_view> parts =
-        connection.shared_values.list_parts(connection.output.get_view(), kMaxValuesPerSend);
+  for (bool is_socket_full = false; !is_socket_full && count_sendable_bytes(connection) > 0;) {
+    const std::vector<std::string_view> parts = connection.shared_values.list_parts(
+        connection.output.get_view().substr(0, count_sendable_bytes(connection)),
+        kMaxValuesPerSend);
     const size_t sent_bytes = io_.send_parts_to_client(connection.session.id, parts);
     statistics_.output_bytes += sent_bytes;
     is_socket_full = sent_bytes < count_part_bytes(parts);
-    connection.output.consume_front(connection.shared_values.consume_front(sent_bytes));
+    consume_output(connection, connection.shared_values.consume_front(sent_bytes));
   }
 }
 

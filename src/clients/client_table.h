@@ -49,6 +49,10 @@ class ClientTable final : private ConnectionControl {
   void receive_input(ClientConnection& connection, std::string_view bytes);
   void resume_sending(ClientId id);
   void record_hangup(ClientId id);
+  // Also asks the socket, because the last poll can be older than the event that serves a waiter.
+  bool detect_hangup(const ClientConnection& connection) {
+    return connection.has_hung_up || io_.has_hung_up(connection.session.id);
+  }
   void end_input(ClientId id);
   // Discards the connection's unexecuted requests and unsent replies, and closes it at the next
   // flush.
@@ -90,6 +94,12 @@ class ClientTable final : private ConnectionControl {
     if (!connection.update_hook.is_linked()) {
       updated_.push_back(connection);
     }
+  }
+
+  // Its output precedes that of the other connections.
+  void prioritize_update(ClientConnection& connection) {
+    connection.update_hook.unlink();
+    updated_.push_front(connection);
   }
 
   // Returns whether a push of `byte_count` bytes may be output, after which finish_push must be

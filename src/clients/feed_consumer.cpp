@@ -1,16 +1,20 @@
 #include "clients/feed_consumer.h"
 
 #include <algorithm>
-#include <ranges>
 
 #include "util/log.h"
+#include "util/serialization.h"
 
 namespace slotkv {
 namespace {
 
 // For how long a feed without progress delays a confirmation, or the messages of other shards.
 constexpr Duration kBarrierTimeout = 1s;
+// A feed with progress can lack a barrier too, while a prepare awaits a decider that is down.
+constexpr Duration kMaxBarrierWaitDuration = 5s;
 constexpr Duration kDependencyTimeout = 10s;
+// However much progress the source makes.
+constexpr Duration kMaxPredecessorWaitDuration = 60s;
 constexpr Duration kRemovalTimeout = 5s;
 constexpr Duration kDependencyCheckInterval = 50ms;
 // The feeds outlast the last subscriber by this, so that the members learn of its end.
@@ -23,6 +27,22 @@ constexpr Duration kMinPollInterval = 10ms;
 constexpr Duration kMinClockGap = 100ms;
 
 constexpr FeedCursor kEndCursor{RecoveryEpoch{UINT64_MAX}, LogIndex{UINT64_MAX}};
+
+ReadPosition to_read_position(FeedCursor cursor) {
+  return make_read_position(cursor.epoch, cursor.index.value);
+}
+
+MessagePredecessors list_predecessors(std::string_view effects) {
+  MessagePredecessors predecessors;
+  visit_notifications(effects, [&](const Effect& effect, std::string_view /*encoded*/) {
+    if (effect.kind == EffectKind::kMessageOrder) {
+      std::ranges::copy(
+          decode_value<MessagePredecessors>(effect.value).value_or(MessagePredecessors()),
+          std::back_inserter(predecessors));
+    }
+  });
+  return predecessors;
+}
 
 }  // namespace
 
@@ -53,6 +73,9 @@ void FeedConsumer::handle_response(FeedResponse response) {
       (response.header.cursor && response.cursor != response.header.cursor)) {
     feed.barrier_wait_time.reset();
   }
+  if (response.barrier_time > old_barrier_time) {
+    feed.first_barrier_wait_time.reset();
+  }
   if (context_.confirmed_time < feed.reader.get_open_time()) {
     feed.first_index = response.cursor.index;
   }
@@ -76,19 +99,16 @@ void FeedConsumer::handle_response(FeedResponse response) {
                                .required_time = context_.confirmed_time,
                                .is_skip = true});
   }
-  const bool are_ages_comparable =
-      untimed_subscribe_time_ <=
-      std::max(feed.start_time, feed.reader.get_open_time() - Duration{1});
   for (FeedBatch& batch : response.batches) {
     feed.queued_bytes += batch.effects.size();
-    feed.deliveries.push_back(
-        {{response.cursor.epoch, batch.index},
-         std::move(batch.effects),
-         batch.proposal_age && are_ages_comparable
-             ? std::min(context_.confirmed_time,
-                        response.header.send_time + response.hold_duration - *batch.proposal_age)
-             : MonotonicTime{},
-         context_.confirmed_time});
+    MessagePredecessors predecessors = list_predecessors(batch.effects);
+    for (const MessagePredecessor& predecessor : predecessors) {
+      ensure_feed(predecessor.shard_id);
+    }
+    feed.deliveries.push_back({.cursor = {response.cursor.epoch, batch.index},
+                               .effects = std::move(batch.effects),
+                               .required_time = context_.confirmed_time,
+                               .predecessors = std::move(predecessors)});
   }
   feed.has_ended = response.status == FeedStatus::kEnded;
   if (feed.deliveries.empty() || !feed.deliveries.back().effects.empty() ||
@@ -134,6 +154,7 @@ bool FeedConsumer::update_feeds() {
   const uint64_t filter_version = subscriptions.get_filter().get_version();
   has_news_ |= std::exchange(filter_version_, filter_version) != filter_version;
   has_news_ |= std::exchange(table_version_, subscriptions.get_version()) != table_version_;
+  has_news_ |= std::exchange(started_time_, subscriptions.get_started_time()) != started_time_;
   deliver_pending_feeds();
   if (std::exchange(has_news_, false) || now >= poll_time_) {
     poll_time_ = MonotonicTime::max();
@@ -148,16 +169,25 @@ bool FeedConsumer::update_feeds() {
   return has_confirmed;
 }
 
+bool FeedConsumer::await_delivery(ShardId shard_id, LogIndex index) {
+  Feed* feed = find_feed(shard_id);
+  if (feed == nullptr || feed->delivered_cursor.index >= index) {
+    return true;
+  }
+  feed->reader.await_index(index);
+  has_news_ = true;
+  return false;
+}
+
 // The feeds had no chance to make progress during a gap, so their timeouts restart.
 void FeedConsumer::detect_clock_gap() {
   if (context_.now - kMinClockGap <= poll_time_) [[likely]] {
     return;
   }
   poll_time_ = context_.now;
-  untimed_subscribe_time_ = context_.subscriptions.get_last_subscribe_time();
   for (auto& [key, feed] : feeds_) {
     feed.progress_time = context_.now;
-    feed.barrier_wait_time.reset();
+    feed.barrier_wait_time = feed.first_barrier_wait_time = std::nullopt;
     feed.reader.extend_deadline();
   }
 }
@@ -251,12 +281,13 @@ void FeedConsumer::deliver_pending_feeds() {
       }
       Feed& feed = entry->second;
       for (; !feed.deliveries.empty(); feed.deliveries.pop_front()) {
-        const Delivery& delivery = feed.deliveries.front();
+        Delivery& delivery = feed.deliveries.front();
         if (!delivery.effects.empty()) {
           const FeedCursor preceding{delivery.cursor.epoch,
                                      LogIndex{delivery.cursor.index.value - 1}};
           has_delivered |= std::exchange(feed.delivered_cursor, preceding) != preceding;
-          if (awaits_dependencies(feed, delivery.cursor.index)) {
+          if (awaits_dependencies(feed, delivery.cursor.index) ||
+              awaits_predecessors(feed, delivery)) {
             break;
           }
         }
@@ -275,8 +306,8 @@ void FeedConsumer::deliver_messages(Feed& feed, const Delivery& delivery) {
   if (delivery.is_skip) {
     close_subscribers(feed, required_time, "has evicted unread messages, or was recovered");
   } else if (!delivery.effects.empty()) {
-    feed.start_time = std::max(feed.start_time, delivery.start_time);
-    const bool is_reordered = delivery.cursor <= feed.reordered_cursor;
+    const bool is_reordered = delivery.cursor <= feed.reordered_cursor ||
+                              to_read_position(delivery.cursor) <= feed.reordered_position;
     const MessageAudience audience{is_reordered ? MonotonicTime{} : feed.start_time, required_time};
     visit_notifications(delivery.effects, [&](const Effect& effect, std::string_view /*encoded*/) {
       if (is_message_effect(effect)) {
@@ -317,7 +348,8 @@ bool FeedConsumer::awaits_dependencies(Feed& feed, LogIndex index) {
     };
     // The removed shard may itself wait for this feed.
     if (source != nullptr &&
-        (std::ranges::any_of(source->dependencies.handoffs, follows_entry) ||
+        (is_preceded_by(*source, feed) ||
+         std::ranges::any_of(source->dependencies.handoffs, follows_entry) ||
          std::ranges::count(source->dependencies.removed_shard_ids, shard_id))) {
       return false;
     }
@@ -329,6 +361,57 @@ bool FeedConsumer::awaits_dependencies(Feed& feed, LogIndex index) {
     feed.dependency_wait_time.reset();
   }
   return is_waiting;
+}
+
+bool FeedConsumer::awaits_predecessors(Feed& feed, Delivery& delivery) {
+  if (!delivery.predecessors.empty()) {
+    feed.predecessor_wait_time = feed.predecessor_wait_time.value_or(context_.now);
+    std::erase_if(delivery.predecessors, [&](const MessagePredecessor& predecessor) {
+      return !awaits_predecessor(feed, predecessor);
+    });
+  }
+  if (delivery.predecessors.empty()) {
+    feed.predecessor_wait_time.reset();
+  }
+  return !delivery.predecessors.empty();
+}
+
+// A source that is given up closes only the subscribers of its overtaken messages, if it has any.
+bool FeedConsumer::awaits_predecessor(const Feed& feed, const MessagePredecessor& predecessor) {
+  Feed* source = find_feed(predecessor.shard_id);
+  if (source == nullptr || source == &feed ||
+      to_read_position(source->delivered_cursor) >= predecessor.position) {
+    return false;
+  }
+  // No subscription has started in a source that has not responded before its confirmation.
+  const bool owes_messages = source->reader.get_cursor() ||
+                             source->reader.get_open_time() > context_.confirmed_time ||
+                             context_.now < source->progress_time + kBarrierTimeout;
+  const bool is_given_up = source->reordered_position > to_read_position(source->delivered_cursor);
+  if (owes_messages && !is_given_up &&
+      context_.now <
+          std::max(*feed.predecessor_wait_time, source->progress_time) + kDependencyTimeout &&
+      context_.now < *feed.predecessor_wait_time + kMaxPredecessorWaitDuration) {
+    source->reader.await_index(
+        LogIndex{predecessor.position.value % (uint64_t{1} << ReadPosition::kIndexBits)});
+    poll_feed(*source);
+    return true;
+  }
+  source->reordered_position = std::max(source->reordered_position, predecessor.position);
+  return false;
+}
+
+bool FeedConsumer::is_preceded_by(const Feed& source, const Feed& feed) {
+  const Feed* blocked = &source;
+  for (size_t step_count = 0; step_count < feeds_.size() && blocked != nullptr &&
+                              blocked->predecessor_wait_time && !blocked->deliveries.empty();
+       ++step_count) {
+    blocked = find_feed(blocked->deliveries.front().predecessors.front().shard_id);
+    if (blocked == &feed) {
+      return true;
+    }
+  }
+  return false;
 }
 
 bool FeedConsumer::awaits_source(const Feed& feed, ShardId source_id, FeedCursor cursor,
@@ -385,16 +468,16 @@ bool FeedConsumer::confirm_subscriptions() {
   if (clients.empty()) [[likely]] {
     return false;
   }
-  // A proxy knows no members until it has the map.
-  const bool has_map = std::ranges::any_of(std::views::values(feeds_), &Feed::has_members);
-  MonotonicTime confirmable_time = has_map ? MonotonicTime::max() : now - kBarrierTimeout;
+  MonotonicTime confirmable_time = MonotonicTime::max();
   for (auto& [key, feed] : feeds_) {
     if (feed.has_ended || !feed.has_members() ||
         feed.reader.get_barrier_time() >= clients.back().subscribe_time) {
       continue;
     }
     feed.barrier_wait_time = feed.barrier_wait_time.value_or(now);
-    if (now < *feed.barrier_wait_time + kBarrierTimeout) {
+    feed.first_barrier_wait_time = feed.first_barrier_wait_time.value_or(now);
+    if (now < std::min(*feed.barrier_wait_time + kBarrierTimeout,
+                       *feed.first_barrier_wait_time + kMaxBarrierWaitDuration)) {
       confirmable_time = std::min(confirmable_time, feed.reader.get_barrier_time());
     }
   }
@@ -403,7 +486,7 @@ bool FeedConsumer::confirm_subscriptions() {
        clients.pop_front()) {
     context_.confirmed_time = clients.front().subscribe_time;
     context_.min_filter_version = clients.front().filter_version;
-    dispatcher_.confirm_subscription(clients.front().id);
+    dispatcher_.confirm_request(clients.front().id, ConfirmationKind::kSubscription);
   }
   if (!clients.empty()) {
     next_wakeup_ = std::min(next_wakeup_, now + kDependencyCheckInterval);

@@ -6,6 +6,7 @@
 
 #include "clients/message_dispatcher.h"
 #include "pubsub/feed_reader.h"
+#include "pubsub/message_order.h"
 
 namespace slotkv {
 
@@ -13,9 +14,8 @@ namespace slotkv {
 // gap, or closes them. It reads feeds only while there are subscribers.
 //
 // A subscription *starts* in a feed at a barrier, which follows every write that was acknowledged
-// before it. It is confirmed once it has a barrier in each feed that responds. In any other feed it
-// starts at the first message that is evidently later than the subscription, and it is closed at
-// any other message for it. So a wrong clock can close a subscriber, but never cause a gap.
+// before it. It is confirmed once it has a barrier in each feed that responds. In any other feed, a
+// message before the barrier may be older or newer than the subscription, and so closes it.
 //
 // Every shard that the map or a dependency names has a feed until that has ended, even if the
 // consumer has missed its record and so knows none of its members.
@@ -34,8 +34,13 @@ class FeedConsumer {
   // above and each change of the subscriptions. Returns whether it has confirmed one.
   bool update_feeds();
 
+  // Returns whether the messages of `shard_id` through `index` are delivered, and else hastens
+  // that.
+  bool await_delivery(ShardId shard_id, LogIndex index);
+
   bool is_active() const { return !feeds_.empty() || context_.subscriptions.has_clients(); }
   MonotonicTime get_next_wakeup() const { return next_wakeup_; }
+  MonotonicTime get_confirmed_time() const { return context_.confirmed_time; }
   // The next requests report it to the members.
   void set_consumption(ExpiryConsumptions consumption) {
     if (std::exchange(context_.consumption, consumption) != consumption) {
@@ -49,12 +54,10 @@ class FeedConsumer {
   struct Delivery {
     FeedCursor cursor;
     std::string effects;
-    // The confirmed subscriptions through the first time have preceded the messages, and those
-    // through the second may have.
-    MonotonicTime start_time;
-    MonotonicTime required_time;
+    MonotonicTime required_time;  // The subscriptions through it may have preceded the messages.
     MonotonicTime barrier_time;
-    bool is_skip = false;  // The messages before `cursor` are missing.
+    bool is_skip = false;              // The messages before `cursor` are missing.
+    MessagePredecessors predecessors;  // Those that may be undelivered.
   };
   struct Feed {
     FeedReader reader;
@@ -66,10 +69,13 @@ class FeedConsumer {
     MonotonicTime progress_time;  // When a response has last advanced the feed.
     // Since when a subscription has awaited a barrier, without any progress of the feed.
     std::optional<MonotonicTime> barrier_wait_time;
-    FeedDependencies dependencies;  // Those that may be unsatisfied.
+    std::optional<MonotonicTime> first_barrier_wait_time;  // The same, whatever the progress.
+    FeedDependencies dependencies;                         // Those that may be unsatisfied.
     std::optional<MonotonicTime> dependency_wait_time;
     std::optional<MessageDependency> awaited_handoff;  // One that blocks the first delivery.
-    FeedCursor reordered_cursor;  // Messages that depend on the feed through it were delivered.
+    FeedCursor reordered_cursor;      // Messages that depend on the feed through it were delivered.
+    ReadPosition reordered_position;  // The same, for a MessagePredecessor.
+    std::optional<MonotonicTime> predecessor_wait_time;
     std::optional<MonotonicTime> removal_time;
     bool has_ended = false;  // `deliveries` has the last messages of a removed shard.
 
@@ -87,6 +93,11 @@ class FeedConsumer {
   void deliver_messages(Feed& feed, const Delivery& delivery);
   // Whether the feed's entry at `index` must wait for another feed.
   bool awaits_dependencies(Feed& feed, LogIndex index);
+  // Whether `delivery`, the first of `feed`, must wait for earlier messages of its publishers.
+  bool awaits_predecessors(Feed& feed, Delivery& delivery);
+  bool awaits_predecessor(const Feed& feed, const MessagePredecessor& predecessor);
+  // Whether `source` awaits a MessagePredecessor in `feed`, directly or through other feeds.
+  bool is_preceded_by(const Feed& source, const Feed& feed);
   bool awaits_source(const Feed& feed, ShardId source_id, FeedCursor cursor, bool is_recent);
   // Whether `source` awaits a handoff of `feed`, directly or through other feeds.
   bool is_blocked_by(const Feed& source, const Feed& feed);
@@ -97,15 +108,15 @@ class FeedConsumer {
   FeedReaderContext context_;
   MessageDispatcher& dispatcher_;
   std::map<FeedKey, Feed> feeds_;
-  std::set<ShardId> removed_shard_ids_;   // As of the last update_sources.
-  std::set<FeedKey> pending_keys_;        // Of the feeds with deliveries or without a request.
-  MonotonicTime untimed_subscribe_time_;  // The age of those through it is unknown.
+  std::set<ShardId> removed_shard_ids_;  // As of the last update_sources.
+  std::set<FeedKey> pending_keys_;       // Of the feeds with deliveries or without a request.
   // Of the first subscription that needs the node's own shard, and that needs all shards.
   std::optional<MonotonicTime> open_time_;
   std::optional<MonotonicTime> cluster_open_time_;
   std::optional<MonotonicTime> close_time_;  // While there are feeds but no subscribers.
   uint64_t table_version_ = 0;
   uint64_t filter_version_ = 0;
+  MonotonicTime started_time_;
   bool has_map_changed_ = false;
   bool has_news_ = false;  // Any reader may have a request to send.
   MonotonicTime poll_time_ = MonotonicTime::max();

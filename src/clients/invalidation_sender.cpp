@@ -36,6 +36,8 @@ void write_invalidation(std::span<const std::string> keys, RespVersion version, 
   }
 }
 
+}  // namespace
+
 // As in Valkey, each key has its own message, or in broadcast mode each prefix.
 void write_invalidations(const TrackedClient& client, std::vector<std::string> keys,
                          RespVersion version, ByteBuffer& push) {
@@ -54,8 +56,6 @@ void write_invalidations(const TrackedClient& client, std::vector<std::string> k
     write_invalidation({std::exchange(first, end), end}, version, push);
   }
 }
-
-}  // namespace
 
 void InvalidationSender::send_invalidations(MonotonicTime now) {
   for (const uint64_t id : table_.take_pending_ids()) {
@@ -80,14 +80,33 @@ void InvalidationSender::send_to_client(TrackedClient& client, MonotonicTime now
     ReplyWriter(push, RespVersion::kResp2)
         .write_bulk_string(
             encode_value(RelayedInvalidations{client.relayed_id, std::move(invalidations)}));
-  } else {
-    write_invalidations(client, std::move(invalidations.keys), receiver->session.resp_version,
-                        push);
-    if (are_pushes_held(*receiver)) {
-      hold_times_.try_emplace(receiver->session.id, now);
-    }
+    dispatcher_.write_push(*receiver, push.get_view());
+    return clients_.prioritize_update(*receiver);  // The proxy needs it before the write's reply.
   }
+  if (are_pushes_held(*receiver)) {
+    hold_times_.try_emplace(receiver->session.id, now);
+  }
+  const bool is_own_connection = receiver->session.id == client.connection_id;
+  if (hooks_.attach_invalidations && is_own_connection) {
+    hooks_.attach_invalidations(*receiver, invalidations);
+  }
+  if (invalidations.is_empty()) {
+    return;
+  }
+  write_invalidations(client, std::move(invalidations.keys), receiver->session.resp_version, push);
   dispatcher_.write_push(*receiver, push.get_view());
+  if (is_own_connection && client.has_request_behind_write && !receiver->held_replies.empty() &&
+      !receiver->session.is_closing) {
+    overtake_held_replies(*receiver, push.get_view());
+  }
+}
+
+void InvalidationSender::overtake_held_replies(ClientConnection& connection,
+                                               std::string_view push) {
+  connection.shared_values.replace_range(connection.output.size(), 0, push.size());
+  connection.output.append(push);
+  connection.has_released_replies = true;
+  clients_.finish_push(connection);
 }
 
 ClientConnection* InvalidationSender::find_receiver(TrackedClient& client) {
@@ -135,15 +154,13 @@ void InvalidationSender::check_stalled_connections(MonotonicTime now) {
         connection->is_socket_full) {
       return false;
     }
-    if (has_partial_reply_ && has_partial_reply_(*connection)) {
+    if (hooks_.has_partial_reply && hooks_.has_partial_reply(*connection)) {
       clients_.abort_connection(id);
       return true;
     }
-    const size_t offset = connection->output.size();
-    write_invalidation({}, connection->session.resp_version, connection->output);
-    connection->shared_values.replace_range(offset, 0, connection->output.size() - offset);
-    connection->has_released_replies = true;
-    clients_.finish_push(*connection);
+    ByteBuffer push;
+    write_invalidation({}, connection->session.resp_version, push);
+    overtake_held_replies(*connection, push.get_view());
     return false;
   });
 }

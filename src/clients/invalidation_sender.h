@@ -4,17 +4,28 @@
 
 namespace slotkv {
 
+// Appends the pushes for `keys` of `client`. Without `keys`, they invalidate all.
+void write_invalidations(const TrackedClient& client, std::vector<std::string> keys,
+                         RespVersion version, ByteBuffer& push);
+
 // Sends the pending invalidations of a node's or proxy's TrackingTable. Each follows the replies to
-// all requests that its connection has started, so it never precedes the value that it concerns.
+// all requests that its connection has started, so it never precedes the value that it concerns. If
+// those delay it beyond the reply to a write of that connection, it also accompanies that reply.
 class InvalidationSender {
  public:
-  // `has_partial_reply` says whether a connection's output ends inside a reply.
-  InvalidationSender(ClientTable& clients, MessageDispatcher& dispatcher,
-                     std::function<bool(const ClientConnection&)> has_partial_reply = {})
+  // Only a proxy has these.
+  struct PipelineHooks {
+    // Whether a connection's output ends inside a reply.
+    std::function<bool(const ClientConnection&)> has_partial_reply;
+    // See RequestPipeline::attach_invalidations.
+    std::function<void(const ClientConnection&, Invalidations&)> attach_invalidations;
+  };
+
+  InvalidationSender(ClientTable& clients, MessageDispatcher& dispatcher, PipelineHooks hooks = {})
       : clients_(clients),
         table_(clients.get_tracking_table()),
         dispatcher_(dispatcher),
-        has_partial_reply_(std::move(has_partial_reply)) {}
+        hooks_(std::move(hooks)) {}
 
   // Must not be called while a request runs.
   void send_invalidations(MonotonicTime now);
@@ -28,12 +39,13 @@ class InvalidationSender {
   void send_to_client(TrackedClient& client, MonotonicTime now);
   // Returns null if the invalidations of `client` have no receiver.
   ClientConnection* find_receiver(TrackedClient& client);
+  void overtake_held_replies(ClientConnection& connection, std::string_view push);
   void check_stalled_connections(MonotonicTime now);
 
   ClientTable& clients_;
   TrackingTable& table_;
   MessageDispatcher& dispatcher_;
-  std::function<bool(const ClientConnection&)> has_partial_reply_;
+  PipelineHooks hooks_;
   // Of the connections on which an invalidation may still wait for a reply.
   std::map<ClientId, MonotonicTime> hold_times_;
   MonotonicTime stall_check_time_;

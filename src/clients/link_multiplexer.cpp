@@ -268,6 +268,10 @@ size_t MultiplexedClientIo::count_unread_bytes(ClientId id) {
   return is_link_id(id) ? 0 : sockets_.count_unread_bytes(id);
 }
 
+bool MultiplexedClientIo::has_hung_up(ClientId id) {
+  return !is_link_id(id) && sockets_.has_hung_up(id);
+}
+
 void MultiplexedClientIo::close_client(ClientId id) {
   is_link_id(id) ? multiplexer_.close_link(id) : sockets_.close_client(id);
 }

@@ -134,7 +134,7 @@ void MessageDispatcher::write_push(ClientConnection& connection, std::string_vie
   clients_.finish_push(connection);
 }
 
-void MessageDispatcher::end_slot_subscriptions(Slot slot) {
+void MessageDispatcher::end_slot_subscriptions(Slot slot, const std::function<bool(ClientConnection&)>& needs_push) {
   const auto& shard_channels = clients_.get_subscriptions().get_shard_channels();
   while (shard_channels.contains(slot)) {
     const Topic& topic = shard_channels.at(slot).front();
@@ -143,7 +143,9 @@ void MessageDispatcher::end_slot_subscriptions(Slot slot) {
     ReplyWriter writer(push_, connection.session.resp_version);
     end_subscription(connection.session.subscriber, SubscriptionKind::kShardChannel,
                      std::string(topic.name), writer);
-    write_push(connection, push_.get_view());
+    if (needs_push(connection)) {
+      write_push(connection, push_.get_view());
+    }
   }
 }
 
@@ -160,11 +162,22 @@ size_t MessageDispatcher::close_subscribers(
   return closed_count;
 }
 
-void MessageDispatcher::confirm_subscription(ClientId id) {
-  if (ClientConnection* connection = clients_.find_connection(id)) {
-    --connection->session.unconfirmed_request_count;
-    clients_.schedule_update(*connection);
+void MessageDispatcher::confirm_request(ClientId id, ConfirmationKind kind) {
+  ClientConnection* connection = clients_.find_connection(id);
+  if (connection == nullptr) {
+    return;
   }
+  --connection->session.unconfirmed_request_count;
+  std::list<UnconfirmedReply>& replies = connection->unconfirmed_replies;
+  if (const auto reply = std::ranges::find(replies, kind, &UnconfirmedReply::kind);
+      reply != replies.end()) {
+    replies.erase(reply);
+  }
+  // No send wakes a proxy's client whose reply was suppressed.
+  if (connection->wait.reason == WaitReason::kOutput && !connection->session.is_closing) {
+    clients_.wake_connection(*connection);
+  }
+  clients_.schedule_update(*connection);
 }
 
 ExpiryConsumption MessageDispatcher::measure_consumption(KeyEvent expiry_event) {

@@ -34,12 +34,13 @@ class MessageDispatcher {
   bool has_queued_messages() const { return !queued_messages_.empty(); }
   // Closes the connection instead if its output would exceed a limit.
   void write_push(ClientConnection& connection, std::string_view push);
-  // Unsubscribes every client from the shard channels of `slot`, and tells it so.
-  void end_slot_subscriptions(Slot slot);
+  // Unsubscribes every client from the shard channels of `slot`, and tells the selected ones so.
+  void end_slot_subscriptions(Slot slot, const std::function<bool(ClientConnection&)>& needs_push);
   // Tells the selected subscribers that they have missed messages, or would. Returns their number.
   size_t close_subscribers(const std::function<bool(const Subscriber&)>& is_selected);
-  // Sends the confirmation of the client's oldest unconfirmed request, once it has no later one.
-  void confirm_subscription(ClientId id);
+  // Confirms the client's oldest unconfirmed request of `kind`. A node sends that reply only once
+  // the client has no later one.
+  void confirm_request(ClientId id, ConfirmationKind kind);
   ExpiryConsumptions measure_expiry_consumption() {
     return {measure_consumption(KeyEvent::kExpired), measure_consumption(KeyEvent::kHexpired)};
   }

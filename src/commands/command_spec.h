@@ -28,7 +28,7 @@ using ConnectionHandler = void (*)(ConnectionContext& context, ReplyWriter& repl
 using ScriptHandler = Status (*)(ScriptContext& context, ReplyWriter& reply);
 // Commands that the executor implements itself.
 enum class TransactionControl : uint8_t { kMulti, kExec, kDiscard, kWatch, kPart };
-enum class Publication : uint8_t { kClusterWide, kSharded };
+enum class Publication : uint8_t { kClusterWide, kSharded, kMessageOrder };
 
 using CommandHandler = std::variant<ServerHandler, ReadHandler, WriteHandler, ScriptHandler,
                                     TransactionControl, ConnectionHandler, Publication>;

@@ -77,7 +77,7 @@ struct Session {
   std::string library_version;
 
   bool is_authenticated() const { return permissions.contains(Permission::kConnect); }
-  // Meanwhile, nothing is sent to the client or read from it.
+  // Meanwhile, a node neither sends to the client nor reads from it.
   bool is_output_held() const {
     return unconfirmed_request_count + forwarded_publication_count > 0;
   }

@@ -243,6 +243,8 @@ class Executor {
   // executor_pubsub.cpp
   ExecutionResult execute_pubsub_request(const Request& request, Attempt& attempt);
   void run_publish(const Request& request, Unit& unit, Attempt& attempt, ReplyWriter& reply);
+  void log_message_order(std::string_view predecessors, Unit& unit, const Attempt& attempt,
+                         ReplyWriter& reply);
   Admission admit_message(const PublishedMessage& message, const Request& request, const Unit& unit,
                           const Attempt& attempt) const;
   void record_misses(const Request& request);

@@ -5,9 +5,11 @@
 #include "execution/transaction_part.h"
 #include "pubsub/event_demand.h"
 #include "pubsub/feed_producer.h"
+#include "pubsub/message_order.h"
 #include "pubsub/subscription_replies.h"
 #include "transfer/transfer_environment.h"
 #include "util/features.h"
+#include "util/serialization.h"
 
 namespace slotkv {
 
@@ -44,6 +46,9 @@ ExecutionResult Executor::execute_pubsub_request(const Request& request, Attempt
 
 void Executor::run_publish(const Request& request, Unit& unit, Attempt& attempt,
                            ReplyWriter& reply) {
+  if (std::get<Publication>(request.command->handler) == Publication::kMessageOrder) {
+    return log_message_order(request.arguments[2], unit, attempt, reply);
+  }
   const PublishedMessage message{
       request.arguments[1], request.arguments[2],
       std::get<Publication>(request.command->handler) == Publication::kSharded};
@@ -85,6 +90,22 @@ void Executor::run_publish(const Request& request, Unit& unit, Attempt& attempt,
   if (has_matched_many_patterns && !unit.requirements.is_transaction) [[unlikely]] {
     start_timing();
   }
+}
+
+void Executor::log_message_order(std::string_view predecessors, Unit& unit, const Attempt& attempt,
+                                 ReplyWriter& reply) {
+  if (!attempt.session.is_proxied || !decode_value<MessagePredecessors>(predecessors)) {
+    return reply.write_error("ERR PUBSUB FOLLOW takes only the requests of slotkv-proxy");
+  }
+  unit.outcome = admit_publication({}, attempt.progress);
+  if (!unit.outcome.is_granted()) {
+    return;
+  }
+  if (kMessageOrderFeature.is_enabled(format_version_)) {
+    unit.requirements.is_write = true;
+    keyspace_.record_notification({.kind = EffectKind::kMessageOrder, .value = predecessors});
+  }
+  reply.write_ok();
 }
 
 Admission Executor::admit_message(const PublishedMessage& message, const Request& request,

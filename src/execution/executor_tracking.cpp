@@ -54,10 +54,14 @@ ExecutionResult Executor::execute_tracked_request(const Request& request, Attemp
   Session& session = attempt.session;
   const EffectPosition start =
       make_effect_position(node_, is_primary(), keyspace_.get_open_effects().size());
+  const bool has_held_replies = is_primary() && !attempt.output.empty();
   const ExecutionResult result = execute_request(request, attempt);
   if (session.tracking == nullptr) {
     return result;
   }
+  session.tracking->has_request_behind_write = has_held_replies && session.tracking->has_written;
+  session.tracking->has_written =
+      session.tracking->has_request_behind_write || result.reply_kind >= ReplyKind::kWrite;
   if (session.tracking->options.skips_own_writes) {
     node_.control.get_tracking_table().record_own_effects(*session.tracking, start,
                                                           keyspace_.get_open_effects().size());

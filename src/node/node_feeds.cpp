@@ -18,8 +18,12 @@ void NodeFeeds::handle_record_change(std::string_view name) {
 
 bool NodeFeeds::update_feeds() {
   adopt_map_changes();
-  const FeedEnvironment environment{node_.now.monotonic, get_status(),
-                                    node_.settings.clients.max_feed_history_bytes};
+  const FeedEnvironment environment{node_.now.monotonic,
+                                    get_status(),
+                                    node_.settings.clients.max_feed_history_bytes,
+                                    node_.settings.keyspace_event_flags,
+                                    node_.keyspace.get_transactions(),
+                                    !node_.keyspace.get_open_effects().empty()};
   const auto is_closed = [this](ClientId id) {
     const ClientConnection* connection = clients_.find_connection(id);
     return connection == nullptr || connection->is_closed || !connection->session.is_feed;
@@ -29,12 +33,22 @@ bool NodeFeeds::update_feeds() {
     node_.feeds.serve_requests(environment, std::bind_front(&NodeFeeds::send_response, this),
                                is_closed);
     has_local_request_ = false;
+    count_started_subscriptions();
     has_confirmed |= consumer_.is_active() && consumer_.update_feeds();
   } while (has_local_request_);
+  count_started_subscriptions();
   for (const ShardId shard_id : std::exchange(outdated_shard_ids_, {})) {
     consumer_.handle_outdated_shard(shard_id);
   }
   return has_confirmed;
+}
+
+// A subscription that was confirmed without a barrier receives its messages too, or is closed.
+void NodeFeeds::count_started_subscriptions() {
+  SubscriptionTable& subscriptions = clients_.get_subscriptions();
+  subscriptions.set_started_time(
+      std::max({subscriptions.get_started_time(), node_.feeds.get_local_started_time(),
+                consumer_.get_confirmed_time()}));
 }
 
 void NodeFeeds::adopt_map_changes() {
@@ -75,7 +89,6 @@ FeedStatus NodeFeeds::get_status() const {
   return role == ServingRole::kPrimary ? FeedStatus::kNotUpgraded : FeedStatus::kUnavailable;
 }
 
-// The zero Endpoint stands for this node.
 std::vector<FeedSource> NodeFeeds::list_sources(bool needs_cluster_messages) const {
   const ShardId own_id = node_.log.get_shard_id();
   std::vector<FeedSource> sources{{own_id, FeedScope::kAllMessages, {Endpoint{}}}};

@@ -17,7 +17,9 @@ class NodeFeeds final : private FeedTransport {
         dispatcher_(dispatcher),
         sender_(sender),
         consumer_(*this, clients.get_subscriptions(), dispatcher, node.now.monotonic,
-                  sender.get_run_id()) {}
+                  sender.get_run_id()) {
+    clients.get_subscriptions().set_started_time({});
+  }
 
   FeedConsumer& get_consumer() { return consumer_; }
   void handle_record_change(std::string_view name);
@@ -40,6 +42,7 @@ class NodeFeeds final : private FeedTransport {
   }
   bool send_request(const Endpoint& member, const FeedRequest& request) override;
   void send_response(const ConsumerAddress& address, FeedResponse response);
+  void count_started_subscriptions();
   void adopt_map_changes();
   FeedStatus get_status() const;
 

@@ -22,7 +22,8 @@ Notifier::Notifier(NodeServices& node, Keyspace& keyspace, FeedHistory& history,
                   std::bind_front(&CommitPipeline::hold_push, &pipeline)),
       feeds_(node, clients, dispatcher_, sender),
       forwarder_(node, keyspace, clients, sender, pipeline),
-      tracker_(node, clients, dispatcher_) {}
+      tracker_(node, clients, dispatcher_),
+      lost_slots_(node, clients, history, feeds_.get_consumer(), dispatcher_) {}
 
 void Notifier::log_notifications(std::string_view effects, ClientConnection& connection,
                                  size_t reply_bytes) {
@@ -109,9 +110,10 @@ void Notifier::flush_output() {
   if (feeds_.update_feeds() || (was_congested && !node_.feeds.has_congested_consumer())) {
     wait_queue_.handle_progress();
   }
-  end_lost_subscriptions();
+  const MonotonicTime lost_slot_wakeup = end_lost_subscriptions();
   update_event_demand();
-  next_wakeup_ = std::min({feeds_.get_next_wakeup(), forwarder_.flush_output(), demand_wakeup_});
+  next_wakeup_ = std::min(
+      {feeds_.get_next_wakeup(), forwarder_.flush_output(), demand_wakeup_, lost_slot_wakeup});
 }
 
 void Notifier::update_event_demand() {
@@ -143,37 +145,21 @@ void Notifier::update_event_demand() {
   has_events_ = classes != 0;
 }
 
-// The map holds only committed facts, and also reaches a replica that has lost its primary.
-void Notifier::end_lost_subscriptions() {
+MonotonicTime Notifier::end_lost_subscriptions() {
   const ClusterMap& map = node_.cluster_map;
-  const ReplicatedLog& log = node_.log;
-  std::vector<Slot> slots = subscriptions_.take_new_slots();
-  for (const Slot slot : slots) {
-    subscription_epochs_[slot] =
-        std::max(map.get_assignment(slot).epoch, keyspace_.get_slot_status(slot).epoch);
-  }
-  if (std::exchange(map_version_, map.get_version()) != map.get_version()) {
+  const bool has_map_changed = std::exchange(map_version_, map.get_version()) != map.get_version();
+  if (has_map_changed) {
     demand_wakeup_ =
         node_.now.monotonic;  // The stored event classes apply to the members in the map.
-    is_removed_ =
-        !is_listed_member(map, log.get_shard_id(), log.get_node_id(), node_.settings.address);
-    for (const auto& [slot, topics] : subscriptions_.get_shard_channels()) {
-      slots.push_back(slot);
-    }
+    is_removed_ = !is_listed_member(map, node_.log.get_shard_id(), node_.log.get_node_id(),
+                                    node_.settings.address);
   }
-  for (const Slot slot : slots) {
-    const SlotAssignment assignment = map.get_assignment(slot);
-    // A slot that has left and returned has only a higher epoch.
-    if (assignment.epoch > subscription_epochs_[slot] ||
-        (assignment.owner != log.get_shard_id() &&
-         assignment.epoch >= keyspace_.get_slot_status(slot).epoch)) {
-      dispatcher_.end_slot_subscriptions(slot);
-    }
-  }
+  const MonotonicTime wakeup = lost_slots_.end_lost_subscriptions(has_map_changed);
   // The log of a removed node has ended, so its subscribers must connect to another.
   if (is_removed_) {
     dispatcher_.close_subscribers([](const Subscriber& /*subscriber*/) { return true; });
   }
+  return wakeup;
 }
 
 }  // namespace slotkv

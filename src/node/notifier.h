@@ -2,6 +2,7 @@
 
 #include "clients/wait_queue.h"
 #include "node/commit_pipeline.h"
+#include "node/lost_slot_monitor.h"
 #include "node/node_feeds.h"
 #include "node/publish_forwarder.h"
 #include "node/read_tracker.h"
@@ -50,7 +51,7 @@ class Notifier {
  private:
   void flush_output();
   void update_event_demand();
-  void end_lost_subscriptions();
+  MonotonicTime end_lost_subscriptions();  // Returns the time for the next call.
 
   NodeServices& node_;
   Keyspace& keyspace_;
@@ -62,7 +63,7 @@ class Notifier {
   NodeFeeds feeds_;
   PublishForwarder forwarder_;
   ReadTracker tracker_;
-  std::map<Slot, SlotEpoch> subscription_epochs_;  // When the slot got its first shard channel.
+  LostSlotMonitor lost_slots_;
   ExpiryWindow key_window_;
   ExpiryWindow field_window_;
 

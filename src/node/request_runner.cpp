@@ -26,6 +26,29 @@ bool may_write(const Request& request) {
          (command->is_write() || command->is_script() || command->name == "exec");
 }
 
+// Returns the reply at `offset` of `output` with its `values`, or nothing if it is too large to
+// log.
+std::string copy_reply(std::string_view output, size_t offset,
+                       std::span<const SharedValue> values) {
+  size_t byte_count = output.size() - offset;
+  for (const SharedValue& value : values) {
+    byte_count += value.bytes->size();
+  }
+  if (byte_count > ReplyHistory::kMaxLargeReplyBytes) {
+    return {};
+  }
+  std::string reply;
+  reply.reserve(byte_count);
+  for (const SharedValue& value : values) {
+    reply += output.substr(offset, value.offset - offset);
+    offset = value.offset;
+    for (const size_t start = reply.size(); reply.size() - start < value.bytes->size();) {
+      reply += value.bytes->get_part(reply.size() - start);
+    }
+  }
+  return reply.append(output.substr(offset));
+}
+
 }  // namespace
 
 RequestRunner::RequestRunner(NodeServices& node, ClientTable& clients, WorkScheduler& scheduler,
@@ -333,17 +356,17 @@ ExecutionResult RequestRunner::attempt_request(ClientConnection& connection, con
     attempt.output.truncate_to(reply_offset);
     shared_values_.clear();
   } else {
-    const bool has_shared_values = !shared_values_.empty();
-    if (has_shared_values) [[unlikely]] {
+    const bool is_held = is_primary && result.wait_reason == WaitReason::kNone;
+    if (is_held && connection.session.write_id_base != 0 &&
+        result.reply_kind != ReplyKind::kLocal && !result.is_reply_unlogged) {
+      log_reply(request, result, connection.session.write_id_base + end_offset, output,
+                reply_offset);
+    }
+    if (!shared_values_.empty()) [[unlikely]] {
       connection.shared_values.append_values(shared_values_,
                                              is_primary ? connection.output.size() : 0);
     }
-    if (is_primary && result.wait_reason == WaitReason::kNone) {
-      if (connection.session.write_id_base != 0 && result.reply_kind != ReplyKind::kLocal &&
-          !result.is_reply_unlogged) {
-        log_reply(request, result, connection.session.write_id_base + end_offset,
-                  has_shared_values ? std::string_view() : output.substr(reply_offset));
-      }
+    if (is_held) {
       hold_reply(connection, reply_offset, result);
     }
   }
@@ -366,10 +389,13 @@ ExecutionResult RequestRunner::attempt_request(ClientConnection& connection, con
 }
 
 void RequestRunner::log_reply(const Request& request, const ExecutionResult& result,
-                              uint64_t write_id, std::string_view reply) {
+                              uint64_t write_id, std::string_view output, size_t reply_offset) {
+  const std::string_view reply = output.substr(reply_offset);
   if (result.reply_kind >= ReplyKind::kWrite) {
-    node_.replies->add_write(node_.log.get_term().value, write_id, reply);
-  } else if (may_write(request) && !request.command->flags.is_blocking &&
+    node_.replies->add_write(
+        node_.log.get_term().value, write_id,
+        shared_values_.empty() ? reply : copy_reply(output, reply_offset, shared_values_));
+  } else if (shared_values_.empty() && may_write(request) && !request.command->flags.is_blocking &&
              !reply.starts_with(kRefusalMarker)) {
     node_.replies->add_unchanging_write(node_.log.get_term().value, write_id, reply);
   }

@@ -50,7 +50,7 @@ class RequestRunner {
                                   uint64_t end_offset);
   // Passes on the reply that starts at `reply_offset` of the held replies.
   void log_reply(const Request& request, const ExecutionResult& result, uint64_t write_id,
-                 std::string_view reply);
+                 std::string_view output, size_t reply_offset);
   void hold_reply(ClientConnection& connection, size_t reply_offset, const ExecutionResult& result);
   // Returns false if the connection's next request would make it an import source, and is
   // refused because the sources' share is used up.

@@ -117,6 +117,10 @@ void RequestRunner::serve_lock_waiters() {
 }
 
 void RequestRunner::run_waiter(ClientConnection& connection) {
+  if (connection.session.blocked && connection.wait.ends_at_hangup &&
+      !connection.session.is_proxied && clients_.detect_hangup(connection)) {
+    return clients_.record_hangup(connection.session.id);
+  }
   RequestParser parser;
   waiter_requests_.clear();
   const ParseResult result = parser.parse_request(

@@ -178,6 +178,7 @@ CommitStepResult ShardReplica::run_commit_step() {
   }
   executor_.update_read_position();
   pipeline_.resolve_batches(log_, executor_.get_admission_state(), services_.now.monotonic);
+  notifier_.send_invalidations();
   return CommitStepResult::kReleasedReplies;
 }
 

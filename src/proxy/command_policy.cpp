@@ -26,6 +26,7 @@ CommandPolicy derive_policy(const CommandSpec& command) {
       {"multi", kMulti},
       {"ping", kStateless},
       {"pubsub|channels", kForward},
+      {"pubsub|follow", kUnsupported},
       {"pubsub|numpat", kForward},
       {"pubsub|numsub", kForward},
       {"time", kForward},

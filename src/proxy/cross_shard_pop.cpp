@@ -23,6 +23,7 @@ CrossShardPop::CrossShardPop(ProxyServices& proxy, RequestPipeline& pipeline,
                              const Request& request)
     : proxy_(proxy),
       pipeline_(pipeline),
+      start_time_(proxy.now),
       command_(*request.command),
       arguments_(request.arguments.begin(), request.arguments.end()),
       first_key_argument_(command_.keys.count_index + 1) {

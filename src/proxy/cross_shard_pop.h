@@ -31,6 +31,7 @@ class CrossShardPop : public AutoUnlinkHook {
   CrossShardPop(ProxyServices& proxy, RequestPipeline& pipeline, const Request& request);
 
   RequestPipeline& get_pipeline() const { return pipeline_; }
+  MonotonicTime get_start_time() const { return start_time_; }
   // Requires that an attempt has ended without an error.
   std::chrono::milliseconds get_timeout() const;
 
@@ -63,6 +64,7 @@ class CrossShardPop : public AutoUnlinkHook {
 
   ProxyServices& proxy_;
   RequestPipeline& pipeline_;
+  MonotonicTime start_time_;
   const CommandSpec& command_;
   std::vector<std::string> arguments_;
   size_t first_key_argument_;

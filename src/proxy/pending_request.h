@@ -12,6 +12,7 @@
 #include "proxy/lazy_value.h"
 #include "proxy/routing_table.h"
 #include "proxy/shared_read_circuit.h"
+#include "proxy/tracked_request.h"
 
 namespace slotkv {
 
@@ -52,6 +53,7 @@ struct RequestRoute {
   std::vector<Slot> other_slots;  // Of further keys.
 
   bool has_writing_script() const { return has_script && may_write; }
+  bool may_have_messages() const { return may_publish || has_writing_script(); }
   bool reaches_unnamed_keys() const { return has_script || is_keyspace_wide; }
   bool is_keyless_message() const { return may_publish && !slot && !reads_keys; }
   void add_slot(Slot added) {
@@ -155,6 +157,7 @@ struct PendingRequest {
   LazyValue<std::string> generated_bytes;
   std::vector<std::string> script_digests;
 
+  LazyValue<TrackedRequest> tracking;
   LazyValue<RetryState> retry;
   MonotonicTime queue_time;  // When it arrived, or last returned from a node.
 

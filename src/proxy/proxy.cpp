@@ -135,6 +135,11 @@ void Proxy::run_maintenance() {
   check_circuits();
   services_.cross_shard.run_timers();
   check_ended_clients();
+  if (std::exchange(lacks_map_, !services_.routes.is_complete())) [[unlikely]] {
+    while (!blocked_connections_.empty()) {  // A subscription may await the map.
+      connections_.wake_connection(blocked_connections_.front());
+    }
+  }
   feeds_.update_if_due();  // A new link counts the subscribers before it takes a PUBLISH.
   services_.key_counter.run_timers();
   services_.wake_collecting_client();

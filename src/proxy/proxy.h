@@ -69,6 +69,9 @@ class Proxy final : public ClientReceiver, private ClientIo, private ClientDirec
   size_t count_unread_bytes(ClientId id) override {
     return disconnected_client_ids_.contains(id) ? 0 : sockets_.count_unread_bytes(id);
   }
+  bool has_hung_up(ClientId id) override {
+    return disconnected_client_ids_.contains(id) || sockets_.has_hung_up(id);
+  }
   void close_client(ClientId id) override;
   std::vector<ClientSummary> list_clients() const override { return connections_.list_clients(); }
   SubscriptionTable& get_subscriptions() override { return connections_.get_subscriptions(); }
@@ -95,6 +98,7 @@ class Proxy final : public ClientReceiver, private ClientIo, private ClientDirec
   MonotonicTime now_;
   MonotonicTime maintenance_time_;
   MonotonicTime shutdown_deadline_;
+  bool lacks_map_ = true;  // At the last maintenance.
   Random random_;
   NodeStatistics client_statistics_;
   ProxyStatistics statistics_;
@@ -109,9 +113,14 @@ class Proxy final : public ClientReceiver, private ClientIo, private ClientDirec
                                 std::bind_front(&Proxy::hold_push, this)};
   ProxyFeeds feeds_{services_, dispatcher_};
   TrackingRelay tracking_relay_{
-      services_, dispatcher_, [this](const ClientConnection& connection) {
-        return clients_.at(connection.session.id)->get_pipeline().has_partial_reply();
-      }};
+      services_,
+      dispatcher_,
+      {[this](const ClientConnection& connection) {
+         return clients_.at(connection.session.id)->get_pipeline().has_partial_reply();
+       },
+       [this](const ClientConnection& connection, Invalidations& invalidations) {
+         clients_.at(connection.session.id)->get_pipeline().attach_invalidations(invalidations);
+       }}};
   std::deque<std::pair<MonotonicTime, ClientId>> ended_clients_;  // With their next check.
   RequestList requests_;
   ByteBuffer scratch_;

@@ -2,6 +2,7 @@
 
 #include "execution/executor.h"
 #include "proxy/local_commands.h"
+#include "pubsub/subscription_replies.h"
 
 namespace slotkv {
 namespace {
@@ -182,6 +183,15 @@ bool ProxyClient::run_command(const Request& request, size_t request_bytes, Repl
       policy != CommandPolicy::kStateless) [[unlikely]] {
     return false;
   }
+  if (request.command->flags.is_pubsub && !proxy_.routes.is_complete() &&
+      std::ranges::count(kSubscribeNames, request.command->name) > 0) [[unlikely]] {
+    const bool has_timed_out =
+        proxy_.now - proxy_.client_statistics.start_time >= proxy_.settings.retry_timeout;
+    if (has_timed_out) {
+      reply.write_encoded(kMissingMapError);
+    }
+    return has_timed_out;
+  }
   if (watch_ && watch_->is_refused && !watch_->next && !transaction.is_open()) [[unlikely]] {
     watch_.reset();
     transaction.clear_watches();
@@ -333,7 +343,14 @@ void ProxyClient::run_local_command(const Request& request, ReplyWriter& reply) 
   }
   ConnectionContext context{request.arguments,       connection_.session, proxy_.settings.common,
                             proxy_.client_directory, proxy_.now,          "standalone"};
+  const uint32_t old_count = connection_.session.unconfirmed_request_count;
   (*handler)(context, reply);
+  if (connection_.session.unconfirmed_request_count > old_count) {
+    connection_.unconfirmed_replies.push_back(
+        {connection_.output_offset + connection_.output.size(),
+         request.command->flags.is_pubsub ? ConfirmationKind::kSubscription
+                                          : ConfirmationKind::kBroadcast});
+  }
 }
 
 void ProxyClient::reject_command(const Request& request, const Error& error, ReplyWriter& reply) {
@@ -477,9 +494,16 @@ void ProxyClient::add_command(const Request& request, PendingRequest& pending) {
   pending.route.add_request(request);
   key_hashes_.add_request(request);
   if (const TrackedClient* tracking = connection_.session.tracking.get()) [[unlikely]] {
-    pending.tracks_reads |= tracking->tracks_next_request() &&
-                            (std::holds_alternative<ReadHandler>(request.command->handler) ||
-                             request.command->is_script());
+    const CommandSpec& command = *request.command;
+    if (tracking->tracks_next_request() &&
+        (std::holds_alternative<ReadHandler>(command.handler) || command.is_script())) {
+      pending.tracks_reads = true;
+      pending.tracking.get_mutable().read_keys.add_request(request);
+    }
+    if (command.may_change_state() && !command.is_publication() &&
+        !tracking->options.skips_own_writes) {
+      pending.tracking.get_mutable().written_keys.add_request(request);
+    }
   }
   if (const CommandPolicy policy = get_command_policy(*request.command);
       policy == CommandPolicy::kForwardScript) {

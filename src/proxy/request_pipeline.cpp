@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "execution/executor.h"
+#include "storage/reply_history.h"
 
 namespace slotkv {
 namespace {
@@ -88,6 +89,9 @@ void RequestPipeline::submit_request(std::unique_ptr<PendingRequest> request,
   added.first_map_version = proxy_.routes.get_version();
   added.input_offset = std::max(added.input_offset, released_offset_);
   ++waiting_count_;
+  if (added.tracking.is_allocated()) [[unlikely]] {
+    record_tracked_request(added);
+  }
   const bool may_span_shards = !added.route.other_slots.empty() || added.has_several_watches();
   if ((may_span_shards && convert_to_cross_shard(added)) || key_order_) [[unlikely]] {
     order_by_keys(added, key_hashes);
@@ -181,6 +185,10 @@ void RequestPipeline::output_replies() {
     }
     connection_.output.append(first_request_->reply);
     connection_.forwarded_bytes -= sizeof(PendingRequest) + first_request_->reply.size();
+    if (first_request_->tracking.is_allocated()) [[unlikely]] {
+      connection_.output.append(first_request_->tracking->pushes);
+      connection_.forwarded_bytes -= first_request_->tracking->pushes.size();
+    }
     if (const size_t byte_count = first_request_->later_output_bytes; byte_count > 0) {
       connection_.output.append(later_output_.get_view().substr(0, byte_count));
       later_output_.consume_front(byte_count);
@@ -193,11 +201,13 @@ void RequestPipeline::output_replies() {
     --request_count_;
   }
   dispatch_cache_.remove_entries_before(count_answered_requests() + 1);
-  // A large reply passes through in parts. It can then no longer be retried.
+  // A large reply passes through in parts. It can then no longer be retried or recovered.
   if (PendingRequest* request = first_request_.get();
       request != nullptr && request->reply.size() >= kSmallBufferBytes &&
       request->capture == nullptr && !request->cross_shard && !request->cross_shard_pop &&
       !request->discards_reply && !request->circuit->is_refusing &&
+      (request->ticket.write_id == 0 || request->has_partial_reply ||
+       request->reply.size() > ReplyHistory::kMaxLargeReplyBytes) &&
       (request->has_partial_reply || request->reply.front() != kNoticeMarker)) [[unlikely]] {
     connection_.output.append(take_reply(*request));
     request->has_partial_reply = true;
@@ -240,6 +250,9 @@ void RequestPipeline::handle_reply(PendingRequest& request, std::string_view las
     reply = joined_parts;
   }
   ShardCircuit& circuit = *request.circuit;
+  if (request.route.may_have_messages()) {
+    record_position(circuit.shard, position);
+  }
   if (request.has_partial_reply) [[unlikely]] {
     circuit.last_answer_time = proxy_.now;
     return finish_request(request, reply);
@@ -449,6 +462,12 @@ void RequestPipeline::finish_request(PendingRequest& request, std::string_view r
   }
   if (request.watch && !request.ends_watch) [[unlikely]] {
     record_watch_reply(request, reply);
+  }
+  if (request.route.may_have_messages()) {
+    record_message(request, reply);
+  }
+  if (connection_.session.tracking && request.route.may_write) [[unlikely]] {
+    finish_tracked_write(request, reply);
   }
   if (request.capture != nullptr) [[unlikely]] {
     request.capture->shard = request.circuit != nullptr ? &request.circuit->shard : nullptr;

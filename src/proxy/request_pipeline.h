@@ -14,6 +14,9 @@ inline constexpr std::string_view kLostReplyError =
     "-UNKNOWN The link to the node failed before the command was confirmed; it may have been "
     "applied\r\n";
 
+inline constexpr std::string_view kMissingMapError =
+    "-CLUSTERDOWN The proxy has reached no node yet; see its log\r\n";
+
 // A longer retry may be due to an outdated map. Each new source sends the whole map.
 inline constexpr Duration kMapSourceInterval = 1s;
 
@@ -52,6 +55,10 @@ class RequestPipeline {
                       const KeyHashes* key_hashes = nullptr);
   // Outputs `bytes` after the replies of all submitted requests.
   void append_output(std::string_view bytes);
+  // Outputs each of the client's `invalidations` right after the replies to its writes of that key.
+  // Removes those that need not also follow a later read.
+  void attach_invalidations(Invalidations& invalidations,
+                            const PendingRequest* finished_request = nullptr);
   // The client's input before `offset` is needed only by the submitted requests.
   void release_input(uint64_t offset);
   // Returns one slot of each shard to which the client has written, or a written slot has moved.
@@ -127,6 +134,8 @@ class RequestPipeline {
  private:
   struct ShardState {
     ReadPosition position;  // Covers all that the client has seen of the shard.
+    // Covers the client's messages on the shard. Zero once a later message follows those.
+    ReadPosition message_position;
     // The second is internal, so that the proxy's own transactions never end the client's watch.
     std::array<std::unique_ptr<ShardCircuit>, 2> circuits;
     uint64_t last_sent_number = 0;          // The highest PendingRequest::number.
@@ -154,6 +163,7 @@ class RequestPipeline {
   bool dispatch_request(PendingRequest& request);
   bool dispatch_to_shard(PendingRequest& request, ShardLinks& shard);
   bool finish_without_watch(PendingRequest& request, const ShardCircuit* circuit);
+  bool has_watch_circuit();
   bool is_shard_usable(const ShardLinks& shard);
   ShardLinks* select_message_shard();
   Slot select_home_slot();
@@ -219,7 +229,18 @@ class RequestPipeline {
   void begin_waiter(MonotonicTime start_time, std::chrono::milliseconds timeout);
   bool is_waiter_misrouted() const;
   void end_waiter();
+
+  // request_pipeline_messages.cpp
+  bool has_message_on_other_shard(const ShardLinks& shard) const;
+  // Returns the command that must precede a message for `shard`.
+  std::string encode_message_order(const ShardLinks& shard) const;
+  void record_message(const PendingRequest& request, std::string_view reply);
+
+  // request_pipeline_tracking.cpp
+  void record_tracked_request(PendingRequest& request);
   void invalidate_untracked_read(const PendingRequest& request);
+  void finish_tracked_write(PendingRequest& request, std::string_view reply);
+  void invalidate_written_keys(const PendingRequest& request);
 
   // request_pipeline_cross_shard_pop.cpp
   // Returns whether it has given `request` a CrossShardPop.
@@ -301,6 +322,8 @@ class RequestPipeline {
   uint32_t waiting_count_ = 0;
   uint32_t doubt_count_ = 0;
   uint32_t shared_read_count_ = 0;
+  bool may_have_watch_circuit_ = false;
+  uint32_t message_shard_count_ = 0;  // Of the shards with a `message_position`.
   uint64_t last_request_number_ = 0;
   uint64_t reservation_number_ = 1;
   uint64_t reservation_map_version_ = 0;
@@ -327,6 +350,7 @@ class RequestPipeline {
   ShardLinks* message_shard_ = nullptr;  // Of the last of them that publishes.
   // A write has had to wait for a read on a replica, so reads stay on the primary for a while.
   MonotonicTime prefers_primary_until_;
+  std::unique_ptr<CacheSummary> cache_summary_;  // From the first request with tracking.
   std::unique_ptr<OutcomeQuery> outcome_query_;
   MonotonicTime query_retry_time_;
   ByteBuffer later_output_;  // See PendingRequest::later_output_bytes.

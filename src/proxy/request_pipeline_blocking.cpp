@@ -19,7 +19,6 @@ void RequestPipeline::handle_blocking_notice(PendingRequest& request, std::strin
   circuit.last_answer_time = proxy_.now;
   if (notice == kReadyNotice) {
     is_waiter_ready_ = true;
-    // The next turn follows the input of this iteration, which may show that the client has left.
     return proxy_.clients.wake_connection(connection_);
   }
   const std::vector<std::string_view> fields = split_array_reply(notice);
@@ -87,7 +86,9 @@ void RequestPipeline::advance_waiter() {
   if (request.state == State::kSent || request.state == State::kInDoubt || session.is_closing) {
     return;
   }
-  if (connection_.has_hung_up || proxy_.is_stopping) {
+  const bool may_resend = request.state == State::kBlocked && is_waiter_ready_;
+  if ((may_resend ? proxy_.clients.detect_hangup(connection_) : connection_.has_hung_up) ||
+      proxy_.is_stopping) {
     session.is_closing = true;
     return proxy_.clients.schedule_update(connection_);
   }

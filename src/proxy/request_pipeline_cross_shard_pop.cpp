@@ -50,7 +50,7 @@ bool RequestPipeline::advance_cross_shard_pop(PendingRequest& request) {
     return wait_for_route(request, result.unavailable_shard);
   }
   if (result.is_blocked && !connection_.session.blocked) {
-    begin_waiter(request.arrival_time, request.cross_shard_pop->get_timeout());
+    begin_waiter(request.cross_shard_pop->get_start_time(), request.cross_shard_pop->get_timeout());
     proxy_.clients.wake_connection(connection_);  // The wait may have ended meanwhile.
   }
   return false;

@@ -17,9 +17,10 @@ constexpr std::string_view kOvertakenReply =
 }  // namespace
 
 bool RequestPipeline::dispatch_request(PendingRequest& request) {
-  if (request.may_block && connection_.has_hung_up &&
-      (request.retry->route_wait_time || request.is_retried || connection_.session.blocked))
-      [[unlikely]] {
+  if (request.may_block &&
+      (request.retry->route_wait_time || request.is_retried || connection_.session.blocked ||
+       request.circuit_number != 0 || request.cross_shard) &&
+      proxy_.clients.detect_hangup(connection_)) [[unlikely]] {
     connection_.session.is_closing = true;  // It must take no element for a client that has left.
     return false;
   }
@@ -43,8 +44,8 @@ bool RequestPipeline::dispatch_request(PendingRequest& request) {
     return wait_for_route(request, nullptr);
   }
   // The refusal of an unordered script would end a watch.
-  request.route.may_publish |=
-      request.route.has_writing_script() && (has_publishing_script_ || request.watch);
+  request.route.may_publish |= request.route.has_writing_script() &&
+                               (has_publishing_script_ || request.watch || has_watch_circuit());
   if (request.route.is_keyless_message()) [[unlikely]] {
     if (ShardLinks* shard = select_message_shard()) {
       // The node tells its recipients of the removal, so that they await the earlier messages.
@@ -186,13 +187,22 @@ bool RequestPipeline::finish_without_watch(PendingRequest& request, const ShardC
   return true;
 }
 
+bool RequestPipeline::has_watch_circuit() {
+  may_have_watch_circuit_ =
+      may_have_watch_circuit_ && std::ranges::any_of(shards_, [](ShardState& state) {
+        const ShardCircuit* circuit = state.get_circuit(/*is_internal=*/false).get();
+        return circuit != nullptr && circuit->watch;
+      });
+  return may_have_watch_circuit_;
+}
+
 bool RequestPipeline::is_shard_usable(const ShardLinks& shard) {
   return get_state(shard).get_circuit(/*is_internal=*/false) ||
          (shard.primary != nullptr && shard.primary->serves_shard(shard.id));
 }
 
-// The messages of different shards have no order, and a reply does not show that a message has
-// arrived. So only a removal changes the shard of a connection that has sent a message.
+// A message for another shard must await the earlier ones, here and at each subscriber. So only a
+// removal changes the shard of a connection that has sent a message.
 ShardLinks* RequestPipeline::select_message_shard() {
   if (message_shard_ != nullptr && !message_shard_->is_removed) {
     return message_shard_;
@@ -249,7 +259,8 @@ void RequestPipeline::send_request(PendingRequest& request, ShardCircuit& circui
   const Session& session = connection_.session;
   const bool is_unordered_script =
       request.route.has_writing_script() && !request.route.may_publish &&
-      (!request.route.slot || may_message_overtake_write(circuit.shard));
+      (!request.route.slot || may_message_overtake_write(circuit.shard) ||
+       has_message_on_other_shard(circuit.shard));
   FrameHeader header = make_frame_header();
   header.allows_replica_reads = uses_replicas(session);
   header.value = is_unordered_script ? kUnorderedScriptValue
@@ -265,6 +276,10 @@ void RequestPipeline::send_request(PendingRequest& request, ShardCircuit& circui
       ++request.skipped_reply_count;
     }
     request.loads_scripts = request.skipped_reply_count > request.preceding_reply_count;
+  }
+  if (request.route.may_publish && has_message_on_other_shard(circuit.shard)) [[unlikely]] {
+    circuit.send_bytes(header, encode_message_order(circuit.shard));
+    ++request.skipped_reply_count;
   }
   if (session.tracking) [[unlikely]] {
     send_adoption(request, circuit.link, [&](std::string_view command) {
@@ -291,8 +306,7 @@ void RequestPipeline::send_request(PendingRequest& request, ShardCircuit& circui
   if (request.route.may_write) {
     record_write(request.route, state);
     // The effects of the others need not be in the entry that has their reply.
-    const bool has_logged_reply = !request.route.changes_catalog && request.capture == nullptr &&
-                                  (!request.may_block || request.cross_shard_pop);
+    const bool has_logged_reply = !request.route.changes_catalog && request.capture == nullptr;
     request.ticket = has_logged_reply ? circuit.make_write_ticket() : WriteTicket{};
   }
   if (request.route.is_keyless_message()) [[unlikely]] {
@@ -308,6 +322,7 @@ void RequestPipeline::send_request(PendingRequest& request, ShardCircuit& circui
     }
     circuit.watch = request.ends_watch ? nullptr : request.watch;
     if (circuit.watch) {
+      may_have_watch_circuit_ = true;
       circuit.watch->shard_index = circuit.shard.index;
     }
     unanswered_watch_ = request.ends_watch ? unanswered_watch_ : &request;

@@ -28,9 +28,8 @@ bool RequestPipeline::wait_for_route(PendingRequest& request, ShardLinks* shard)
       return false;
     }
     ++proxy_.statistics.timed_out_request_count;
-    fail_request(request, proxy_.routes.is_complete()
-                              ? "-CLUSTERDOWN Hash slot not served\r\n"
-                              : "-CLUSTERDOWN The proxy has reached no node yet; see its log\r\n");
+    fail_request(request, proxy_.routes.is_complete() ? "-CLUSTERDOWN Hash slot not served\r\n"
+                                                      : kMissingMapError);
     return true;
   }
   // An outage also counts while the request was behind one for another shard.

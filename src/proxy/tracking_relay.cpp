@@ -1,5 +1,6 @@
 #include "proxy/tracking_relay.h"
 
+#include "util/log.h"
 #include "util/serialization.h"
 
 namespace slotkv {
@@ -30,6 +31,10 @@ bool is_unconfirmed(TrackingTable& table, uint64_t client_id) {
 bool TrackingRelay::has_channel(const Session& session, const NodeLink& link) const {
   const auto entry = channels_.find({link.get_endpoint(), session.credential_index});
   return entry != channels_.end() && entry->second.circuit != nullptr;
+}
+
+bool TrackingRelay::has_recent_route_change() const {
+  return proxy_.now < route_change_time_ + 3 * kResponseTimeout;
 }
 
 std::string TrackingRelay::encode_adoption(const Session& session, NodeLink& link,
@@ -165,9 +170,28 @@ void TrackingRelay::confirm_broadcasts() {
         proxy_.now < broadcast.start_time + kResponseTimeout) {
       return false;
     }
-    dispatcher_.confirm_subscription(broadcast.connection_id);
+    dispatcher_.confirm_request(broadcast.connection_id, ConfirmationKind::kBroadcast);
     return true;
   });
+}
+
+// The client cannot be told of that shard's changes, so it is closed.
+void TrackingRelay::reject_prefixes(const TrackedClient& client, std::string_view encoded_error) {
+  ClientConnection& connection = proxy_.clients.get_connection(client.connection_id);
+  if (connection.session.is_closing) {
+    return;
+  }
+  log_warning("closing client {}, because a node has refused its tracking prefixes: {}",
+              connection.session.id.value, encoded_error.substr(1, encoded_error.find('\r') - 1));
+  const auto reply = std::ranges::find(connection.unconfirmed_replies, ConfirmationKind::kBroadcast,
+                                       &UnconfirmedReply::kind);
+  if (reply == connection.unconfirmed_replies.end()) {
+    return proxy_.clients.abort_connection(connection.session.id);
+  }
+  connection.output.truncate_to(reply->offset - connection.output_offset);
+  connection.output.append(encoded_error);
+  connection.session.is_closing = true;
+  proxy_.clients.schedule_update(connection);
 }
 
 void TrackingRelay::Channel::send_request(RelayRequest request) {
@@ -202,13 +226,16 @@ void TrackingRelay::Channel::handle_circuit_data(LinkCircuit& /*source*/, std::s
 
 bool TrackingRelay::Channel::handle_reply(std::string_view encoded_reply) {
   TrackingTable& table = relay.table_;
-  if (encoded_reply.starts_with('+') && !sent_requests.empty()) {
+  const bool is_out_of_memory = encoded_reply.starts_with("-OOM prefixes");
+  if ((encoded_reply.starts_with('+') || is_out_of_memory) && !sent_requests.empty()) {
     const SentRequest request = sent_requests.front();
     sent_requests.pop_front();
     TrackedClient* client = table.find_client(request.client_id);
     if (client != nullptr && request.prefix_count > 0) {
       clients[request.client_id].confirmed_count = request.prefix_count;
-      if (!is_unconfirmed(table, request.client_id)) {
+      if (is_out_of_memory) {
+        relay.reject_prefixes(*client, encoded_reply);
+      } else if (!is_unconfirmed(table, request.client_id)) {
         client->invalidate_all_keys();  // It has missed the shard's earlier changes.
       }
     }

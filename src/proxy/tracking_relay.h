@@ -16,17 +16,19 @@ namespace slotkv {
 class TrackingRelay {
  public:
   TrackingRelay(ProxyServices& proxy, MessageDispatcher& dispatcher,
-                std::function<bool(const ClientConnection&)> has_partial_reply)
+                InvalidationSender::PipelineHooks hooks)
       : proxy_(proxy),
         table_(proxy.clients.get_tracking_table()),
         dispatcher_(dispatcher),
-        sender_(proxy.clients, dispatcher, std::move(has_partial_reply)) {}
+        sender_(proxy.clients, dispatcher, std::move(hooks)) {}
 
   bool has_channel(const Session& session, const NodeLink& link) const;
   // Returns the command that must precede a request of the tracking `session` on `link`. If it is
   // empty, an invalidation of all keys follows the reply.
   std::string encode_adoption(const Session& session, NodeLink& link, bool tracks_reads);
-  void handle_route_change() { check_time_ = proxy_.now; }
+  void handle_route_change() { check_time_ = route_change_time_ = proxy_.now; }
+  // Whether a former owner of keys may have yet to invalidate them, or to lose its channel.
+  bool has_recent_route_change() const;
   void close_channels();
   // Runs after the requests of each iteration.
   void update_if_due() {
@@ -59,7 +61,7 @@ class TrackingRelay {
     void handle_circuit_data(LinkCircuit& source, std::string_view bytes,
                              ReadPosition position) override;
     void handle_circuit_closed(bool is_clean) override;
-    // Returns false if the node has refused a request.
+    // Returns false if the node has refused the channel.
     bool handle_reply(std::string_view encoded_reply);
     void send_request(RelayRequest request);
     void remove_client(uint64_t client_id);
@@ -83,6 +85,7 @@ class TrackingRelay {
   // Sends the prefixes of `client` to the primaries that lack them. Returns whether all have them.
   bool register_prefixes(const TrackedClient& client);
   void confirm_broadcasts();
+  void reject_prefixes(const TrackedClient& client, std::string_view encoded_error);
 
   ProxyServices& proxy_;
   TrackingTable& table_;
@@ -91,6 +94,7 @@ class TrackingRelay {
   std::map<std::pair<Endpoint, size_t>, Channel> channels_;
   uint64_t removed_client_count_ = 0;  // At the last check.
   MonotonicTime check_time_;
+  MonotonicTime route_change_time_;
   MonotonicTime next_wakeup_ = MonotonicTime::max();
 };
 

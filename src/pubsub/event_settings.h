@@ -62,6 +62,9 @@ void visit_effect_messages(const Effect& effect, KeyEventFlags flags, std::strin
   if (is_message_effect(effect)) {
     return visitor(get_effect_message(effect));
   }
+  if (effect.kind != EffectKind::kKeyEvent) {
+    return;
+  }
   const KeyEventSpec& event = kKeyEventSpecs[effect.index];
   if ((flags & event.event_class) == 0) {
     return;

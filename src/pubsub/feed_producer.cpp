@@ -12,9 +12,9 @@ constexpr Duration kSessionTimeout = 5s;
 constexpr size_t kMaxScannedBytes = 512 * kKiB;
 // A consumer counts as reading for this long after a request.
 constexpr Duration kProgressTimeout = 1500ms;
-// A new subscription may need the age of an entry, so a member that has just rejoined its shard
-// waits this long for the shard's time.
-constexpr Duration kShardTimeTimeout = 500ms;
+// While a barrier awaits a prepare, a response follows within this time, so that the consumer does
+// not take the member for failed.
+constexpr Duration kMaxBarrierHoldDuration = 100ms;
 constexpr size_t kCongestionBytes = 4 * kMiB;
 // The history exceeds its limit by up to this factor for a consumer that is reading, because one
 // entry can be larger than the limit.
@@ -23,6 +23,10 @@ constexpr size_t kMaxHistoryOverdraftFactor = 4;
 // The table and the session each have a copy of `name`.
 size_t compute_topic_bytes(SubscriptionKind kind, std::string_view name) {
   return SubscriptionTable::compute_subscription_bytes(kind, name) + name.size();
+}
+
+Duration get_hold_duration(const SubscriptionBarriers& barriers) {
+  return barriers.awaits_prepare() ? kMaxBarrierHoldDuration : kMaxFeedHoldDuration;
 }
 
 }  // namespace
@@ -49,7 +53,11 @@ void FeedProducer::handle_request(const ConsumerAddress& address, FeedRequest re
       session.topic_version < request.topics.base_version) {
     session.response->status = FeedStatus::kUnregistered;
   } else {
-    apply_topic_changes(session, request.topics);
+    session.barriers.handle_request(request.barrier_time,
+                                    request.header.scope == FeedScope::kRegistration
+                                        ? request.barrier_time
+                                        : request.subscribe_time);
+    apply_topic_changes(session, request);
   }
   if (const std::optional<FeedCursor>& cursor = request.header.cursor;
       cursor && (cursor != previous.cursor || history_.count_bytes_after(cursor->index) == 0)) {
@@ -62,7 +70,12 @@ void FeedProducer::handle_request(const ConsumerAddress& address, FeedRequest re
   session.scanned_bytes = 0;
 }
 
-void FeedProducer::apply_topic_changes(Session& session, const TopicChanges& changes) {
+void FeedProducer::apply_topic_changes(Session& session, const FeedRequest& request) {
+  const TopicChanges& changes = request.topics;
+  // A consumer that comes from another member also reports the subscriptions that have started.
+  const bool defers_increases =
+      !session.barriers.is_empty() &&
+      (changes.base_version != 0 || request.barrier_time == MonotonicTime{});
   if (changes.base_version == 0) {
     clear_topics(session);
   }
@@ -75,6 +88,11 @@ void FeedProducer::apply_topic_changes(Session& session, const TopicChanges& cha
                    (kind == SubscriptionKind::kPattern && name.size() > kMaxPatternBytes));
     counted_topic_bytes_ += is_new ? topic_bytes : 0;
     const uint32_t new_count = is_refused ? 0 : subscriber_count;
+    if (defers_increases && new_count > entry->second) {
+      session.deferred_counts[entry->first] = {new_count, request.subscribe_time};
+      continue;
+    }
+    session.deferred_counts.erase(entry->first);
     subscriptions_.add_remote_subscribers(
         kind, name, int64_t{new_count} - std::exchange(entry->second, new_count));
     if (new_count == 0) {
@@ -85,6 +103,7 @@ void FeedProducer::apply_topic_changes(Session& session, const TopicChanges& cha
 }
 
 void FeedProducer::clear_topics(Session& session) {
+  session.deferred_counts.clear();
   for (const auto& [topic, subscriber_count] : std::exchange(session.topic_counts, {})) {
     const auto& [kind, name] = topic;
     subscriptions_.add_remote_subscribers(kind, name, -int64_t{subscriber_count});
@@ -119,10 +138,10 @@ void FeedProducer::serve_requests(const FeedEnvironment& environment,
       send_response(address, *std::exchange(session.response, {}));
     }
     const bool is_reading = now < session.receive_time + kProgressTimeout;
-    next_wakeup_ =
-        std::min(next_wakeup_, session.receive_time + (session.response ? kMaxFeedHoldDuration
-                                                       : is_reading     ? kProgressTimeout
-                                                                        : kSessionTimeout));
+    next_wakeup_ = std::min(
+        next_wakeup_, session.receive_time + (session.response ? get_hold_duration(session.barriers)
+                                              : is_reading     ? kProgressTimeout
+                                                               : kSessionTimeout));
     const FeedRequestHeader& header = session.request.header;
     if (!header.cursor || header.scope == FeedScope::kRegistration) {
       continue;
@@ -159,6 +178,7 @@ bool FeedProducer::advance_response(Session& session, const FeedEnvironment& env
     response.status = FeedStatus::kUnavailable;
     return true;
   }
+  advance_barriers(session, environment);
   if (environment.status != FeedStatus::kOk && environment.status != FeedStatus::kEnded) {
     response.status = environment.status;
     return true;
@@ -167,18 +187,15 @@ bool FeedProducer::advance_response(Session& session, const FeedEnvironment& env
     response.barrier_time = request.subscribe_time;
   } else {
     position_cursor(session);
-    advance_barrier(session, environment.now);
-    scan_entries(session, environment.now);
-    if (const Barrier& barrier = session.barrier;
-        barrier.index && response.cursor.index >= *barrier.index) {
-      response.barrier_time = barrier.subscribe_time;
-    }
+    scan_entries(session);
+    response.barrier_time = session.barriers.find_barrier_time(response.cursor.index);
     if (environment.status == FeedStatus::kEnded && response.cursor >= end_cursor) {
       response.status = FeedStatus::kEnded;
     }
   }
   const bool is_due =
-      !request.may_hold || environment.now >= session.receive_time + kMaxFeedHoldDuration ||
+      !request.may_hold ||
+      environment.now >= session.receive_time + get_hold_duration(session.barriers) ||
       response.status == FeedStatus::kEnded || response.barrier_time > request.barrier_time ||
       response.has_gap || !response.batches.empty() || session.scanned_bytes >= kMaxScannedBytes ||
       (request.awaited_index != LogIndex{} && response.cursor.index >= request.awaited_index);
@@ -205,70 +222,72 @@ void FeedProducer::position_cursor(Session& session) {
   }
 }
 
-void FeedProducer::scan_entries(Session& session, MonotonicTime now) {
+void FeedProducer::scan_entries(Session& session) {
   FeedResponse& response = *session.response;
-  const bool includes_all = session.request.header.scope == FeedScope::kAllMessages;
+  FeedCursor end_cursor = history_.get_end_cursor();
+  end_cursor.index = std::min(end_cursor.index, session.barriers.get_max_index());
   for (auto entry = history_.find_entry_after(response.cursor.index);
-       entry != history_.get_entries().end(); ++entry) {
-    const std::optional<Duration> proposal_age = bound_proposal_age(*entry);
-    if (session.scanned_bytes >= kMaxScannedBytes ||
-        (!proposal_age && now < session.barrier.start_time + kShardTimeTimeout)) {
+       entry != history_.get_entries().end() && entry->index <= end_cursor.index; ++entry) {
+    if (session.scanned_bytes >= kMaxScannedBytes) {
       return;
     }
     ByteBuffer effects;
+    std::string order_effects;
     const auto add_message = [&](const PublishedMessage& message) {
       if (session.filter.may_match(message)) {
         encode_effect(make_message_effect(message), effects);
       }
     };
-    visit_notifications(entry->effects, [&](const Effect& effect, std::string_view /*encoded*/) {
-      if (includes_all || effect.kind == EffectKind::kMessage) {
+    visit_notifications(entry->effects, [&](const Effect& effect, std::string_view encoded) {
+      if (effect.kind == EffectKind::kMessageOrder) {
+        order_effects += encoded;
+      } else if (is_in_scope(effect, session.request.header.scope)) {
         visit_effect_messages(effect, entry->event_flags, channel_buffer_, add_message);
       }
     });
+    // They come last, because a consumer of 0.4.0 stops at the first effect that it does not know.
+    effects.append(order_effects);
     if (!effects.empty()) {
-      response.batches.push_back({entry->index, proposal_age, std::string(effects.get_view())});
+      response.batches.push_back(
+          {.index = entry->index, .effects = std::string(effects.get_view())});
     }
     response.cursor.index = entry->index;
     session.scanned_bytes += sizeof(FeedHistory::Entry) + entry->effects.size();
   }
-  response.cursor = std::max(response.cursor, history_.get_end_cursor());
+  response.cursor = std::max(response.cursor, end_cursor);
 }
 
-std::optional<Duration> FeedProducer::bound_proposal_age(const FeedHistory::Entry& entry) const {
-  const std::optional<UnixTime> max_time =
-      log_.get_serving_role() != ServingRole::kPrimary ? log_.compute_max_primary_time()
-      : log_.is_time_confirmed()                       ? std::optional(log_.get_shard_time())
-                                                       : std::nullopt;
-  return max_time ? std::optional<Duration>(*max_time - entry.shard_time) : std::nullopt;
-}
-
-void FeedProducer::advance_barrier(Session& session, MonotonicTime now) {
-  const FeedRequest& request = session.request;
-  Barrier& barrier = session.barrier;
-  if (request.subscribe_time <= request.barrier_time) [[likely]] {
+void FeedProducer::advance_barriers(Session& session, const FeedEnvironment& environment) {
+  if (session.barriers.is_empty() && session.deferred_counts.empty()) [[likely]] {
     return;
   }
-  if (barrier.subscribe_time <= request.barrier_time) {
-    barrier = {request.subscribe_time, now};
-  }
-  if (!barrier.index) {
-    const bool is_primary = log_.get_serving_role() == ServingRole::kPrimary;
-    const auto* round = std::get_if<QuorumRound>(&barrier.ticket);
-    const auto* id = std::get_if<BarrierId>(&barrier.ticket);
-    if (std::exchange(barrier.term, log_.get_term()) != log_.get_term() ||
-        (is_primary ? round == nullptr : id == nullptr)) {
-      barrier.ticket = {};
-      if (is_primary) {
-        barrier.ticket = log_.request_quorum_round();
-      } else if (log_.get_serving_role() == ServingRole::kReplica) {
-        barrier.ticket = log_.request_barrier(BarrierKind::kReadIndex);
-      }
-    } else if (is_primary ? *round <= log_.get_confirmed_round()
-                          : *id <= log_.get_completed_barrier(BarrierKind::kReadIndex)) {
-      barrier.index = history_.get_end_cursor().index;
+  const LogIndex state_index =
+      log_.get_serving_role() == ServingRole::kPrimary
+          ? log_.get_last_position().index + (environment.has_open_effects ? 1 : 0)
+          : history_.get_end_cursor().index;
+  session.barriers.advance_barriers(
+      {log_, environment.transactions, state_index, [&](const PrepareRecord& prepare) {
+         return may_notify_feed(prepare, session.request.header.scope, session.filter,
+                                environment.event_flags);
+       }});
+  const MonotonicTime started_time =
+      std::max(session.barriers.get_started_time(), session.request.barrier_time);
+  std::erase_if(session.deferred_counts, [&](const auto& entry) {
+    const auto& [topic, deferred] = entry;
+    if (deferred.subscribe_time > started_time) {
+      return false;
     }
-  }
+    const uint32_t old_count =
+        std::exchange(session.topic_counts.at(topic), deferred.subscriber_count);
+    subscriptions_.add_remote_subscribers(topic.first, topic.second,
+                                          deferred.subscriber_count - old_count);
+    return true;
+  });
+}
+
+MonotonicTime FeedProducer::get_local_started_time() const {
+  const auto entry = sessions_.find({});
+  return entry != sessions_.end() ? entry->second.barriers.get_started_time() : MonotonicTime{};
 }
 
 bool FeedProducer::is_congested(const PublishedMessage& message) const {

@@ -4,6 +4,7 @@
 #include <map>
 
 #include "pubsub/feed_history.h"
+#include "pubsub/subscription_barriers.h"
 #include "pubsub/subscription_table.h"
 #include "replication/replicated_log.h"
 
@@ -22,9 +23,13 @@ struct FeedEnvironment {
   MonotonicTime now;
   FeedStatus status = FeedStatus::kOk;  // With kEnded, the history has the shard's last message.
   size_t max_history_bytes = 0;
+  KeyEventFlags event_flags = 0;
+  const TransactionTable& transactions;
+  bool has_open_effects = false;  // They will form the primary's next entry.
 };
 
-// Serves one replica's FeedHistory to consumers, and counts their subscribers. Performs no I/O.
+// Serves one replica's FeedHistory to consumers, and counts their subscribers from the entry at
+// which they start. Performs no I/O.
 class FeedProducer {
  public:
   using ResponseSender = std::function<void(const ConsumerAddress&, FeedResponse)>;
@@ -48,19 +53,19 @@ class FeedProducer {
   size_t count_sessions() const { return sessions_.size(); }
   // The topics of the consumers in other processes. On a primary, those are all of the cluster.
   const SubscriptionTable& get_subscriptions() const { return subscriptions_; }
+  // The subscriptions of this process through this time have started.
+  MonotonicTime get_local_started_time() const;
   // Whether the publisher of `message` should wait for a consumer that is behind but reading.
   bool is_congested(const PublishedMessage& message) const;
   bool has_congested_consumer() const { return !congested_filters_.empty(); }
   const FastestExpiryProgress& get_proxy_progress() const { return proxy_progress_; }
 
  private:
-  // Finds a log index that follows all entries which were committed at its start.
-  struct Barrier {
+  using TopicKey = std::pair<SubscriptionKind, std::string>;
+  // It applies once the subscriptions through `subscribe_time` have started.
+  struct DeferredCount {
+    uint32_t subscriber_count = 0;
     MonotonicTime subscribe_time;
-    MonotonicTime start_time;
-    Term term;
-    std::variant<std::monostate, QuorumRound, BarrierId> ticket;
-    std::optional<LogIndex> index;
   };
   struct Session {
     FeedRequest request;  // The latest, without its filter and topics.
@@ -71,19 +76,19 @@ class FeedProducer {
     size_t scanned_bytes = 0;              // For `response`.
     ChannelFilter filter;
     uint64_t filter_version = 0;
-    std::map<std::pair<SubscriptionKind, std::string>, uint32_t> topic_counts;
+    std::map<TopicKey, uint32_t> topic_counts;
+    std::map<TopicKey, DeferredCount> deferred_counts;  // Each exceeds that in `topic_counts`.
     uint64_t topic_version = 0;
-    Barrier barrier;
+    SubscriptionBarriers barriers;
   };
 
-  void apply_topic_changes(Session& session, const TopicChanges& changes);
+  void apply_topic_changes(Session& session, const FeedRequest& request);
   void clear_topics(Session& session);
   // Returns whether the response is due.
   bool advance_response(Session& session, const FeedEnvironment& environment);
   void position_cursor(Session& session);
-  void scan_entries(Session& session, MonotonicTime now);
-  std::optional<Duration> bound_proposal_age(const FeedHistory::Entry& entry) const;
-  void advance_barrier(Session& session, MonotonicTime now);
+  void scan_entries(Session& session);
+  void advance_barriers(Session& session, const FeedEnvironment& environment);
 
   FeedHistory& history_;
   ReplicatedLog& log_;

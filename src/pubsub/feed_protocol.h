@@ -42,6 +42,10 @@ enum class FeedScope : uint8_t {
   kAllMessages,      // Also shard messages and keyspace events.
 };
 
+inline bool is_in_scope(const Effect& notification, FeedScope scope) {
+  return scope == FeedScope::kAllMessages || notification.kind == EffectKind::kMessage;
+}
+
 // The part of a request that its response repeats.
 struct FeedRequestHeader {
   uint64_t consumer_id = 0;
@@ -72,8 +76,7 @@ struct FeedRequest {
 // The matching messages of one entry.
 struct FeedBatch {
   LogIndex index;
-  // An upper bound as of the response, if the member knows the shard's time.
-  std::optional<Duration> proposal_age;
+  std::optional<Duration> proposal_age;  // Only a member of 0.4.0 sets it, and it is ignored.
   std::string effects;
 };
 
@@ -99,7 +102,7 @@ struct FeedResponse {
   bool has_gap = false;  // Messages after the request's cursor may be missing.
   std::vector<FeedBatch> batches;
   FeedCursor cursor;
-  // `cursor` follows every entry that was committed before a request with this `subscribe_time`.
+  // The subscriptions through this time start at `cursor`. See SubscriptionBarriers.
   MonotonicTime barrier_time;
   uint64_t dependency_digest = 0;
   std::optional<FeedDependencies> dependencies;  // Absent if the request has their digest.

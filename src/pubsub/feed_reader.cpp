@@ -56,8 +56,12 @@ void FeedReader::extend_deadline() {
 
 bool FeedReader::has_news() const {
   SubscriptionTable& subscriptions = context_.subscriptions;
-  return subscriptions.get_last_subscribe_time() > barrier_time_ ||
-         subscriptions.get_version() != topic_version_ ||
+  // A registration with unstarted subscriptions is repeated only after another change.
+  const bool awaits_start = source_.scope == FeedScope::kRegistration && topic_version_ != 0 &&
+                            subscriptions.get_started_time() <= barrier_time_ &&
+                            subscriptions.get_version() == listed_version_;
+  return (!awaits_start && (subscriptions.get_last_subscribe_time() > barrier_time_ ||
+                            subscriptions.get_version() != topic_version_)) ||
          subscriptions.get_filter().get_version() != filter_version_ ||
          context_.consumption != sent_consumption_;
 }
@@ -67,9 +71,12 @@ MonotonicTime FeedReader::poll_member() {
   if (request_ && now >= request_->deadline) {
     record_failure();
   }
-  // A prompt request is never replaced, so that frequent subscriptions cannot starve the feed.
-  if (request_ && !request_->is_prompt &&
-      (has_news() || awaited_index_ > request_->awaited_index)) {
+  // A prompt request to another process is never replaced, so that frequent subscriptions cannot
+  // starve the feed.
+  const bool has_local_news = source_.members[member_index_] == Endpoint{} && request_ &&
+                              request_->topic_version != context_.subscriptions.get_version();
+  if (has_local_news || (request_ && !request_->is_prompt &&
+                         (has_news() || awaited_index_ > request_->awaited_index))) {
     request_.reset();
   }
   if (!request_ && member_index_ != 0 && now >= selection_time_ + kPreferredMemberInterval) {
@@ -102,16 +109,26 @@ void FeedReader::send_request() {
   if (filter_version_ != filter.get_version()) {
     request.filter = filter.get_filter();
   }
+  const uint64_t listed_version = request.topics.version;
   // A barrier confirms subscriptions, so the member must have counted them.
   request.subscribe_time = request.topics.version == subscriptions.get_version()
                                ? subscriptions.get_last_subscribe_time()
                                : barrier_time_;
+  // A replica selects its own barriers, so the primary may count only the subscribers behind them.
+  if (source_.scope == FeedScope::kRegistration) {
+    subscriptions.omit_unstarted_subscribers(request.topics);
+    request.subscribe_time = std::min(request.subscribe_time, subscriptions.get_started_time());
+  }
   const bool is_prompt = has_news() || request.awaited_index != LogIndex{};
   request.may_hold = !has_news() || request.subscribe_time > barrier_time_;
   sent_consumption_ = context_.consumption;
   const Duration timeout = std::max(4 * round_trip_, kMinResponseTimeout);
-  request_ = {request.header.number, now + timeout + (is_prompt ? 0s : kMaxFeedHoldDuration),
-              request.topics.version, is_prompt, awaited_index_};
+  request_ = {request.header.number,
+              now + timeout + (is_prompt ? 0s : kMaxFeedHoldDuration),
+              request.topics.version,
+              listed_version,
+              is_prompt,
+              awaited_index_};
   if (!context_.transport.send_request(source_.members[member_index_], request)) {
     record_failure(/*is_disconnected=*/true);
   }
@@ -147,6 +164,7 @@ bool FeedReader::accept_response(const FeedResponse& response) {
   if (is_awaited) {
     filter_version_ = header.filter_version;
     topic_version_ = request_->topic_version;
+    listed_version_ = request_->listed_version;
     failure_count_ = 0;
   }
   if (is_awaited || (is_next && response.cursor != cursor_)) {

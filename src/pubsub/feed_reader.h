@@ -9,7 +9,8 @@
 
 namespace slotkv {
 
-// A feed, and the members that serve it in the order of preference.
+// A feed, and the members that serve it in the order of preference. The zero Endpoint stands for
+// the consumer's own process.
 struct FeedSource {
   ShardId shard_id;
   FeedScope scope = FeedScope::kAllMessages;
@@ -75,7 +76,8 @@ class FeedReader {
     uint64_t number = 0;
     MonotonicTime deadline;
     uint64_t topic_version = 0;
-    bool is_prompt = false;  // The member answers it without waiting for a message.
+    uint64_t listed_version = 0;  // It also covers the topics with unstarted subscribers.
+    bool is_prompt = false;       // The member answers it without waiting for a message.
     LogIndex awaited_index;
     bool is_extended = false;
   };
@@ -105,6 +107,7 @@ class FeedReader {
   // What the selected member has confirmed.
   uint64_t filter_version_ = 0;
   uint64_t topic_version_ = 0;
+  uint64_t listed_version_ = 0;
   uint64_t first_topic_version_ = 0;  // The table's version at the first request.
   ExpiryConsumptions sent_consumption_;
 };

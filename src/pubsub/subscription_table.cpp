@@ -92,9 +92,18 @@ size_t SubscriptionTable::compute_subscription_bytes(SubscriptionKind kind, std:
 size_t SubscriptionTable::count_receivers(const PublishedMessage& message) const {
   size_t receiver_count = 0;
   const size_t pattern_count = visit_matching_topics(
-      message, [&](const Topic& topic) { receiver_count += topic.subscriber_count; });
+      message, [&](const Topic& topic) { receiver_count += count_started_subscribers(topic); });
   counting_bytes_ += compute_matching_bytes(pattern_count, message.channel);
   return receiver_count;
+}
+
+size_t SubscriptionTable::count_started_subscribers(const Topic& topic) const {
+  size_t subscriber_count = topic.subscriber_count;
+  for (auto last = topic.subscriptions.rbegin();
+       last != topic.subscriptions.rend() && last->subscribe_time > started_time_; ++last) {
+    --subscriber_count;
+  }
+  return subscriber_count;
 }
 
 size_t SubscriptionTable::compute_matching_bytes(size_t pattern_count, std::string_view channel) {
@@ -209,6 +218,17 @@ TopicChanges SubscriptionTable::list_changes_after(uint64_t version) const {
     byte_count += sizeof(TopicCount) + changes.counts.back().name.size();
   }
   return changes;
+}
+
+void SubscriptionTable::omit_unstarted_subscribers(TopicChanges& changes) const {
+  for (TopicCount& count : changes.counts) {
+    const Topic* topic = count.subscriber_count > 0 ? find_topic(count.kind, count.name) : nullptr;
+    const size_t started_count = topic != nullptr ? count_started_subscribers(*topic) : 0;
+    if (started_count < count.subscriber_count) {
+      count.subscriber_count = static_cast<uint32_t>(started_count);
+      changes.version = std::min(changes.version, topic->version - 1);
+    }
+  }
 }
 
 Topic& SubscriptionTable::acquire_topic(SubscriptionKind kind, std::string_view name,

@@ -124,7 +124,13 @@ class SubscriptionTable {
     }
     return evaluated_count;
   }
+  // These two omit the subscriptions after the started time.
   size_t count_receivers(const PublishedMessage& message) const;
+  size_t count_started_subscribers(const Topic& topic) const;
+  // The subscriptions through `time` receive the messages that this node publishes from now on.
+  void set_started_time(MonotonicTime time) { started_time_ = time; }
+  MonotonicTime get_started_time() const { return started_time_; }
+  bool has_unstarted_subscriptions() const { return last_subscribe_time_ > started_time_; }
   // Counts the subscribers of another process, in a table that has no Subscriber.
   void add_remote_subscribers(SubscriptionKind kind, std::string_view name, int64_t delta);
   // The sum of compute_matching_bytes over all calls of count_receivers.
@@ -174,6 +180,9 @@ class SubscriptionTable {
   uint64_t get_version() const { return version_; }
   // Returns the first changes after `version`, up to a size limit.
   TopicChanges list_changes_after(uint64_t version) const;
+  // Removes the subscribers that have not started from `changes`, and lowers its version so that
+  // the next changes repeat their topics.
+  void omit_unstarted_subscribers(TopicChanges& changes) const;
   // Whether list_changes_after includes every topic that was removed after `version`.
   bool has_removals_after(uint64_t version) const { return version >= evicted_removal_version_; }
 
@@ -208,6 +217,7 @@ class SubscriptionTable {
   std::vector<Slot> new_slots_;
   std::deque<UnconfirmedClient> unconfirmed_clients_;
   MonotonicTime last_subscribe_time_;
+  MonotonicTime started_time_ = MonotonicTime::max();
   uint64_t version_ = 1;
   std::map<uint64_t, const Topic*> topics_by_version_;
   std::deque<RemovedTopic> removed_topics_;  // The latest ones, oldest first.

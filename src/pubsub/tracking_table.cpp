@@ -56,7 +56,7 @@ void TrackedClient::add_prefix(std::string_view prefix) {
 }
 
 void TrackedClient::schedule_delivery() {
-  if (!invalidations_.covers_all_keys && invalidations_.keys.empty()) {
+  if (invalidations_.is_empty()) {
     table_.pending_ids_.push_back(id_);
   }
 }

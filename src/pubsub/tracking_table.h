@@ -48,6 +48,8 @@ struct TrackingOptions {
 
 // The invalidations that a client has yet to be sent.
 struct Invalidations {
+  bool is_empty() const { return !covers_all_keys && keys.empty(); }
+
   bool covers_all_keys = false;
   std::vector<std::string> keys;
 };
@@ -77,12 +79,17 @@ class TrackedClient {
   void invalidate_key(std::string_view key);
   void invalidate_all_keys();
   Invalidations take_invalidations();
+  // The caller may remove those that it sends itself.
+  Invalidations& get_pending_invalidations() { return invalidations_; }
 
   TrackingOptions options;
   ClientId connection_id;   // That of a proxy's client is its TrackingChannel, or zero after that.
   uint64_t relayed_id = 0;  // Its ID in the proxy's table, if it is a proxy's client.
   bool has_caching_flag = false;  // From CLIENT CACHING until the next request has run.
   bool has_broken_redirect = false;
+  // On a primary, since the connection last had no held reply.
+  bool has_written = false;
+  bool has_request_behind_write = false;
 
  private:
   friend class TrackingTable;

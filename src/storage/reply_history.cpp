@@ -13,6 +13,17 @@ constexpr size_t kBlockBytes = 16 * kKiB;
 constexpr size_t kMaxOpenUnchangingBytes = 16 * kKiB;
 // Denied holds and failed assertions are below it. A read-only transaction is rarely worth more.
 constexpr size_t kMaxUnchangingReplyBytes = 192;
+// Of the large replies in one entry.
+constexpr size_t kMaxOpenLargeBytes = ReplyHistory::kMaxLargeBytes / 2;
+constexpr size_t kMaxIdleCapacity = kMiB;
+
+template <typename Visitor>
+void visit_records(std::string_view records, const Visitor& visitor) {
+  for (ByteReader reader(records); !reader.is_at_end() && !reader.has_failed();) {
+    const auto write_id = reader.read_fixed<uint64_t>();
+    visitor(write_id, reader.read_sized_bytes());
+  }
+}
 
 }  // namespace
 
@@ -20,12 +31,17 @@ constexpr size_t kMaxUnchangingReplyBytes = 192;
 void ReplyHistory::begin_term(uint64_t term) {
   if (std::exchange(open_term_, term) != term) [[unlikely]] {
     open_records_.clear();
+    open_large_bytes_ = 0;
   }
 }
 
 void ReplyHistory::add_write(uint64_t term, uint64_t write_id, std::string_view reply) {
   begin_term(term);
-  const bool is_stored = reply.size() <= kMaxReplyBytes && open_records_.size() < kMaxBytes;
+  const bool is_large = reply.size() > kMaxReplyBytes;
+  const bool is_stored = is_large ? reply.size() <= kMaxLargeReplyBytes &&
+                                        open_large_bytes_ + reply.size() <= kMaxOpenLargeBytes
+                                  : open_records_.size() - open_large_bytes_ < kMaxBytes;
+  open_large_bytes_ += is_large && is_stored ? reply.size() : 0;
   append_fixed(open_records_, write_id);
   append_sized_bytes(open_records_, is_stored ? reply : std::string_view());
 }
@@ -33,7 +49,7 @@ void ReplyHistory::add_write(uint64_t term, uint64_t write_id, std::string_view 
 void ReplyHistory::add_unchanging_write(uint64_t term, uint64_t write_id, std::string_view reply) {
   begin_term(term);
   if (!reply.empty() && reply.size() <= kMaxUnchangingReplyBytes &&
-      open_records_.size() < kMaxOpenUnchangingBytes) {
+      open_records_.size() - open_large_bytes_ < kMaxOpenUnchangingBytes) {
     add_write(term, write_id, reply);
   }
 }
@@ -44,6 +60,9 @@ std::string_view ReplyHistory::seal_proposal(uint64_t term) {
   proposal_sizes_.push_back(open_records_.size());
   proposed_records_.append(open_records_.get_view());
   open_records_.clear();
+  if (std::exchange(open_large_bytes_, 0) > kMaxIdleCapacity) [[unlikely]] {
+    open_records_ = {};
+  }
   return proposed_records_.get_view().substr(offset);
 }
 
@@ -51,10 +70,14 @@ void ReplyHistory::confirm_proposal(uint64_t index, UnixTime time) {
   append_entry(index, time, proposed_records_.get_view().substr(0, proposal_sizes_.front()));
   proposed_records_.consume_front(proposal_sizes_.front());
   proposal_sizes_.pop_front();
+  if (proposed_records_.empty() && proposed_records_.capacity() > kMaxIdleCapacity) [[unlikely]] {
+    proposed_records_ = {};
+  }
 }
 
 void ReplyHistory::roll_back_proposals() {
   open_records_ = {};
+  open_large_bytes_ = 0;
   proposed_records_ = {};
   proposal_sizes_.clear();
 }
@@ -67,6 +90,16 @@ void ReplyHistory::append_entry(uint64_t index, UnixTime time, std::string_view 
     start_index_ = blocks_.front().last_index;
     block_bytes_ -= blocks_.front().records.capacity();
     blocks_.pop_front();
+  }
+  ByteBuffer small_records;
+  if (records.size() > kMaxReplyBytes) {
+    small_records = extract_large_replies(records, time);
+    records = small_records.get_view();
+  }
+  for (; !large_replies_.empty() &&
+         (large_reply_bytes_ > kMaxLargeBytes || time - large_replies_.front().time > kMaxAge);
+       large_replies_.pop_front()) {
+    large_reply_bytes_ -= large_replies_.front().reply.size();
   }
   if (records.empty()) {
     return;
@@ -82,10 +115,25 @@ void ReplyHistory::append_entry(uint64_t index, UnixTime time, std::string_view 
   block.records += records;
 }
 
+ByteBuffer ReplyHistory::extract_large_replies(std::string_view records, UnixTime time) {
+  ByteBuffer small_records;
+  visit_records(records, [&](uint64_t write_id, std::string_view reply) {
+    if (reply.size() > kMaxReplyBytes) {
+      large_reply_bytes_ += reply.size();
+      large_replies_.push_back({write_id, time, std::string(std::exchange(reply, {}))});
+    }
+    append_fixed(small_records, write_id);
+    append_sized_bytes(small_records, reply);
+  });
+  return small_records;
+}
+
 void ReplyHistory::skip_to(uint64_t index) {
   if (std::exchange(last_index_, index) != index) [[unlikely]] {
     blocks_.clear();
     block_bytes_ = 0;
+    large_replies_.clear();
+    large_reply_bytes_ = 0;
     start_index_ = index;
   }
 }
@@ -98,20 +146,19 @@ std::vector<std::optional<std::string>> ReplyHistory::find_replies(
   for (size_t index = 0; index < write_ids.size(); ++index) {
     reply_indexes.emplace(write_ids[index], index);
   }
-  const auto search_records = [&](std::string_view records) {
-    for (ByteReader reader(records); !reader.is_at_end() && !reader.has_failed();) {
-      const auto entry = reply_indexes.find(reader.read_fixed<uint64_t>());
-      const std::string_view reply = reader.read_sized_bytes();
-      if (entry != reply_indexes.end()) {
-        replies[entry->second] = reply;
-      }
+  const auto match_record = [&](uint64_t write_id, std::string_view reply) {
+    if (const auto entry = reply_indexes.find(write_id); entry != reply_indexes.end()) {
+      replies[entry->second] = reply;
     }
   };
   for (auto block = std::ranges::upper_bound(blocks_, min_index, {}, &Block::last_index);
        block != blocks_.end(); ++block) {
-    search_records(block->records);
+    visit_records(block->records, match_record);
   }
-  search_records(proposed_records_.get_view());
+  for (const LargeReply& large : large_replies_) {
+    match_record(large.write_id, large.reply);
+  }
+  visit_records(proposed_records_.get_view(), match_record);
   return replies;
 }
 

@@ -21,6 +21,9 @@ class ReplyHistory {
  public:
   static constexpr size_t kMaxReplyBytes = 4 * kKiB;
   static constexpr size_t kMaxBytes = 8 * kMiB;
+  // Longer replies have their own limit, so that they evict no record.
+  static constexpr size_t kMaxLargeReplyBytes = 4 * kMiB;
+  static constexpr size_t kMaxLargeBytes = 32 * kMiB;
   static constexpr Duration kMaxAge = 30s;
 
   // On a primary.
@@ -56,14 +59,25 @@ class ReplyHistory {
     std::string records;
   };
 
+  struct LargeReply {
+    uint64_t write_id = 0;
+    UnixTime time;
+    std::string reply;
+  };
+
   void begin_term(uint64_t term);
+  // Stores the large replies among `records`, and returns the records with those replies emptied.
+  ByteBuffer extract_large_replies(std::string_view records, UnixTime time);
 
   uint64_t open_term_ = 0;
   ByteBuffer open_records_;
+  size_t open_large_bytes_ = 0;  // Of the large replies among them.
   ByteBuffer proposed_records_;
   std::deque<size_t> proposal_sizes_;
   std::deque<Block> blocks_;
   size_t block_bytes_ = 0;
+  std::deque<LargeReply> large_replies_;
+  size_t large_reply_bytes_ = 0;
   uint64_t start_index_ = 0;
   uint64_t last_index_ = 0;
 };

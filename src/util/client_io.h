@@ -50,6 +50,8 @@ class ClientIo {
   virtual void set_client_reading(ClientId id, bool is_enabled) = 0;
   // Estimates the bytes that the client has sent and that have not been passed to the receiver.
   virtual size_t count_unread_bytes(ClientId /*id*/) { return 0; }
+  // Whether the client's input has an end, even if the receiver has yet to be told.
+  virtual bool has_hung_up(ClientId /*id*/) { return false; }
   // Called exactly once for each connection. No input for `id` may follow.
   virtual void close_client(ClientId id) = 0;
   // Replaces close_client for a proxy's connection that is to carry links to all nodes of the

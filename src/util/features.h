@@ -36,6 +36,8 @@ inline constexpr Feature kTopologyChangesFeature{"new and removed shards", kForm
 inline constexpr Feature kRecoveryPlansFeature{"recovery plans", kFormatVersion4};
 inline constexpr Feature kRetainedSlotsFeature{"retained slots", kFormatVersion4};
 inline constexpr Feature kCommittedFeedFeature{"resumable feeds", kFormatVersion4};
+inline constexpr Feature kMessageOrderFeature{"ordered messages of several shards",
+                                              kFormatVersion5};
 inline constexpr Feature kSortStoreFeature{"stored results of SORT", kFormatVersion4};
 inline constexpr Feature kGeoStoreFeature{"stored results of geospatial searches", kFormatVersion4};
 inline constexpr Feature kSilentVotersFeature{"restarts beside silent voters", kFormatVersion4};

@@ -147,6 +147,10 @@ size_t ProxyMachine::count_unread_bytes(ClientId id) {
   return process_->sockets.at(id)->count_unread_bytes();
 }
 
+bool ProxyMachine::has_hung_up(ClientId id) {
+  return process_->sockets.at(id)->has_unreported_hangup();
+}
+
 void ProxyMachine::close_client(ClientId id) {
   process_->sockets.extract(id).mapped()->close_from_server();
 }

@@ -145,6 +145,10 @@ size_t Server::count_unread_bytes(ClientId id) {
   return process_->connections.at(id).socket->count_unread_bytes();
 }
 
+bool Server::has_hung_up(ClientId id) {
+  return process_->connections.at(id).socket->has_unreported_hangup();
+}
+
 void Server::close_client(ClientId id) {
   process_->connections.at(id).socket->close_from_server();
   process_->connections.erase(id);

@@ -78,6 +78,7 @@ class Server final : public ClientIo, LoopHost, DiskExecutor {
   size_t send_parts_to_client(ClientId id, std::span<const std::string_view> parts) override;
   void set_client_reading(ClientId id, bool is_enabled) override;
   size_t count_unread_bytes(ClientId id) override;
+  bool has_hung_up(ClientId id) override;
   void close_client(ClientId id) override;
 
  private:

@@ -43,6 +43,9 @@ class Socket : public std::enable_shared_from_this<Socket> {
   }
   void end_output();
   void close_socket();
+  // The end of the input has reached the server's kernel, but its event loop has not polled it.
+  void add_unreported_hangup() { has_unreported_hangup_ = true; }
+  bool has_unreported_hangup() const { return has_unreported_hangup_; }
   // While the client does not read, the server can send nothing.
   void set_client_reading(bool is_enabled);
   // Sent bytes that the server has not read.
@@ -72,6 +75,7 @@ class Socket : public std::enable_shared_from_this<Socket> {
   World& world_;
   SocketServer& machine_;
   ClientId id_;
+  bool has_unreported_hangup_ = false;
   bool is_open_ = true;
   bool is_server_reading_ = true;
   bool is_client_reading_ = true;

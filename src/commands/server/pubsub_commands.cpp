@@ -95,23 +95,28 @@ void execute_unsubscribe(ConnectionContext& context, ReplyWriter& reply) {
   }
 }
 
+size_t count_subscribers(const SubscriptionTable& table, SubscriptionKind kind,
+                         std::string_view name) {
+  const Topic* topic = table.find_topic(kind, name);
+  return topic != nullptr ? table.count_started_subscribers(*topic) : 0;
+}
+
 // A proxy poses as one server, so its replies cover the subscribers of the whole cluster.
 std::vector<std::string_view> list_topic_names(const ServerContext& context,
                                                SubscriptionKind kind) {
   const SubscriptionTable& local_table = context.node.control.get_subscriptions();
+  const auto lacks_subscribers = [&](std::string_view name) {
+    return count_subscribers(local_table, kind, name) == 0;
+  };
   std::vector<std::string_view> names = local_table.list_names(kind);
+  if (local_table.has_unstarted_subscriptions()) {
+    std::erase_if(names, lacks_subscribers);
+  }
   if (context.session.is_proxied) {
-    std::ranges::copy_if(
-        context.node.feeds.get_subscriptions().list_names(kind), std::back_inserter(names),
-        [&](std::string_view name) { return local_table.find_topic(kind, name) == nullptr; });
+    std::ranges::copy_if(context.node.feeds.get_subscriptions().list_names(kind),
+                         std::back_inserter(names), lacks_subscribers);
   }
   return names;
-}
-
-size_t count_subscribers(const SubscriptionTable& table, SubscriptionKind kind,
-                         std::string_view name) {
-  const Topic* topic = table.find_topic(kind, name);
-  return topic != nullptr ? topic->subscriber_count : 0;
 }
 
 // PUBSUB CHANNELS and PUBSUB SHARDCHANNELS: [pattern]
@@ -149,9 +154,10 @@ void execute_numsub(ServerContext& context, ReplyWriter& reply) {
 
 // PUBSUB NUMPAT
 void execute_numpat(ServerContext& context, ReplyWriter& reply) {
-  reply.write_count(context.session.is_proxied
+  const SubscriptionTable& table = context.node.control.get_subscriptions();
+  reply.write_count(context.session.is_proxied || table.has_unstarted_subscriptions()
                         ? list_topic_names(context, kPattern).size()
-                        : context.node.control.get_subscriptions().count_topics(kPattern));
+                        : table.count_topics(kPattern));
 }
 
 // PUBSUB FEED request. The reply is a FeedResponse in a bulk string. A later request supersedes one
@@ -203,6 +209,12 @@ constexpr auto kCommands = std::to_array<CommandSpec>({
      {},
      {.forbids_transaction = true, .is_pubsub = true},
      "For slotkv-proxy: reads the shard's committed messages and events."},
+    {"pubsub|follow",
+     3,
+     Publication::kMessageOrder,
+     {},
+     {.forbids_transaction = true, .is_pubsub = true},
+     "For slotkv-proxy: orders the next messages behind those of other shards."},
     {"pubsub|numpat",
      2,
      execute_numpat,

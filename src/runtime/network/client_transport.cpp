@@ -1,5 +1,6 @@
 #include "runtime/network/client_transport.h"
 
+#include <poll.h>
 #include <sys/ioctl.h>
 
 #include <algorithm>
@@ -121,6 +122,11 @@ size_t ClientTransport::count_unread_bytes(ClientId id) {
   int byte_count = 0;
   ::ioctl(connections_.at(id).stream.get_socket().get(), FIONREAD, &byte_count);
   return byte_count;
+}
+
+bool ClientTransport::has_hung_up(ClientId id) {
+  pollfd interest{.fd = connections_.at(id).stream.get_socket().get(), .events = POLLRDHUP};
+  return ::poll(&interest, 1, /*timeout=*/0) > 0;
 }
 
 void ClientTransport::close_client(ClientId id) {

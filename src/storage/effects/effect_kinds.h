@@ -52,6 +52,8 @@ enum class EffectKind : uint8_t {
   kOverwriteItemSuffix = 40,
   // From format version 4. `value` has records of the ReplyHistory. It changes no state.
   kReplies = 48,
+  // A notification, from format version 5. `value` has MessagePredecessors.
+  kMessageOrder = 49,
   // From format version 4. `value` is a TransactionChange.
   kChangeTransactions = 56,
 };
@@ -136,6 +138,7 @@ inline constexpr auto kEffectSpecs = [] {
   add_kind(Target::kNotification, kKeyEvent, kKey | kIndex);
   add_kind(Target::kNotification, kMessage, kName | kValue | kIndex);
   add_kind(Target::kNotification, kShardMessage, kName | kValue | kIndex);
+  add_kind(Target::kNotification, kMessageOrder, kValue);
 
   add_kind(Target::kReplies, kReplies, kValue);
   return specs;

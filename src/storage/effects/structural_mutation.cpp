@@ -254,6 +254,7 @@ MutationOutcome apply_structural_effect(KeyspaceState& state, const Effect& effe
     case EffectKind::kKeyEvent:
     case EffectKind::kMessage:
     case EffectKind::kShardMessage:
+    case EffectKind::kMessageOrder:
       state.has_new_notifications = true;
       break;
     case EffectKind::kReplies:

@@ -189,6 +189,44 @@ TEST_F(PubSubTest, ShardSubscribersAreUnsubscribedWhenTheSlotLeaves) {
   EXPECT_EQ(replica_client.run_command({"SSUBSCRIBE", key}), format_moved(1, foreign_primary));
 }
 
+TEST_F(PubSubTest, NodeRedisSubscriberIsClosedWhenTheSlotLeaves) {
+  RecordingSubscriber subscriber(world, primary, "CLIENT SETINFO LIB-NAME node-redis");
+  subscriber.send_request("SSUBSCRIBE " + key);
+  ASSERT_EQ(subscriber.take_texts().size(), 1);
+  ASSERT_EQ(client.run_command({"CLUSTER", "MIGRATESLOTS", "SLOTSRANGE", "1", "1", "NODE",
+                                format_node_id(foreign_primary)}),
+            "OK");
+  EXPECT_THAT(subscriber.take_texts(1500ms), IsEmpty());
+  EXPECT_FALSE(subscriber.get_socket().is_open());
+}
+
+TEST_F(PubSubTest, LaggingReplicaEndsAShardSubscriptionBehindItsLastMessage) {
+  for (const size_t slot_index : {1, 2}) {
+    const bool is_log_late = slot_index == 2;
+    const std::string channel = make_key(slot_index);
+    const std::string slot = std::to_string(slot_index);
+    RecordingSubscriber subscriber(world, replica, "SSUBSCRIBE " + channel);
+    network.cut_link(primary, replica);
+    client.run_command({"SPUBLISH", channel, "last"});
+    ASSERT_EQ(client.run_command({"CLUSTER", "MIGRATESLOTS", "SLOTSRANGE", slot, slot, "NODE",
+                                  format_node_id(foreign_primary)}),
+              "OK");
+    ASSERT_TRUE(world.run_until(
+        [&] {
+          return replica.get_services().cluster_map.get_assignment(make_slot(slot_index)).owner !=
+                 replica.get_services().log.get_shard_id();
+        },
+        10s));
+    EXPECT_THAT(subscriber.take_texts(is_log_late ? 3s : 0s), IsEmpty());
+    EXPECT_EQ(subscriber.get_socket().is_open(), !is_log_late);
+    network.restore_all_links();
+    if (!is_log_late) {
+      EXPECT_THAT(subscriber.take_texts(2s),
+                  ElementsAre(StartsWith("[smessage"), StartsWith("[sunsubscribe")));
+    }
+  }
+}
+
 TEST_F(PubSubTest, MessageForAFrozenSlotDelaysNoOtherPublisherOfAReplica) {
   pause_at_handoff(cluster, Slot{1}, primary, foreign_primary);
   replica_client.send_command({"SPUBLISH", key, "a"});
@@ -456,7 +494,7 @@ TEST_F(PubSubTest, RestartedNodeAnnouncesExpiriesOnceItsMembershipIsConfirmed) {
   EXPECT_THAT(subscriber.take_texts(3s), ElementsAre(format_expiry(key)));
 }
 
-TEST_F(PubSubTest, RestartedNodeWithAFastWallClockDropsNoMessage) {
+TEST_F(PubSubTest, RestartedNodeWithAFastWallClockDropsNoMessageSilently) {
   replica.kill_process();
   replica.set_wall_clock_error(1h);
   network.cut_link(primary, replica);
@@ -465,7 +503,8 @@ TEST_F(PubSubTest, RestartedNodeWithAFastWallClockDropsNoMessage) {
   RecordingSubscriber subscriber(world, replica, "SUBSCRIBE news");
   client.run_transaction({{"SET", key, "a"}, {"PUBLISH", "news", "a"}});
   network.restore_all_links();
-  EXPECT_THAT(subscriber.take_texts(3s), ElementsAre("[message, news, a]"));
+  EXPECT_THAT(subscriber.take_texts(3s), IsEmpty());
+  EXPECT_FALSE(subscriber.get_socket().is_open());
 }
 
 TEST_F(PubSubTest, RepeatedResponseIsDiscardedAfterAClockStep) {

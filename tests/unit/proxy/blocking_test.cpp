@@ -203,6 +203,18 @@ TEST_F(BlockingTest, ClientThatDisconnectsDuringAFailoverTakesNothing) {
   EXPECT_EQ(other_application.run_command({"LLEN", key}), "1");
 }
 
+TEST_F(BlockingTest, WaiterWhoseCloseIsNotPolledYetTakesNothing) {
+  BlockingClient direct_waiter = cluster.connect_to(primary);
+  for (BlockingClient* waiter : {&direct_waiter, &application}) {
+    waiter->send_command({"BLPOP", key, "0"});
+    world.run_for(20ms);
+    waiter->get_socket().add_unreported_hangup();
+    client.run_command({"RPUSH", key, "job"});
+    world.run_for(100ms);
+    EXPECT_EQ(client.run_command({"LPOP", key}), "job");
+  }
+}
+
 TEST_F(BlockingTest, ClientThatHalfClosesGetsThePopThatIsInFlight) {
   start_waiting(application);
   network.cut_link(primary, replica);

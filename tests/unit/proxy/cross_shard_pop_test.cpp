@@ -1,5 +1,6 @@
 // Blocking pops whose keys are on several shards.
 
+#include "simulation/recording_subscriber.h"
 #include "storage/transaction_table.h"
 #include "unit/proxy/proxy_fixture.h"
 
@@ -236,6 +237,27 @@ TEST_F(CrossShardPopTest, JobIsDeliveredOrKeptWheneverTheWaitEnds) {
     }
   }
   EXPECT_EQ(outcomes.size(), 4);
+}
+
+TEST_F(CrossShardPopTest, ClientThatClosesBeforeItsWaitBeginsTakesNoLaterJob) {
+  RecordingSubscriber worker(world, proxy, "PING");
+  primary.pause_process(200ms);
+  worker.send_request(format_text("BRPOP {} {} 0", key, foreign_key));
+  world.run_for(50ms);
+  worker.get_socket().close_socket();
+  world.run_for(50ms);
+  ASSERT_EQ(application.run_command({"RPUSH", foreign_key, "job"}), "1");
+  world.run_for(1s);
+  EXPECT_EQ(application.run_command({"LLEN", foreign_key}), "1");
+}
+
+TEST_F(CrossShardPopTest, PipelinedPopHasItsWholeTimeout) {
+  application.send_command({"BLPOP", key, foreign_key, "2"});
+  application.send_command({"BLPOP", key, foreign_key, "2"});
+  world.run_for(3s);
+  client.run_command({"RPUSH", key, "job"});
+  EXPECT_EQ(application.receive_text(), "nil");
+  EXPECT_EQ(application.receive_text(), format_text("[{}, job]", key));
 }
 
 TEST_F(CrossShardPopTest, CompetingWorkersGetEachJobOnceWhileSlotsMove) {

@@ -567,7 +567,7 @@ INSTANTIATE_TEST_SUITE_P(FilterCounts, FeedRefusalTest, testing::Values(1, 2));
 
 using FirstSubscriberTest = ProxyTest;
 
-TEST_F(FirstSubscriberTest, GetsTheLaterMessagesOfAShardThatWasUnreachable) {
+TEST_F(FirstSubscriberTest, IsClosedAtALaterMessageOfAShardThatWasUnreachable) {
   for (const Machine* machine : shard.machines) {
     proxy.hold_link(*machine);
   }
@@ -576,7 +576,8 @@ TEST_F(FirstSubscriberTest, GetsTheLaterMessagesOfAShardThatWasUnreachable) {
   for (const Machine* machine : shard.machines) {
     proxy.reset_link(*machine);
   }
-  EXPECT_THAT(subscriber.take_texts(3s), ElementsAre("[message, seats, held]"));
+  EXPECT_THAT(subscriber.take_texts(3s), ElementsAre());
+  EXPECT_FALSE(subscriber.get_socket().is_open());
 }
 
 TEST_F(FirstSubscriberTest, IsClosedIfAnUnreachableShardHasAMessageThatMayPrecedeIt) {

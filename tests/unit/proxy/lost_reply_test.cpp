@@ -1,3 +1,4 @@
+#include "storage/reply_history.h"
 #include "unit/proxy/proxy_fixture.h"
 
 namespace slotkv::simulation {
@@ -129,8 +130,49 @@ TEST_F(LostReplyTest, BatchWithManyRepliesKeepsAll) {
   EXPECT_EQ(application.run_command({"LLEN", key}), "1");
 }
 
-TEST_F(LostReplyTest, LargeReplyStaysUnknownAndItsWriteIsNotRepeated) {
-  client.run_command({"RPUSH", key, std::string(5000, 'x'), "second"});
+TEST_F(LostReplyTest, BlockingPopGetsItsElement) {
+  client.run_command({"RPUSH", key, "first", "second"});
+  run_without_replies({{"BLPOP", key, "0"}});
+  replace_primary();
+  EXPECT_EQ(application.receive_text(), format_text("[{}, first]", key));
+  EXPECT_EQ(application.run_command({"LLEN", key}), "1");
+}
+
+TEST_F(LostReplyTest, BlockingPopThatHasFoundNothingKeepsWaiting) {
+  run_without_replies({{"BLMOVE", key, other_key, "LEFT", "RIGHT", "0"}});
+  replace_primary();
+  world.run_for(500ms);
+  other_application.run_command({"RPUSH", key, "job"});
+  EXPECT_EQ(application.receive_text(), "job");
+}
+
+TEST_F(LostReplyTest, LargeRepliesAreRecovered) {
+  const std::string job(5000, 'x');
+  const std::string value(kMiB, 'y');
+  client.run_command({"RPUSH", key, job});
+  client.run_command({"SET", other_key, value});
+  run_without_replies({{"LPOP", key}, {"MULTI"}, {"GET", other_key}, {"INCR", key}, {"EXEC"}});
+  replace_primary();
+  const std::vector<std::string> replies{job, "OK", "QUEUED", "QUEUED", "[" + value + ", 1]"};
+  for (const std::string& expected : replies) {
+    EXPECT_TRUE(application.receive_text() == expected);
+  }
+}
+
+// The primary fails after the proxy has received the start of the reply.
+TEST_F(LostReplyTest, PartlyReceivedElementIsRecovered) {
+  const std::string job(2 * kCircuitWindowBytes, 'x');
+  client.run_command({"RPUSH", key, job});
+  run_without_replies({{"BLPOP", key, "0"}});
+  primary.pause_process(10s);
+  proxy.set_link_reading(primary, true);
+  world.run_for(20ms);
+  replace_primary();
+  EXPECT_TRUE(application.receive_text() == format_text("[{}, {}]", key, job));
+}
+
+TEST_F(LostReplyTest, OversizedReplyStaysUnknownAndItsWriteIsNotRepeated) {
+  client.run_command({"RPUSH", key, std::string(ReplyHistory::kMaxLargeReplyBytes, 'x'), "second"});
   run_without_replies({{"LPOP", key}});
   replace_primary();
   EXPECT_THAT(application.receive_text(), StartsWith("-UNKNOWN"));

@@ -7,7 +7,7 @@ using ProxyOrderTest = ProxyTest;
 
 // Its reply is too large for the log.
 Command make_unlogged_write(const std::string& key) {
-  return {"EVAL", "redis.call('SET', KEYS[1], 'held') return string.rep('x', 5000)", "1", key};
+  return {"EVAL", "redis.call('SET', KEYS[1], 'held') return string.rep('x', 5000000)", "1", key};
 }
 
 TEST_F(ProxyOrderTest, WriteOfAnAbandonedLinkDoesNotFollowALaterOne) {

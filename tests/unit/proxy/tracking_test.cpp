@@ -109,5 +109,87 @@ TEST_F(TrackingTest, BroadcastThroughAProxyFollowsAFailover) {
   EXPECT_THAT(reader.take_texts(2s), ElementsAre(format_invalidation(key)));
 }
 
+class OwnWriteTest : public TrackingTest {
+ protected:
+  // Returns the texts that arrive together with the first one.
+  std::vector<std::string> take_first_texts(RecordingSubscriber& reader) {
+    EXPECT_TRUE(world.run_until([&] { return reader.count_texts() > 0; }, 2s, 1us));
+    return reader.take_texts(0s);
+  }
+};
+
+TEST_F(OwnWriteTest, InvalidationAccompaniesTheReply) {
+  for (SocketServer* server : std::vector<SocketServer*>{&primary, &proxy}) {
+    RecordingSubscriber reader = start_reader(*server, "", "GET " + key);
+    reader.send_request(format_text("SET {} new", key));
+    EXPECT_THAT(take_first_texts(reader), ElementsAre("OK", format_invalidation(key)));
+    EXPECT_THAT(reader.take_texts(), IsEmpty());
+  }
+}
+
+TEST_F(OwnWriteTest, InvalidationDoesNotAwaitALaterWriteOnANode) {
+  RecordingSubscriber reader = start_reader(primary, "", "GET " + key);
+  reader.send_request(format_text("SET {} new", key));
+  while (reader.count_texts() == 0) {
+    reader.send_request("INCR " + other_key);
+    world.run_for(100us);
+  }
+  EXPECT_THAT(reader.take_texts(0s), Contains(format_invalidation(key)));
+}
+
+TEST_F(OwnWriteTest, InvalidationDoesNotAwaitALaterRequestForAnotherShard) {
+  for (const std::string& write :
+       {format_text("SET {} new", key),
+        format_text("EVAL \"return redis.call('SET', ARGV[1], 1)\" 1 {} {}", other_key, key)}) {
+    RecordingSubscriber reader = start_reader(proxy, "", "GET " + key);
+    foreign_primary.pause_process(100ms);
+    reader.send_request(format_text("{}\r\nINCR {}", write, foreign_key));
+    EXPECT_THAT(take_first_texts(reader), ElementsAre("OK", format_invalidation(key)));
+    world.run_for(200ms);
+  }
+}
+
+TEST_F(OwnWriteTest, CrossShardWriteInvalidatesTheKeysOfBothShards) {
+  for (const std::string_view options : {"", "BCAST"}) {
+    RecordingSubscriber reader =
+        start_reader(proxy, options, format_text("MGET {} {}", key, foreign_key));
+    reader.send_request(format_text("MSET {} new {} new", key, foreign_key));
+    const std::vector<std::string> texts = take_first_texts(reader);
+    EXPECT_THAT(texts, Contains(HasSubstr(key)));
+    EXPECT_THAT(texts, Contains(HasSubstr(foreign_key)));
+    world.run_for(100ms);
+  }
+}
+
+TEST_F(OwnWriteTest, WriteInvalidatesAKeyThatALaggingReplicaTracks) {
+  network.cut_link(primary, find_reader());
+  RecordingSubscriber reader = start_reader(proxy, "", "READONLY\r\nGET " + key);
+  reader.send_request(format_text("SET {} new", key));
+  EXPECT_THAT(take_first_texts(reader), ElementsAre("OK", format_invalidation(key)));
+}
+
+TEST_F(OwnWriteTest, WriteInvalidatesAKeyThatASilentFormerPrimaryTracks) {
+  RecordingSubscriber reader = start_reader(proxy, "", "GET " + key);
+  proxy.set_link_reading(primary, false);
+  transfer_leadership(replica);
+  reader.send_request(format_text("SET {} new", key));
+  EXPECT_THAT(reader.take_texts(400ms), ElementsAre("OK", format_invalidation(key)));
+}
+
+TEST_F(TrackingTest, BroadcastWithASuppressedReplyDelaysNoRequest) {
+  RecordingSubscriber reader(world, proxy, "HELLO 3");
+  reader.send_request("CLIENT REPLY SKIP\r\nCLIENT TRACKING ON BCAST\r\nINCR " + key);
+  EXPECT_THAT(reader.take_texts(), Contains("1"));
+}
+
+TEST_F(TrackingTest, PrefixesThatANodeRefusesAffectNoOtherClient) {
+  ASSERT_EQ(client.run_command({"CONFIG", "SET", "max-tracking-memory", "1mb"}), "OK");
+  RecordingSubscriber reader = start_reader(proxy, "", "GET " + key);
+  EXPECT_THAT(application.run_command(
+                  {"CLIENT", "TRACKING", "ON", "BCAST", "PREFIX", std::string(300 * kKiB, 'x')}),
+              StartsWith("-OOM"));
+  EXPECT_THAT(reader.take_texts(2s), IsEmpty());
+}
+
 }  // namespace
 }  // namespace slotkv::simulation

@@ -71,5 +71,19 @@ TEST_F(ReplyHistoryTest, SkippedEntriesMakeEarlierWritesUnknown) {
   EXPECT_EQ(find_reply(7, /*min_index=*/9), std::nullopt);
 }
 
+TEST_F(ReplyHistoryTest, LargeRepliesEvictOnlyEachOther) {
+  history.add_write(1, 1, ":1\r\n");
+  commit_entry();
+  const std::string reply(kMiB, 'x');
+  while (last_index < 2 * ReplyHistory::kMaxLargeBytes / reply.size()) {
+    history.add_write(1, last_index + 1, reply);
+    commit_entry();
+  }
+  EXPECT_EQ(find_reply(1), ":1\r\n");
+  EXPECT_EQ(find_reply(2), "");
+  EXPECT_TRUE(find_reply(last_index) == reply);
+  EXPECT_EQ(find_reply(last_index + 1), std::nullopt);
+}
+
 }  // namespace
 }  // namespace slotkv

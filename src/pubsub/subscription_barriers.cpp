@@ -1,0 +1,122 @@
+#include "pubsub/subscription_barriers.h"
+
+#include <algorithm>
+#include <set>
+
+namespace slotkv {
+
+bool may_notify_feed(const PrepareRecord& prepare, FeedScope scope, const ChannelFilter& filter,
+                     KeyEventFlags event_flags) {
+  bool has_match = false;
+  std::string channel_buffer;
+  const auto match_effect = [&](const Effect& effect) {
+    if (is_in_scope(effect, scope)) {
+      visit_effect_messages(
+          effect, event_flags, channel_buffer,
+          [&](const PublishedMessage& message) { has_match |= filter.may_match(message); });
+    }
+  };
+  std::set<std::string_view> written_keys;
+  visit_effects(prepare.effects, [&](const Effect& effect) {
+    if (effect.is_notification()) {
+      match_effect(effect);
+    } else if (effect.has_key()) {
+      written_keys.insert(effect.key);
+    }
+  });
+  // The outcome brings the notifications of a key that the decider writes.
+  for (const KeyLock& lock : prepare.locks) {
+    if (has_match || lock.mode == LockMode::kRead || written_keys.contains(lock.name)) {
+      continue;
+    }
+    match_effect({.kind = EffectKind::kShardMessage, .name = lock.name});
+    for (size_t index = 0; index < kKeyEventSpecs.size(); ++index) {
+      match_effect({.kind = EffectKind::kKeyEvent, .key = lock.name, .index = index});
+    }
+  }
+  return has_match;
+}
+
+void SubscriptionBarriers::handle_request(MonotonicTime barrier_time,
+                                          MonotonicTime subscribe_time) {
+  while (!barriers_.empty() && barriers_.front().subscribe_time <= barrier_time) {
+    barriers_.pop_front();
+  }
+  if (subscribe_time <= (barriers_.empty() ? barrier_time : barriers_.back().subscribe_time)) {
+    return;
+  }
+  // The oldest barrier without an index is never replaced, so that it cannot starve.
+  if (barriers_.size() >= 2 && !barriers_[barriers_.size() - 2].index) {
+    barriers_.pop_back();
+  }
+  barriers_.push_back({subscribe_time});
+}
+
+void SubscriptionBarriers::advance_barriers(const Environment& environment) {
+  const std::tuple log_state(environment.log.get_term(), environment.log.get_serving_role(),
+                             environment.transactions.get_generation());
+  const bool needs_restart = std::exchange(log_state_, log_state) != log_state;
+  bool have_indexes = true;
+  for (Barrier& barrier : barriers_) {
+    if (needs_restart) {
+      barrier = {barrier.subscribe_time};
+    }
+    advance_barrier(barrier, environment);
+    have_indexes &= barrier.index.has_value();
+    if (have_indexes) {
+      started_time_ = std::max(started_time_, barrier.subscribe_time);
+    } else {
+      barrier.index.reset();
+    }
+  }
+}
+
+void SubscriptionBarriers::advance_barrier(Barrier& barrier, const Environment& environment) {
+  ReplicatedLog& log = environment.log;
+  const ServingRole role = log.get_serving_role();
+  if (const auto* round = std::get_if<QuorumRound>(&barrier.ticket)) {
+    barrier.is_confirmed = *round <= log.get_confirmed_round();
+  } else if (const auto* id = std::get_if<BarrierId>(&barrier.ticket)) {
+    barrier.is_confirmed = *id <= log.get_completed_barrier(BarrierKind::kReadIndex);
+  } else if (role == ServingRole::kPrimary) {
+    barrier.ticket = log.request_quorum_round();
+  } else if (role == ServingRole::kReplica) {
+    barrier.ticket = log.request_barrier(BarrierKind::kReadIndex);
+  }
+  if (barrier.index || (role != ServingRole::kPrimary && !barrier.is_confirmed)) {
+    return;
+  }
+  barrier.last_ordinal = barrier.last_ordinal.value_or(environment.transactions.get_last_ordinal());
+  for (const TransactionTable::Prepare& prepare : environment.transactions.get_prepares()) {
+    if (prepare.ordinal > *barrier.last_ordinal) {
+      break;
+    }
+    if (prepare.ordinal >= barrier.first_ordinal && environment.may_notify(prepare.record)) {
+      barrier.first_ordinal = prepare.ordinal;
+      return;
+    }
+  }
+  barrier.index = environment.state_index;
+}
+
+LogIndex SubscriptionBarriers::get_max_index() const {
+  return barriers_.empty() ? LogIndex{UINT64_MAX}
+                           : barriers_.front().index.value_or(LogIndex{UINT64_MAX});
+}
+
+MonotonicTime SubscriptionBarriers::find_barrier_time(LogIndex index) const {
+  MonotonicTime barrier_time;
+  for (const Barrier& barrier : barriers_) {
+    if (!barrier.is_confirmed || !barrier.index || *barrier.index > index) {
+      break;
+    }
+    barrier_time = barrier.subscribe_time;
+  }
+  return barrier_time;
+}
+
+bool SubscriptionBarriers::awaits_prepare() const {
+  return !barriers_.empty() && barriers_.front().last_ordinal && !barriers_.front().index;
+}
+
+}  // namespace slotkv

@@ -1,0 +1,65 @@
+#pragma once
+
+#include <deque>
+#include <functional>
+#include <variant>
+
+#include "pubsub/feed_protocol.h"
+#include "replication/replicated_log.h"
+#include "storage/transaction_table.h"
+
+namespace slotkv {
+
+// Whether the commit of `prepare` may log a notification that a feed of `scope` and `filter`
+// carries on a member with `event_flags`.
+bool may_notify_feed(const PrepareRecord& prepare, FeedScope scope, const ChannelFilter& filter,
+                     KeyEventFlags event_flags);
+
+// Selects the log indexes after which one consumer's new subscriptions start. Each follows all that
+// was acknowledged before its subscription: the committed entries, and the outcomes of the prepares
+// among them, whose clients were answered by another shard.
+//
+// A primary selects the end of its log, so that it can count a subscriber in exactly the later
+// entries, and then proves by a quorum round that it was still the primary.
+class SubscriptionBarriers {
+ public:
+  struct Environment {
+    ReplicatedLog& log;
+    const TransactionTable& transactions;
+    LogIndex state_index;  // Of the last entry whose effects the member's state has.
+    std::function<bool(const PrepareRecord&)> may_notify;
+  };
+
+  // The consumer has barriers through `barrier_time`, and needs them through `subscribe_time`.
+  void handle_request(MonotonicTime barrier_time, MonotonicTime subscribe_time);
+  void advance_barriers(const Environment& environment);
+
+  bool is_empty() const { return barriers_.empty(); }
+  // The subscriptions through this time have an index.
+  MonotonicTime get_started_time() const { return started_time_; }
+  // A response must end at this index, because the later entries have more receivers.
+  LogIndex get_max_index() const;
+  // Returns the time through which the subscriptions start at or before `index`, or zero.
+  MonotonicTime find_barrier_time(LogIndex index) const;
+  bool awaits_prepare() const;
+
+ private:
+  struct Barrier {
+    MonotonicTime subscribe_time;
+    std::variant<std::monostate, QuorumRound, BarrierId> ticket;
+    bool is_confirmed = false;
+    // Of the prepares that may have yet to be resolved.
+    uint64_t first_ordinal = 0;
+    std::optional<uint64_t> last_ordinal;
+    std::optional<LogIndex> index;
+  };
+
+  static void advance_barrier(Barrier& barrier, const Environment& environment);
+
+  std::deque<Barrier> barriers_;  // Oldest first.
+  MonotonicTime started_time_;
+  // A change of any of these restarts the barriers.
+  std::tuple<Term, ServingRole, uint64_t> log_state_;
+};
+
+}  // namespace slotkv

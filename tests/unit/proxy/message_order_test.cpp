@@ -1,0 +1,95 @@
+// The order of one connection's messages on several shards.
+
+#include "simulation/recording_subscriber.h"
+#include "unit/proxy/proxy_fixture.h"
+
+namespace slotkv::simulation {
+namespace {
+
+using testing::ElementsAre;
+using testing::IsEmpty;
+
+class MessageOrderTest : public ProxyTest {
+ protected:
+  // Sets whether the subscriber's proxy hears the members of `source`.
+  void set_feed_reading(const Shard& source, bool is_enabled) {
+    for (const Machine* machine : source.machines) {
+      other_proxy.set_link_reading(*machine, is_enabled);
+    }
+  }
+  // Publishes on alternating shards, while each shard's feed is late in turn.
+  void expect_ordered_messages(
+      const std::function<void(const std::string& key, const std::string& payload)>&
+          publish_message) {
+    for (const Shard& late_shard : cluster.get_shards()) {
+      set_feed_reading(late_shard, false);
+      for (const std::string payload : {"0", "1", "2", "3"}) {
+        publish_message(payload == "0" || payload == "2" ? key : foreign_key, payload);
+      }
+      world.run_for(50ms);
+      set_feed_reading(late_shard, true);
+      EXPECT_THAT(subscriber.take_texts(500ms), ElementsAre(HasSubstr(", 0]"), HasSubstr(", 1]"),
+                                                            HasSubstr(", 2]"), HasSubstr(", 3]")));
+    }
+  }
+  void publish_with_write(const std::string& written_key, const std::string& payload) {
+    application.run_transaction({{"SET", written_key, payload}, {"PUBLISH", "seats", payload}});
+  }
+
+  ProxyMachine other_proxy{cluster, {}};
+  RecordingSubscriber subscriber{world, other_proxy, "SUBSCRIBE seats"};
+};
+
+TEST_F(MessageOrderTest, TransactionsKeepTheirOrder) {
+  expect_ordered_messages([this](const std::string& written_key, const std::string& payload) {
+    publish_with_write(written_key, payload);
+  });
+}
+
+TEST_F(MessageOrderTest, ScriptsKeepTheirOrderAcrossOnesThatDoNotPublish) {
+  expect_ordered_messages([this](const std::string& written_key, const std::string& payload) {
+    application.run_command(
+        {"EVAL", "return redis.call('PUBLISH', 'seats', ARGV[1])", "1", written_key, payload});
+    application.run_command({"EVAL", "return redis.call('SET', KEYS[1], 1)", "1", foreign_key});
+  });
+}
+
+TEST_F(MessageOrderTest, ShardMessagesKeepTheirOrder) {
+  subscriber.send_request(format_text("SSUBSCRIBE {} {}", key, foreign_key));
+  subscriber.take_texts();
+  expect_ordered_messages([this](const std::string& channel, const std::string& payload) {
+    application.run_command({"SPUBLISH", channel, payload});
+  });
+}
+
+TEST_F(MessageOrderTest, CrossShardTransactionsKeepTheirOrder) {
+  expect_ordered_messages([this](const std::string& first_key, const std::string& payload) {
+    application.run_transaction({{"SET", first_key, payload},
+                                 {"SET", first_key == key ? foreign_key : key, payload},
+                                 {"PUBLISH", "seats", payload}});
+  });
+}
+
+TEST_F(MessageOrderTest, UnreachableShardClosesOnlyTheSubscribersOfOvertakenMessages) {
+  RecordingSubscriber other_subscriber(world, other_proxy, "SUBSCRIBE news");
+  set_feed_reading(shard, false);
+  publish_with_write(key, "first");
+  publish_with_write(foreign_key, "second");
+  EXPECT_THAT(subscriber.take_texts(5s), IsEmpty());
+  EXPECT_THAT(subscriber.take_texts(7s), ElementsAre("[message, seats, second]"));
+  set_feed_reading(shard, true);
+  EXPECT_THAT(subscriber.take_texts(3s), IsEmpty());
+  EXPECT_FALSE(subscriber.get_socket().is_open());
+  EXPECT_TRUE(other_subscriber.get_socket().is_open());
+}
+
+TEST_F(MessageOrderTest, PublishingScriptEndsNoWatch) {
+  application.run_command({"EVAL", "return redis.call('SET', KEYS[1], 1)", "1", foreign_key});
+  application.run_command({"WATCH", key});
+  application.run_command({"EVAL", "return redis.call('PUBLISH', 'seats', 1)", "1", other_key});
+  application.run_command({"EVAL", "return redis.call('PUBLISH', 'seats', 2)", "0"});
+  EXPECT_EQ(application.run_transaction({{"INCR", key}}), "[1]");
+}
+
+}  // namespace
+}  // namespace slotkv::simulation
