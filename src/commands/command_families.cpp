@@ -68,6 +68,7 @@ std::vector<CommandSpec> collect_family_commands() {
 
       // transfer/
       {"cluster", get_import_commands()},
+      {"cluster", get_mirror_commands()},
       {"cluster", get_migration_commands()},
 
       // scripting/

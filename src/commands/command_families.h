@@ -74,6 +74,7 @@ std::span<const CommandSpec> get_transaction_report_commands();
 // transfer/
 std::span<const CommandSpec> get_import_commands();
 std::span<const CommandSpec> get_migration_commands();
+std::span<const CommandSpec> get_mirror_commands();
 
 // scripting/
 std::span<const CommandSpec> get_script_commands();

@@ -341,6 +341,22 @@ Status ImportJobs::replace_runs(const SlotSet& slots, uint64_t expected_digest,
   return {};
 }
 
+Status ImportJobs::replace_records(const SlotSet& slots, const SlotRecords& records) {
+  SlotImports imports{records.imports.runs, intersect_slots(records.imports.imported_slots, slots)};
+  for (SlotRun& run : imports.runs) {
+    run.slots = intersect_slots(run.slots, slots);
+  }
+  SLOTKV_RETURN_IF_ERROR(
+      replace_runs(slots, compute_slot_imports_digest(read_records(slots), slots), imports.runs));
+  merge_slot_imports(context_.keyspace, slots, {.imports = std::move(imports)});
+  std::vector<ImportFingerprintPage> pages = records.fingerprint_pages;
+  std::erase_if(pages, [&](const auto& page) { return !page.slots.overlaps(slots); });
+  delete_import_fingerprints(context_.keyspace);
+  merge_import_fingerprints(context_.keyspace, pages);
+  context_.needs_fingerprint_compaction = true;
+  return {};
+}
+
 void ImportJobs::forget_old_imports() {
   convert_legacy_imports(context_.keyspace);
   delete_import_fingerprints(context_.keyspace);

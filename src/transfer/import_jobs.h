@@ -54,6 +54,9 @@ class ImportJobs {
   // Replaces the runs in the records of `slots`, if those records have `expected_digest`.
   Status replace_runs(const SlotSet& slots, uint64_t expected_digest,
                       const std::vector<SlotRun>& runs);
+  // Replaces the records of `slots`, and the IDs of all committed imports of the shard, by the part
+  // of `records` that concerns `slots`.
+  Status replace_records(const SlotSet& slots, const SlotRecords& records);
   // Makes the IDs of the committed imports that have left the history usable again.
   void forget_old_imports();
 

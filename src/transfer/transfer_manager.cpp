@@ -305,6 +305,10 @@ std::vector<std::string> TransferManager::describe_stalled_jobs() const {
   return describe_stalled_migrations(context.jobs, context.environment.shard_time);
 }
 
+void TransferManager::store_record(std::string_view name, std::string_view value) {
+  components_->context.keyspace.set_record(name, value);
+}
+
 ImportJobs& TransferManager::get_imports() { return components_->imports; }
 
 MigrationControl& TransferManager::get_migrations() { return components_->control; }

@@ -108,6 +108,9 @@ class TransferManager {
   std::vector<std::string> describe_stalled_jobs() const;
 
   // The operations behind the client commands.
+  // Sets a control record that belongs to no job, in the open batch.
+  void store_record(std::string_view name, std::string_view value);
+
   ImportJobs& get_imports();
   MigrationControl& get_migrations();
   SlotRecovery& get_recovery();

@@ -131,8 +131,14 @@ def start_mirror(
 ) -> Callable[..., Mirror]:
     """Starts `slotkv mirror` from a cluster to a target, with further flags."""
 
-    def start(source: Cluster, target: Cluster | ReferenceServer, *flags: object) -> Mirror:
-        mirror = Mirror(source, target, tmp_path_factory.mktemp("mirror") / "state", *flags)
+    def start(
+        source: Cluster,
+        target: Cluster | ReferenceServer,
+        *flags: object,
+        program: Path | None = None,
+    ) -> Mirror:
+        directory = tmp_path_factory.mktemp("mirror") / "state"
+        mirror = Mirror(source, target, directory, *flags, program=program)
         cleanup.callback(mirror.close)
         return mirror
 

@@ -7,7 +7,7 @@ from pathlib import Path
 
 from harness.archives import CLOCK_TOLERANCE, FeedConsumer, read_wall_time
 from harness.cluster import Cluster
-from harness.programs import run_program
+from harness.programs import get_program, run_program
 from harness.reference_servers import ReferenceServer
 from harness.waiting import wait_until
 
@@ -16,10 +16,21 @@ class Mirror(FeedConsumer):
     """Times are Unix seconds."""
 
     def __init__(
-        self, source: Cluster, target: Cluster | ReferenceServer, directory: Path, *flags: object
+        self,
+        source: Cluster,
+        target: Cluster | ReferenceServer,
+        directory: Path,
+        *flags: object,
+        program: Path | None = None,
     ) -> None:
         self.target_address = (target.get_seed() if isinstance(target, Cluster) else target).address
-        super().__init__(["mirror", "--to", self.target_address], source, directory, *flags)
+        super().__init__(
+            ["mirror", "--to", self.target_address], source, directory, *flags, program=program
+        )
+
+    def upgrade_program(self) -> None:
+        """Makes the next start use the present release."""
+        self._program = get_program("slotkv")
 
     def read_position_time(self) -> Decimal:
         path = self.directory / "mirror.prom"

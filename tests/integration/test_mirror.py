@@ -1,7 +1,6 @@
 """`slotkv mirror` keeps a fenced target current, and `slotkv promote` switches to it."""
 
 import itertools
-import subprocess
 
 import pytest
 
@@ -16,7 +15,7 @@ from harness.datasets import (
 )
 from harness.imports import run_import, unfence_source
 from harness.operations import run_operation
-from harness.programs import REPOSITORY_ROOT, get_program, run_program
+from harness.programs import REPOSITORY_ROOT, run_program
 from harness.reference_servers import form_reference_cluster
 from harness.transfers import get_migration_states, resume_handoffs, set_paused_slots
 
@@ -288,9 +287,7 @@ def test_standby_is_copied_again_after_a_forced_recovery(start_cluster, start_mi
     wait_until(lambda: target.execute("GET", "order") == "1", "the key is sent again")
 
 
-def test_interrupted_promotion_is_refused_after_a_forced_recovery(
-    start_cluster, start_mirror, cleanup
-):
+def test_interrupted_promotion_is_refused_after_a_forced_recovery(start_cluster, start_mirror):
     source, target = start_cluster(1), start_cluster(1, host_count=0)
     *lost_nodes, survivor = target.nodes
     for spare in target.start_spare_nodes(2):
@@ -302,24 +299,22 @@ def test_interrupted_promotion_is_refused_after_a_forced_recovery(
     source.execute("SET", "order", 1)
     mirror.wait_until_current()
     mirror.wait_until_current()  # This position has no commands.
-    for node in lost_nodes:
-        node.execute("CLIENT", "PAUSE", 600_000, "WRITE")  # Blocks the copy of the libraries.
-    command = [get_program("slotkv"), "promote", "--dir", mirror.directory]
-    promotion = cleanup.enter_context(subprocess.Popen([*command, "--to", lost_nodes[0].address]))
-    cleanup.callback(promotion.kill)
-    wait_until(
-        lambda: "no" in lost_nodes[0].execute("CONFIG", "GET", "read-only"), "the fence is lifted"
-    )
-    promotion.kill()
-    promotion.wait()
+    mirror.terminate()
+    metrics_path = mirror.directory / "mirror.prom"
+    metrics_path.unlink()
+    metrics_path.mkdir()  # Its removal, which follows that of the fence, then fails.
+    arguments = ["--dir", mirror.directory, "--source-fenced", "--to"]
+    result = run_program("slotkv", "promote", *arguments, lost_nodes[0].address, check=False)
+    assert "mirror.prom" in result.stderr
+    assert "no" in lost_nodes[0].execute("CONFIG", "GET", "read-only")
+    metrics_path.rmdir()
     for node in lost_nodes:
         node.kill()
     survivor.start()
     run_program("slotkv", "cluster", "recover", "--seed", survivor.address, "--fenced")
     assert target.execute("GET", "order") is None
 
-    arguments = ["--dir", mirror.directory, "--to", survivor.address]
-    result = run_program("slotkv", "promote", *arguments, check=False)
+    result = run_program("slotkv", "promote", *arguments, survivor.address, check=False)
 
     assert result.returncode == 1, result.stdout
     assert "may have lost writes during the promotion" in result.stderr
@@ -388,7 +383,6 @@ def test_planned_switch_is_refused_until_a_standby_source_is_promoted(start_clus
     assert target.execute("INCR", "order") == 2
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="see docs/known-issues.md")
 def test_planned_switch_detects_a_standby_source_without_its_mirror(start_cluster, start_mirror):
     origin, source, target = (start_cluster(1) for _ in range(3))
     upstream_mirror = start_mirror(origin, source)
@@ -404,7 +398,6 @@ def test_planned_switch_detects_a_standby_source_without_its_mirror(start_cluste
     assert result.returncode == 0 or "the source is a standby" in mirror.read_output()
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="see docs/known-issues.md")
 def test_position_refused_with_oom_is_superseded_by_a_deletion(start_cluster, start_mirror):
     source, target = start_cluster(1), start_cluster(1, {"maxmemory": "20mb"})
     mirror = start_mirror(source, target)
@@ -417,7 +410,7 @@ def test_position_refused_with_oom_is_superseded_by_a_deletion(start_cluster, st
 
     source.execute("DEL", *keys)
 
-    assert mirror.run_promote("--timeout", 2, check=False).returncode == 0
+    assert mirror.run_promote(check=False).returncode == 0
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="see docs/known-issues.md")
@@ -429,7 +422,6 @@ def test_read_only_cluster_refuses_function_changes(shard):
         assert "read-only=yes" in str(client.try_execute("FUNCTION", "LOAD", LIBRARY))
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="see docs/known-issues.md")
 def test_redis_that_refuses_a_library_stays_fenced(start_cluster, start_reference, start_mirror):
     cluster, server = start_cluster(1), start_reference("debian-redis")
     cluster.execute("FUNCTION", "LOAD", LIBRARY.replace("redis.", "server."))

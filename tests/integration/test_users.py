@@ -19,7 +19,7 @@ INSPECTING_COMMANDS = {
     *("acl|list", "acl|users", "client|list", "cluster|getslotmigrations", "config|get"),
     *("cluster|getgroups", "import|list", "import|status", "latency|histogram", "latency|latest"),
     *("slowlog|get", "slowlog|len", "cluster|processstate", "hotkeys|get", "hotkeys|recent"),
-    "cluster|getconfig",
+    *("cluster|getconfig", "cluster|getmirrorposition"),
 }
 
 

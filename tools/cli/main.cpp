@@ -715,18 +715,29 @@ class CommandLine {
         add_seeded_command(app_, "mirror", "Keep a standby cluster, or Redis or Valkey, current",
                            30s, [this](auto& cluster) { return run_mirror(cluster, mirror_); });
     add_mirror_options(command);
-    command.add_flag("--replace", mirror_.replaces_keys,
-                     "Overwrite the target's keys, and delete those that the source lacks");
+    command.add_flag(
+        "--replace", mirror_.replaces_keys,
+        "Overwrite the target's keys and libraries, and delete those that the source lacks");
   }
 
   void define_promote() {
     CLI::App& command =
         add_command(app_, "promote", "End a mirror, and let its target accept writes");
     add_mirror_options(command);
-    command.add_flag("--source-fenced", mirror_.is_source_fenced,
-                     "Confirm that the source is lost and accepts no writes. Loses recent writes");
+    CLI::Option* const source_fenced = command.add_flag(
+        "--source-fenced", mirror_.is_source_fenced,
+        "Confirm that the source is lost and accepts no writes. Loses recent writes");
+    command
+        .add_flag("--skip-refused", mirror_.skips_refused,
+                  "Omit the keys and libraries that the target refuses, and list them")
+        ->needs(source_fenced);
+    command.add_flag("--replace", mirror_.replaces_keys,
+                     "Overwrite the target's libraries, and delete those that the source lacks");
+    client::add_credential_flags(command, credential_options_);
     add_timeout_option(command, kPromotionTimeout);
-    command.callback([this] { status_ = run_promote(mirror_, get_timeout(kPromotionTimeout)); });
+    command.callback([this] {
+      status_ = run_promote(mirror_, credential_options_, get_timeout(kPromotionTimeout));
+    });
   }
 
   static constexpr Duration kPromotionTimeout = 60s;

@@ -5,6 +5,7 @@
 #include "cli/console.h"
 #include "cli/import/script_permissions.h"
 #include "cli/import/source_replicas.h"
+#include "util/mirror_names.h"
 
 namespace slotkv::cli {
 namespace {
@@ -12,6 +13,9 @@ namespace {
 // A node refuses writes while it has fewer replicas than the first setting, unless the second is
 // zero. The fence adds kFenceOffset to both, so the node itself stores the values to restore.
 constexpr std::array kFenceSettings{"min-replicas-to-write", "min-replicas-max-lag"};
+// With a token, the first setting is kTokenOffset + token * kTokenFactor + the value to restore.
+constexpr int64_t kTokenOffset = 2 * kFenceOffset;
+constexpr int64_t kTokenFactor = 100;
 constexpr std::chrono::milliseconds kIndefinitePause = std::chrono::years(10);
 constexpr SourceVersion kMinScriptFenceVersion{7, 0};
 constexpr const char* kUnfencedScriptsCause =
@@ -27,11 +31,17 @@ Result<int64_t> fetch_setting(SourceNode& node, const char* name) {
   return make_error("CONFIG GET does not return {}", name);
 }
 
+int64_t get_unfenced_value(int64_t value) {
+  return value % (value >= kTokenOffset ? kTokenFactor : kFenceOffset);
+}
+
 Status set_fence_offset(SourceNode& node, int64_t offset) {
   for (const char* name : kFenceSettings) {
     SLOTKV_ASSIGN_OR_RETURN(const int64_t value, fetch_setting(node, name));
+    const bool keeps_token = offset != 0 && value >= kTokenOffset;
     SLOTKV_RETURN_IF_ERROR(node.run_checked_command(
-        {"CONFIG", "SET", name, std::to_string(value % kFenceOffset + offset)}));
+        {"CONFIG", "SET", name,
+         std::to_string(keeps_token ? value : get_unfenced_value(value) + offset)}));
   }
   return {};
 }
@@ -63,15 +73,18 @@ Status restart_pause(SourceNode& node) {
 
 // A write that a pause has held since the cut-over must not run when the pause ends: its client may
 // have repeated it on the target. CLIENT LIST gives such a client the flag of a blocking command.
+// Nor may the unread writes of a mirror, which would also restore the fence.
 Status disconnect_held_clients(SourceNode& node) {
   SLOTKV_ASSIGN_OR_RETURN(const auto clients, node.run_checked_command({"CLIENT", "LIST"}));
   std::istringstream lines(clients.text);
   for (std::string line; std::getline(lines, line);) {
     auto fields = parse_named_values(line, ' ');
     const auto is_running = [&](const char* prefix) { return fields["cmd"].starts_with(prefix); };
-    if (fields["flags"].find('b') != std::string::npos &&
+    const bool is_held =
+        fields["flags"].find('b') != std::string::npos &&
         fields["flags"].find('M') == std::string::npos &&
-        std::ranges::none_of(std::array{"bl", "br", "bz", "xread", "wait"}, is_running)) {
+        std::ranges::none_of(std::array{"bl", "br", "bz", "xread", "wait"}, is_running);
+    if (is_held || fields["name"].starts_with(kMirrorClientPrefix)) {
       SLOTKV_RETURN_IF_ERROR(node.run_checked_command({"CLIENT", "KILL", "ID", fields["id"]}));
     }
   }
@@ -134,6 +147,33 @@ Result<bool> fetch_fence_state(SourceNode& node) {
     }
   }
   return true;
+}
+
+Status store_fence_token(SourceNode& node, int64_t token) {
+  const char* const name = kFenceSettings.front();
+  SLOTKV_ASSIGN_OR_RETURN(const int64_t value, fetch_setting(node, name));
+  const int64_t unfenced_value = get_unfenced_value(value);
+  if (unfenced_value >= kTokenFactor) {
+    return make_error("{} is {} without the fence, but a mirror needs a value below {}", name,
+                      unfenced_value, kTokenFactor);
+  }
+  SLOTKV_RETURN_IF_ERROR(node.run_checked_command(
+      {"CONFIG", "SET", name,
+       std::to_string(kTokenOffset + token * kTokenFactor + unfenced_value)}));
+  if (const std::string cause = rewrite_configuration(node); !cause.empty()) {
+    print_warning("a restart of {} ends its fence: {}", format_endpoint(node.get_endpoint()),
+                  cause);
+  }
+  return {};
+}
+
+int64_t decode_fence_token(int64_t value) {
+  return value >= kTokenOffset ? (value - kTokenOffset) / kTokenFactor : 0;
+}
+
+Result<int64_t> fetch_fence_token(SourceNode& node) {
+  SLOTKV_ASSIGN_OR_RETURN(const int64_t value, fetch_setting(node, kFenceSettings.front()));
+  return decode_fence_token(value);
 }
 
 bool is_node_fenced(SourceNode& node) {

@@ -8,6 +8,7 @@
 namespace slotkv::cli {
 
 inline constexpr int64_t kFenceOffset = 1'000'000'000;
+inline constexpr int64_t kMaxFenceToken = 1'400'000;
 
 struct NodeFence {
   bool holds_pause = false;
@@ -22,7 +23,13 @@ Result<std::string> predict_volatility_cause(SourceNode& node, bool may_rewrite)
 Result<NodeFence> fence_node(SourceNode& node, bool may_hold_pause);
 // Whether `node` reports the fence's settings.
 Result<bool> fetch_fence_state(SourceNode& node);
-// The same, but false if it does not answer.
+// A mirror stores a token from 1 to kMaxFenceToken in the fence's first setting, so whatever lifts
+// the fence also removes the token. `node` must be fenced.
+Status store_fence_token(SourceNode& node, int64_t token);
+// Both return zero without a token. `value` is that of the first setting.
+int64_t decode_fence_token(int64_t value);
+Result<int64_t> fetch_fence_token(SourceNode& node);
+// Like fetch_fence_state, but false if it does not answer.
 bool is_node_fenced(SourceNode& node);
 // Restores the settings that fence_node has changed, and ends any pause. Idempotent. Only
 // an operator may ask for this, since any run of an import may rely on the fence.

@@ -2,7 +2,6 @@
 
 #include "cli/concurrency.h"
 #include "protocol/double_text.h"
-#include "protocol/request_parser.h"
 #include "rdb/entry_elements.h"
 #include "rdb/rdb_writer.h"
 #include "rdb/value_restorer.h"
@@ -11,12 +10,12 @@ namespace slotkv::cli {
 namespace {
 
 constexpr size_t kEncoderThreadCount = 4;
-constexpr size_t kMaxPayloadBytes = RequestLimits().max_argument_bytes;
 
 std::string format_unix_ms(UnixTime time) { return std::to_string(to_unix_ms(time)); }
 
 // For field deadlines, whose payload differs between Redis and Valkey, and for the largest values.
-std::vector<client::Command> encode_elements(const std::string& key, const Entry& entry) {
+std::vector<client::Command> encode_elements(const std::string& key, const Entry& entry,
+                                             const TargetLimits& limits) {
   constexpr std::array kCommandsByType{"SET", "HSET", "SADD", "ZADD", "RPUSH"};
   const ValueType type = entry.get_type();
   std::vector<client::Command> commands{{"DEL", key}};
@@ -31,8 +30,10 @@ std::vector<client::Command> encode_elements(const std::string& key, const Entry
     }
     commands.push_back(std::move(command));
     if (element.field_deadline != kNoDeadline) {
-      commands.push_back({"HPEXPIREAT", key, format_unix_ms(element.field_deadline), "FIELDS", "1",
-                          std::string(element.text)});
+      commands.push_back(
+          {"HPEXPIREAT", key,
+           format_unix_ms(std::min(element.field_deadline, limits.max_field_deadline)), "FIELDS",
+           "1", std::string(element.text)});
     }
   });
   if (entry.get_key_deadline() != kNoDeadline) {
@@ -42,7 +43,7 @@ std::vector<client::Command> encode_elements(const std::string& key, const Entry
 }
 
 Result<std::vector<client::Command>> encode_entry(KeyReader& reader, const std::string& key,
-                                                  const Entry& entry, bool is_slotkv_target) {
+                                                  const Entry& entry, const TargetLimits& limits) {
   const UnixTime deadline = entry.get_key_deadline();
   std::vector<client::Command> commands;
   if (entry.get_type() == ValueType::kString) {
@@ -52,27 +53,40 @@ Result<std::vector<client::Command>> encode_entry(KeyReader& reader, const std::
     }
     return commands;
   }
-  if (entry.is_expiring_hash() && !is_slotkv_target) {
-    return encode_elements(key, entry);
-  }
-  if (is_slotkv_target && exceeds_restore_limit(entry)) {
-    if (entry.get_type() == ValueType::kStream) {
-      return make_error("stream '{}' exceeds the size limit of the target's RESTORE. Trim it",
-                        sanitize_text(key));
+  if (entry.is_expiring_hash() && !limits.is_slotkv) {
+    commands = encode_elements(key, entry, limits);
+    if (!limits.has_field_deadlines &&
+        std::ranges::any_of(commands, [](const auto& item) { return item[0] == "HPEXPIREAT"; })) {
+      return Error{"field deadlines need Redis 7.4 or Valkey 9"};
     }
-    return encode_elements(key, entry);
-  }
-  const ByteBuffer payload = encode_dump_payload(reader, entry);
-  if (payload.size() <= kMaxPayloadBytes) {
-    commands.push_back({"RESTORE", key, deadline == kNoDeadline ? "0" : format_unix_ms(deadline),
-                        std::string(payload.get_view()), "REPLACE", "ABSTTL"});
     return commands;
   }
-  if (entry.get_type() == ValueType::kStream) {
-    return make_error("stream '{}' has {} bytes, and a mirror sends at most {}. Trim it",
-                      sanitize_text(key), payload.size(), kMaxPayloadBytes);
+  if (!limits.is_slotkv || !exceeds_restore_limit(entry)) {
+    const ByteBuffer payload = encode_dump_payload(reader, entry,
+                                                   limits.compact_slots.contains(compute_slot(key))
+                                                       ? BackLengthWidth::kCompact
+                                                       : BackLengthWidth::kStandard);
+    if (payload.size() <= limits.max_argument_bytes) {
+      commands.push_back({"RESTORE", key, deadline == kNoDeadline ? "0" : format_unix_ms(deadline),
+                          std::string(payload.get_view()), "REPLACE", "ABSTTL"});
+      return commands;
+    }
   }
-  return encode_elements(key, entry);
+  if (entry.get_type() == ValueType::kStream) {
+    return Error{"the stream exceeds the size limit of the target's RESTORE. Trim it"};
+  }
+  return encode_elements(key, entry, limits);
+}
+
+// The target would close the connection.
+Status check_argument_sizes(const std::vector<client::Command>& commands, size_t max_bytes) {
+  for (const std::string& argument : commands | std::views::join) {
+    if (argument.size() > max_bytes) {
+      return make_error("an argument has {} bytes, but the target's proto-max-bulk-len is {}",
+                        argument.size(), max_bytes);
+    }
+  }
+  return {};
 }
 
 uint64_t compute_command_digest(const KeyHasher& hasher,
@@ -87,14 +101,15 @@ uint64_t compute_command_digest(const KeyHasher& hasher,
 
 }  // namespace
 
-ChangeEncoder::ChangeEncoder(const std::vector<std::string>& target_keys, bool is_slotkv_target)
-    : is_slotkv_target_(is_slotkv_target) {
+ChangeEncoder::ChangeEncoder(const std::vector<std::string>& target_keys, TargetLimits limits)
+    : limits_(std::move(limits)) {
   for (const std::string& key : target_keys) {
     digests_[compute_slot(key).value].try_emplace(key);
   }
 }
 
-Result<std::vector<client::Command>> ChangeEncoder::encode_changes(const FeedPosition& position) {
+Result<std::vector<client::Command>> ChangeEncoder::encode_changes(
+    const FeedPosition& position, const std::vector<client::Command>& failed_commands) {
   std::map<const Keyspace*, ShardTask> tasks;
   for (const Slot slot : position.changed_slots.list_slots()) {
     tasks[position.owners[slot.value]].slots.push_back(slot);
@@ -103,6 +118,18 @@ Result<std::vector<client::Command>> ChangeEncoder::encode_changes(const FeedPos
     if (const Slot slot = compute_slot(key); !position.changed_slots.contains(slot)) {
       tasks[position.owners[slot.value]].keys.push_back(&key);
     }
+  }
+  for (const std::string* previous_key = nullptr;
+       const client::Command& command : failed_commands) {
+    const std::string& key = command.at(1);
+    if (previous_key == nullptr || *previous_key != key) {
+      const Slot slot = compute_slot(key);
+      digests_[slot.value][key].reset();
+      if (!position.changed_slots.contains(slot) && !position.changed_keys.contains(key)) {
+        tasks[position.owners[slot.value]].keys.push_back(&key);
+      }
+    }
+    previous_key = &key;
   }
   run_concurrently(std::min(tasks.size(), kEncoderThreadCount), [&](size_t thread_index) {
     for (size_t index = 0; auto& [owner, task] : tasks) {
@@ -131,39 +158,68 @@ Status ChangeEncoder::encode_shard(const Keyspace& owner, UnixTime time, ShardTa
       const bool is_absent = reader.find_key(owner.get_hasher().make_key(item.first)) == nullptr;
       if (is_absent) {
         task.commands.push_back({"DEL", item.first});
+        set_refusal(item.first, {});
       }
       return is_absent;
     });
     std::vector<const Entry*> entries;
     reader.scan_slot(slot, 0, SIZE_MAX, {}, entries);
     for (const Entry* entry : entries) {
-      SLOTKV_RETURN_IF_ERROR(
-          encode_key(reader, std::string(entry->get_key()), entry, task.commands));
+      encode_key(reader, std::string(entry->get_key()), entry, task.commands);
     }
   }
   for (const std::string* key : task.keys) {
-    SLOTKV_RETURN_IF_ERROR(encode_key(
-        reader, *key, reader.find_key(owner.get_hasher().make_key(*key)), task.commands));
+    encode_key(reader, *key, reader.find_key(owner.get_hasher().make_key(*key)), task.commands);
   }
   return {};
 }
 
-Status ChangeEncoder::encode_key(KeyReader& reader, const std::string& key, const Entry* entry,
-                                 std::vector<client::Command>& output) {
+void ChangeEncoder::encode_key(KeyReader& reader, const std::string& key, const Entry* entry,
+                               std::vector<client::Command>& output) {
   auto& digests = digests_[compute_slot(key).value];
   if (entry == nullptr) {
-    if (digests.erase(key) > 0) {
+    if (const auto item = digests.find(key); item != digests.end()) {
+      if (!item->second) {
+        set_refusal(key, {});
+      }
+      digests.erase(item);
       output.push_back({"DEL", key});
     }
-    return {};
+    return;
   }
-  SLOTKV_ASSIGN_OR_RETURN(std::vector<client::Command> commands,
-                          encode_entry(reader, key, *entry, is_slotkv_target_));
-  const uint64_t digest = compute_command_digest(reader.get_keyspace().get_hasher(), commands);
-  if (std::exchange(digests[key], digest) != digest) {
-    std::ranges::move(commands, std::back_inserter(output));
+  Result<std::vector<client::Command>> commands = encode_entry(reader, key, *entry, limits_);
+  const Status status =
+      commands ? check_argument_sizes(*commands, limits_.max_argument_bytes) : commands.get_error();
+  const auto [item, is_new] = digests.try_emplace(key);
+  if (!status || (!is_new && !item->second)) {
+    set_refusal(key, status);
   }
-  return {};
+  if (!status) {
+    item->second.reset();
+    return;
+  }
+  const uint64_t digest = compute_command_digest(reader.get_keyspace().get_hasher(), *commands);
+  if (std::exchange(item->second, digest) != digest) {
+    std::ranges::move(*commands, std::back_inserter(output));
+  }
+}
+
+void ChangeEncoder::set_refusal(const std::string& key, const Status& status) {
+  const std::scoped_lock lock(refusal_mutex_);
+  if (status) {
+    refusal_causes_.erase(key);
+  } else {
+    refusal_causes_[key] = status.get_error().message;
+  }
+}
+
+std::vector<RefusedKey> ChangeEncoder::list_refused_keys() const {
+  std::vector<RefusedKey> keys;
+  keys.reserve(refusal_causes_.size());
+  for (const auto& [key, cause] : refusal_causes_) {
+    keys.push_back({key, cause});
+  }
+  return keys;
 }
 
 }  // namespace slotkv::cli

@@ -1,8 +1,10 @@
 #pragma once
 
 #include <boost/unordered/unordered_flat_map.hpp>
+#include <mutex>
 
 #include "cli/mirror/cluster_feed.h"
+#include "cli/mirror/target_identity.h"
 #include "storage/key_reader.h"
 
 namespace slotkv::cli {
@@ -12,13 +14,16 @@ namespace slotkv::cli {
 // so they can be repeated from any intermediate state.
 class ChangeEncoder {
  public:
-  // `target_keys` are all keys of the target. Their values are unknown. With
-  // `is_slotkv_target`, its RESTORE accepts slotkv's payload of a hash with field deadlines, and
-  // limits the size of its effects.
-  ChangeEncoder(const std::vector<std::string>& target_keys, bool is_slotkv_target);
+  // `target_keys` are all keys of the target. Their values are unknown.
+  ChangeEncoder(const std::vector<std::string>& target_keys, TargetLimits limits);
 
-  // The encoder then assumes that the target has applied the result.
-  Result<std::vector<client::Command>> encode_changes(const FeedPosition& position);
+  const TargetLimits& get_limits() const { return limits_; }
+  // `failed_commands` is the part of the previous result that the target may lack. The new result
+  // replaces it, and the encoder assumes that the target applies that.
+  Result<std::vector<client::Command>> encode_changes(
+      const FeedPosition& position, const std::vector<client::Command>& failed_commands);
+  // Returns the keys whose present values exceed the limits. The target may have earlier values.
+  std::vector<RefusedKey> list_refused_keys() const;
 
  private:
   // The work on one keyspace, which only one thread may read.
@@ -31,10 +36,14 @@ class ChangeEncoder {
 
   Status encode_shard(const Keyspace& owner, UnixTime time, ShardTask& task);
   // Appends to `output`. A null `entry` is an absent key.
-  Status encode_key(KeyReader& reader, const std::string& key, const Entry* entry,
-                    std::vector<client::Command>& output);
+  void encode_key(KeyReader& reader, const std::string& key, const Entry* entry,
+                  std::vector<client::Command>& output);
 
-  const bool is_slotkv_target_;
+  void set_refusal(const std::string& key, const Status& status);
+
+  const TargetLimits limits_;
+  std::mutex refusal_mutex_;
+  std::map<std::string, std::string> refusal_causes_;  // By key. None of them has a digest.
   // For each slot, the digests of the commands by key.
   std::vector<boost::unordered_flat_map<std::string, std::optional<uint64_t>>> digests_{kSlotCount};
 };

@@ -5,6 +5,10 @@
 #include "cli/random_id.h"
 #include "commands/cluster/cluster_settings.h"
 #include "storage/transaction_table.h"
+#include "transfer/import_fingerprints.h"
+#include "transfer/slot_imports.h"
+#include "util/mirror_names.h"
+#include "util/serialization.h"
 
 namespace slotkv::cli {
 namespace {
@@ -12,11 +16,37 @@ namespace {
 constexpr size_t kMaxConcurrentCopyCount = 8;
 // A forced recovery can lose what a batch depends on. A new copy of its shard passes that batch.
 constexpr Milliseconds kMaxBlockedBatchAge = 5s;
+// Beyond this, the slots of the changed keys replace their names.
+constexpr size_t kMaxChangedKeyBytes = 32 * kMiB;
+constexpr size_t kChangedKeyOverheadBytes = 64;
 
-bool has_read_only_setting(const ScriptCatalog& catalog) {
-  const ScriptCatalog::Item* item = catalog.find_item(kSettingKeyPrefix, "read-only");
-  return item != nullptr &&
-         equals_ignoring_case(get_setting_value(item->entry).value_or(""), "yes");
+// Returns zero unless the settings refuse all writers.
+uint64_t find_fence_sequence(const ScriptCatalog& catalog) {
+  const ScriptCatalog::Item* fence = catalog.find_item(kSettingKeyPrefix, "read-only");
+  const ScriptCatalog::Item* owner = catalog.find_item(kSettingKeyPrefix, kMirrorOwnerSetting);
+  const bool is_standby = owner != nullptr && !get_setting_value(owner->entry).value_or("").empty();
+  return fence != nullptr && get_setting_value(fence->entry) == "yes" && !is_standby
+             ? fence->entry.version.sequence
+             : 0;
+}
+
+std::string encode_import_records(const ControlStates& states, const ClusterCut& cut) {
+  SlotRecords records;
+  std::set<std::string> encoded_pages;  // Each owner of a job's slots has its page.
+  for (const auto& [shard_id, shard_cut] : cut) {
+    const Keyspace& state = *states.at(shard_id);
+    SlotImports imports = read_slot_imports(state, shard_cut.slots);
+    std::ranges::move(imports.runs, std::back_inserter(records.imports.runs));
+    records.imports.imported_slots.insert_set(imports.imported_slots);
+    for (ImportFingerprintPage& page : read_import_fingerprints(state, shard_cut.slots)) {
+      if (encoded_pages.insert(encode_value(page)).second) {
+        records.fingerprint_pages.push_back(std::move(page));
+      }
+    }
+  }
+  std::ranges::stable_sort(records.fingerprint_pages, {},
+                           [](const auto& page) -> const auto& { return page.slots.ranges; });
+  return encode_value(records);
 }
 
 bool has_prepared_write(const Keyspace& state) {
@@ -138,16 +168,30 @@ void ClusterFeed::drop_stream(ShardId shard_id, const std::string& cause) {
 void ClusterFeed::record_changes(ShardId shard_id, std::string_view effects) {
   visit_effects(effects, [&](const Effect& effect) {
     if (effect.has_key() && !effect.staging_id) {
-      position_.changed_keys.emplace(effect.key);
+      record_changed_key(effect.key);
       if (effect.kind == EffectKind::kRenameKey) {
-        position_.changed_keys.emplace(effect.name);
+        record_changed_key(effect.name);
       }
     } else if (effect.kind == EffectKind::kDeleteAllKeys) {
       replaced_shard_ids_.insert(shard_id);
     } else if ((effect.get_spec().fields & EffectSpec::kSlot) != 0) {
       position_.changed_slots.insert_slot(effect.slot);
+    } else if (effect.name.starts_with("transfer/")) {
+      has_current_import_records_ = false;
     }
   });
+}
+
+void ClusterFeed::record_changed_key(std::string_view key) {
+  if (position_.changed_keys.emplace(key).second) {
+    changed_key_bytes_ += key.size() + kChangedKeyOverheadBytes;
+  }
+  if (changed_key_bytes_ > kMaxChangedKeyBytes) {
+    for (const std::string& changed_key : std::exchange(position_.changed_keys, {})) {
+      position_.changed_slots.insert_slot(compute_slot(changed_key));
+    }
+    changed_key_bytes_ = 0;
+  }
 }
 
 bool ClusterFeed::has_required_states() {
@@ -178,10 +222,13 @@ bool ClusterFeed::has_required_states() {
 }
 
 bool ClusterFeed::resolve_cut(const ClusterCut& cut) {
-  position_.is_immutable = true;
+  bool is_immutable = true;
+  bool has_staged_slots = false;
+  position_.reserved_slots = {};
   for (const auto& [shard_id, shard_cut] : cut) {
     Keyspace& state = *states_.at(shard_id);
-    position_.is_immutable &= !has_prepared_write(state) && !shard_cut.has_committing_import;
+    is_immutable &= !has_prepared_write(state) && !shard_cut.has_committing_import;
+    has_staged_slots |= !shard_cut.staged_slots.empty();
     record_changes(shard_id, shard_cut.pending_effects);
     if (!state.execute_effects(shard_cut.pending_effects)) {
       return false;
@@ -189,13 +236,23 @@ bool ClusterFeed::resolve_cut(const ClusterCut& cut) {
     activate_staged_slots(shard_cut, state);
     for (const Slot slot : shard_cut.slots.list_slots()) {
       position_.owners[slot.value] = &state;
+      if (state.get_slot_state(slot) == SlotState::kReserved) {
+        position_.reserved_slots.insert_slot(slot);
+      }
     }
     if (replaced_shard_ids_.contains(shard_id)) {
       position_.changed_slots.insert_set(shard_cut.slots);
     }
   }
   const ScriptCatalog& catalog = *cut.begin()->second.catalog;
-  position_.is_immutable &= has_read_only_setting(catalog);
+  has_current_import_records_ &= position_.changed_slots.is_empty();
+  // Between its handoff and its activation, no shard has the import records of a slot.
+  if (!has_current_import_records_ && (!has_staged_slots || position_.import_records.empty())) {
+    position_.import_records = encode_import_records(states_, cut);
+    has_current_import_records_ = !has_staged_slots;
+  }
+  position_.fence_sequence =
+      is_immutable && has_current_import_records_ ? find_fence_sequence(catalog) : 0;
   position_.libraries.clear();
   for (const ScriptCatalog::Item* library : catalog.list_libraries()) {
     position_.libraries.push_back(library->entry.source);
@@ -226,6 +283,7 @@ Status ClusterFeed::visit_position(const PositionVisitor& visitor) {
   if (is_resolved) {
     min_position_time_ = position_.time + 1ms;
     position_.changed_keys = {};
+    changed_key_bytes_ = 0;
     position_.changed_slots = {};
     replaced_shard_ids_.clear();
   }

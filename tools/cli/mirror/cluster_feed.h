@@ -20,8 +20,11 @@ struct FeedPosition {
   boost::unordered_flat_set<std::string> changed_keys;
   SlotSet changed_slots;
   std::vector<std::string> libraries;
-  // The cluster has read-only=yes, and no prepared write or import that could still commit.
-  bool is_immutable = false;
+  SlotSet reserved_slots;
+  std::string import_records;  // The encoded SlotRecords of all slots.
+  // The sequence of read-only=yes. Zero if a write could still commit, as a prepared one or one of
+  // the cluster's own mirror.
+  uint64_t fence_sequence = 0;
 };
 
 class ClusterFeed {
@@ -55,6 +58,7 @@ class ClusterFeed {
   // The shard has no state until it is copied again.
   void drop_stream(ShardId shard_id, const std::string& cause);
   void record_changes(ShardId shard_id, std::string_view effects);
+  void record_changed_key(std::string_view key);
   bool has_required_states();
   // Applies `cut` to the states as open batches, and completes `position_`.
   bool resolve_cut(const ClusterCut& cut);
@@ -75,7 +79,9 @@ class ClusterFeed {
   UnixTime min_position_time_;
   std::optional<MonotonicTime> barrier_time_;
   std::set<ShardId> replaced_shard_ids_;  // Any of their keys may have changed.
-  FeedPosition position_;                 // The next one.
+  size_t changed_key_bytes_ = 0;
+  bool has_current_import_records_ = false;
+  FeedPosition position_;  // The next one.
 };
 
 }  // namespace slotkv::cli

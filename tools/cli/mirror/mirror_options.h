@@ -13,6 +13,7 @@ struct MirrorOptions {
   client::CredentialOptions target_credentials;
   bool replaces_keys = false;
   bool is_source_fenced = false;  // The operator's confirmation.
+  bool skips_refused = false;
 };
 
 }  // namespace slotkv::cli

@@ -12,6 +12,7 @@ namespace {
 
 constexpr CheckedFile kMirrorStateFile{"mirror-state", "SKVMIRR1"};
 constexpr const char* kMirrorMetricsName = "mirror.prom";
+constexpr const char* kDrainRefusalName = "drain-refusal";
 
 std::string get_request_path(const std::filesystem::path& directory, MirrorRequest request) {
   return directory / (request == MirrorRequest::kDrain ? "drain-request" : "stop-request");
@@ -42,6 +43,11 @@ Status write_mirror_metrics(const std::filesystem::path& directory, UnixTime pos
       /*should_sync=*/false);
 }
 
+bool has_mirror_metrics(const std::filesystem::path& directory) {
+  std::error_code error;
+  return std::filesystem::exists(directory / kMirrorMetricsName, error);
+}
+
 Status remove_mirror_metrics(FileSystem& directory) {
   return directory.remove_file(kMirrorMetricsName);
 }
@@ -68,6 +74,20 @@ std::string find_mirror_request(const std::filesystem::path& directory, MirrorRe
   }
   const Result<std::string> request_id = read_text_file(path);
   return request_id ? *request_id : "";
+}
+
+Status write_drain_refusal(const std::filesystem::path& directory, const std::string& request_id,
+                           const Error& cause) {
+  return replace_text_file(directory / kDrainRefusalName, request_id + " " + cause.message,
+                           /*should_sync=*/false);
+}
+
+Status check_drain_refusal(const std::filesystem::path& directory, const std::string& request_id) {
+  const Result<std::string> text = read_text_file(directory / kDrainRefusalName);
+  if (text && text->starts_with(request_id + " ")) {
+    return Error{text->substr(request_id.size() + 1)};
+  }
+  return {};
 }
 
 }  // namespace slotkv::cli

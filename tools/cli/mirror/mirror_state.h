@@ -4,8 +4,11 @@
 
 #include <filesystem>
 
+#include "cli/cluster/recreation_marker.h"
+#include "cli/mirror/target_identity.h"
 #include "client/request.h"
 #include "util/clock.h"
+#include "util/endpoint.h"
 #include "util/file_descriptor.h"
 #include "util/identifiers.h"
 #include "wal/file_system.h"
@@ -22,16 +25,36 @@ enum class MirrorStage : uint8_t {
 // replaced only by one that leads to a position from any partial application of them. The field
 // order is the disk format.
 struct MirrorState {
+  static constexpr size_t kVersion4FieldCount = 9;
+
   uint64_t mirror_id = 0;  // Random.
   ClusterId source_id;
   MirrorStage stage = MirrorStage::kFollowing;
-  std::string target_name;       // See MirrorTarget::get_name.
-  std::string target_identity;   // See MirrorTarget::refresh_identity.
+  std::string target_name;       // See MirrorTarget::get_name. Empty until it is claimed.
+  std::string target_identity;   // See TargetIdentity::data_history.
   std::optional<UnixTime> time;  // Absent before the first position.
   std::string drain_request_id;  // Of the request for which the position is final, if any.
   std::vector<std::string> libraries;
   std::vector<client::Command> commands;
 
+  // Otherwise release 0.4.0 has written the state, and `target_identity` has a legacy_generation.
+  bool has_fence_owner = false;
+  uint64_t position_number = 0;
+  std::vector<ShardPosition> shard_positions;  // The target has acknowledged them.
+  std::vector<RefusedKey> refused_keys;        // `commands` omits them.
+  std::string import_records;                  // See FeedPosition.
+  SlotSet reserved_slots;                      // Of the source.
+  std::optional<RecreationMarker> source_marker;
+  bool replaces_libraries = false;
+  std::vector<std::string> loaded_library_names;  // The target may have them from this mirror.
+  // Only with a `drain_request_id`.
+  uint64_t source_fence_sequence = 0;
+  std::vector<Endpoint> source_endpoints;
+
+  std::string describe_reserved_slots() const {
+    return format_text("the reservation of slots {}, which it would serve empty",
+                       format_slot_set(reserved_slots));
+  }
   bool is_valid() const { return stage <= MirrorStage::kPromoted; }
 };
 
@@ -41,6 +64,7 @@ Result<std::optional<MirrorState>> read_mirror_state(const std::filesystem::path
 Status write_mirror_state(FileSystem& directory, const MirrorState& state);
 // Writes the file for the textfile collector of Prometheus's node exporter.
 Status write_mirror_metrics(const std::filesystem::path& directory, UnixTime position_time);
+bool has_mirror_metrics(const std::filesystem::path& directory);
 Status remove_mirror_metrics(FileSystem& directory);
 
 // What `promote` asks of the running mirror. A request is a locked file, so it ends with its
@@ -52,5 +76,10 @@ Result<FileDescriptor> open_mirror_request(const std::filesystem::path& director
                                            MirrorRequest request, const std::string& request_id);
 // Returns the ID of the request, or an empty text if there is none.
 std::string find_mirror_request(const std::filesystem::path& directory, MirrorRequest request);
+// The mirror's answer to a drain request that waiting cannot satisfy.
+Status write_drain_refusal(const std::filesystem::path& directory, const std::string& request_id,
+                           const Error& cause);
+// Fails with the cause if the mirror has refused the request.
+Status check_drain_refusal(const std::filesystem::path& directory, const std::string& request_id);
 
 }  // namespace slotkv::cli

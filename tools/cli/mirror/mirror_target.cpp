@@ -5,7 +5,6 @@
 #include "cli/concurrency.h"
 #include "cli/import/source_replicas.h"
 #include "cli/import/source_url.h"
-#include "rdb/function_payload.h"
 #include "util/mirror_names.h"
 
 namespace slotkv::cli {
@@ -16,11 +15,17 @@ client::ConnectionOptions limit_reply_timeout(client::ConnectionOptions options)
   return options;
 }
 
+// Whether the error reply `text` depends on the state of the node, and not on the commands.
+bool is_transient_error(std::string_view text) {
+  return std::ranges::none_of(std::array{"ERR", "OOM", "NOPERM", "CROSSSLOT", "WRONGTYPE"},
+                              [&](const char* code) { return text.starts_with(code); });
+}
+
 }  // namespace
 
 MirrorTarget::MirrorTarget(client::ConnectionOptions options, uint64_t mirror_id)
     : options_(limit_reply_timeout(std::move(options))),
-      client_name_(format_text("{}{:016x}", kMirrorClientPrefix, mirror_id)) {}
+      owner_id_(format_text("{:016x}", mirror_id)) {}
 
 Result<std::unique_ptr<MirrorTarget>> MirrorTarget::open_target(const MirrorOptions& options,
                                                                 uint64_t mirror_id,
@@ -38,6 +43,12 @@ Result<std::unique_ptr<MirrorTarget>> MirrorTarget::open_target(const MirrorOpti
     return make_error("--to names database {}, but slotkv has only database 0", database_index);
   }
   return open_slotkv_target(seed, mirror_id, timeout);
+}
+
+void MirrorTarget::apply_argument_limit(const client::Reply& reply, TargetLimits& limits) {
+  if (const auto byte_count = parse_int64(reply.get_field(kArgumentLimitSetting).text)) {
+    limits.max_argument_bytes = std::min<size_t>(limits.max_argument_bytes, *byte_count);
+  }
 }
 
 void MirrorTarget::set_primaries(const std::vector<SourceShard>& shards) {
@@ -59,9 +70,10 @@ Result<client::Connection*> MirrorTarget::get_connection(const Endpoint& primary
   std::optional<client::Connection>& connection = primaries_.at(primary).connection;
   if (!connection || !connection->is_open()) {
     SLOTKV_ASSIGN_OR_RETURN(auto new_connection, client::Connection::open(primary, options_));
-    SLOTKV_RETURN_IF_ERROR(prepare_connection(new_connection));
+    SLOTKV_ASSIGN_OR_RETURN(const uint64_t term, prepare_connection(new_connection));
     SLOTKV_RETURN_IF_ERROR(close_earlier_connections(new_connection));
-    SLOTKV_RETURN_IF_ERROR(new_connection.run_checked_command({"CLIENT", "SETNAME", client_name_}));
+    SLOTKV_RETURN_IF_ERROR(new_connection.run_checked_command(
+        {"CLIENT", "SETNAME", format_text("{}{}-{}", kMirrorOwnerClientPrefix, owner_id_, term)}));
     connection = std::move(new_connection);
   }
   return &*connection;
@@ -73,13 +85,14 @@ Status MirrorTarget::close_earlier_connections(client::Connection& connection) c
   std::istringstream lines(clients.text);
   for (std::string line; std::getline(lines, line);) {
     auto fields = parse_named_values(line, ' ');
-    if (fields["name"] == client_name_) {
-      SLOTKV_RETURN_IF_ERROR(
-          connection.run_checked_command({"CLIENT", "KILL", "ID", fields["id"]}));
-    } else if (fields["name"].starts_with(kMirrorClientPrefix)) {
+    if (!fields["name"].starts_with(kMirrorClientPrefix)) {
+      continue;
+    }
+    if (fields["name"].find(owner_id_) == std::string::npos) {
       return make_error("a mirror with another --dir writes to {}, from {}",
                         format_endpoint(connection.get_endpoint()), sanitize_text(fields["addr"]));
     }
+    SLOTKV_RETURN_IF_ERROR(connection.run_checked_command({"CLIENT", "KILL", "ID", fields["id"]}));
   }
   return {};
 }
@@ -113,53 +126,127 @@ Status MirrorTarget::scan_with_cursor(
   return {};
 }
 
-Status MirrorTarget::apply_commands(const std::vector<client::Command>& commands,
-                                    SlotSet& pending_slots) {
-  struct Task {
-    CommandsBySlot commands;
-    SlotSet failed_slots;
-    Status status;
+Status MirrorTarget::apply_commands(MirrorState& state, std::vector<RefusedKey>& refused_keys) {
+  const auto find_position = [&](ShardId shard_id) {
+    return std::ranges::find(state.shard_positions, shard_id, &ShardPosition::shard_id);
   };
-  std::map<Endpoint, Task> tasks;
+  std::map<Endpoint, PrimaryTask> tasks;
   std::vector<Endpoint> endpoints;
   for (const auto& [endpoint, primary] : primaries_) {
-    tasks[endpoints.emplace_back(endpoint)] = {};
+    const auto position = find_position(primary.shard_id);
+    tasks[endpoints.emplace_back(endpoint)].position =
+        position != state.shard_positions.end() ? *position : ShardPosition{primary.shard_id};
   }
-  for (const client::Command& command : commands) {
-    if (const Slot slot = compute_slot(command.at(1)); pending_slots.contains(slot)) {
-      tasks.at(*primaries_by_slot_[slot.value]).commands.emplace_back(slot, &command);
-    }
+  for (const client::Command& command : state.commands) {
+    const Slot slot = compute_slot(command.at(1));
+    tasks.at(*primaries_by_slot_[slot.value]).commands.push_back({slot, &command});
   }
   run_concurrently(endpoints.size(), [&](size_t index) {
-    Task& task = tasks.at(endpoints[index]);
-    std::ranges::stable_sort(task.commands, {}, [](const auto& item) { return item.first; });
-    const Result<client::Connection*> connection = get_connection(endpoints[index]);
-    task.status = connection ? send_commands(**connection, task.commands, task.failed_slots)
-                             : connection.get_error();
-    if (!connection || !(*connection)->is_open()) {
-      task.failed_slots = primaries_.at(endpoints[index]).slots;
+    PrimaryTask& task = tasks.at(endpoints[index]);
+    if (Status status = run_primary_task(endpoints[index], state.position_number, task); !status) {
+      task.status = std::move(status);
+      task.failed_groups = {task.commands};
+      task.refused_keys.clear();
+      close_connection(endpoints[index]);
     }
   });
   Status status;
-  pending_slots = {};
-  for (const auto& [endpoint, task] : tasks) {
-    pending_slots.insert_set(task.failed_slots);
+  std::vector<client::Command> failed_commands;
+  for (auto& [endpoint, task] : tasks) {
+    for (const SlotCommand& item : task.failed_groups | std::views::join) {
+      failed_commands.push_back(std::move(state.commands[item.command - state.commands.data()]));
+    }
+    std::ranges::move(task.refused_keys, std::back_inserter(refused_keys));
+    if (const auto position = find_position(task.position.shard_id);
+        position != state.shard_positions.end()) {
+      *position = task.position;
+    } else if (task.position.shard_id) {
+      state.shard_positions.push_back(task.position);
+    }
     status = status ? task.status : status;
   }
+  state.commands = std::move(failed_commands);
   return status;
 }
 
-Status MirrorTarget::replace_libraries(const std::vector<std::string>& libraries) {
-  const std::string payload(encode_function_payload(libraries).get_view());
-  for (const auto& [endpoint, primary] : primaries_) {
-    SLOTKV_ASSIGN_OR_RETURN(auto connection, client::Connection::open(endpoint, options_));
-    SLOTKV_RETURN_IF_ERROR(
-        connection.run_checked_command({"FUNCTION", "RESTORE", payload, "FLUSH"}));
-    if (get_cluster_id()) {
-      break;  // slotkv stores them on every shard.
+Status MirrorTarget::run_primary_task(const Endpoint& primary, uint64_t position_number,
+                                      PrimaryTask& task) {
+  std::ranges::stable_sort(task.commands, {}, &SlotCommand::slot);
+  SLOTKV_ASSIGN_OR_RETURN(client::Connection* const connection, get_connection(primary));
+  std::vector<CommandGroup> groups;
+  split_commands(task.commands, get_widest_scope(), groups);
+  for (GroupScope scope = get_widest_scope(); !groups.empty();) {
+    SLOTKV_ASSIGN_OR_RETURN(const auto errors, send_groups(*connection, groups));
+    const GroupScope next_scope =
+        scope == GroupScope::kShard ? GroupScope::kSlot : GroupScope::kKey;
+    std::vector<CommandGroup> next_groups;
+    for (size_t index = 0; index < groups.size(); ++index) {
+      if (errors[index].empty()) {
+        continue;
+      }
+      if (is_transient_error(errors[index])) {
+        task.status = Error{errors[index]};
+        task.failed_groups.push_back(groups[index]);
+      } else if (scope == GroupScope::kKey) {
+        task.refused_keys.push_back({groups[index].front().get_key(), errors[index]});
+        task.failed_groups.push_back(groups[index]);
+      } else {
+        split_commands(groups[index], next_scope, next_groups);
+      }
     }
+    groups = std::move(next_groups);
+    scope = next_scope;
+  }
+  if (task.position.shard_id && !task.commands.empty()) {
+    const uint64_t value =
+        std::max(position_number << ShardPosition::kAttemptBitCount, task.position.value + 1);
+    SLOTKV_RETURN_IF_ERROR(connection->run_checked_command({"CLUSTER", "SETMIRRORPOSITION",
+                                                            std::to_string(task.position.value),
+                                                            std::to_string(value)}));
+    task.position.value = value;
   }
   return {};
+}
+
+Result<std::vector<std::string>> MirrorTarget::send_groups(client::Connection& connection,
+                                                           std::span<const CommandGroup> groups) {
+  constexpr size_t kMaxPipelinedBytes = 4 * kMiB;
+  std::vector<std::string> errors;
+  while (!groups.empty()) {
+    size_t group_count = 0;
+    for (size_t byte_count = 0; group_count < groups.size() && byte_count < kMaxPipelinedBytes;) {
+      byte_count += measure_group_bytes(groups[group_count++]);
+    }
+    SLOTKV_ASSIGN_OR_RETURN(const std::vector<size_t> reply_counts,
+                            queue_groups(connection, groups.first(group_count)));
+    for (const size_t reply_count : reply_counts) {
+      std::string& error = errors.emplace_back();
+      for (size_t index = 0; index < reply_count; ++index) {
+        SLOTKV_ASSIGN_OR_RETURN(const client::Reply reply, connection.read_reply());
+        const auto element = std::ranges::find_if(reply.elements, &client::Reply::is_error);
+        if (error.empty() && (reply.is_error() || element != reply.elements.end())) {
+          error = sanitize_text(reply.is_error() ? reply.text : element->text);
+        }
+      }
+    }
+    groups = groups.subspan(group_count);
+  }
+  return errors;
+}
+
+std::vector<Endpoint> MirrorTarget::list_library_nodes() const {
+  const auto endpoints = std::views::keys(primaries_);
+  return {endpoints.begin(), endpoints.end()};
+}
+
+Result<client::Reply> MirrorTarget::run_library_command(const Endpoint& primary,
+                                                        const client::Command& command,
+                                                        bool passes_fence) {
+  if (passes_fence) {
+    return run_behind_fence(primary, command);
+  }
+  SLOTKV_ASSIGN_OR_RETURN(auto connection, client::Connection::open(primary, options_));
+  return connection.run_command(command);
 }
 
 }  // namespace slotkv::cli

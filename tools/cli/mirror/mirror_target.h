@@ -7,55 +7,64 @@
 
 #include "cli/cluster/cluster_client.h"
 #include "cli/import/source_node.h"
+#include "cli/mirror/command_groups.h"
 #include "cli/mirror/mirror_options.h"
+#include "cli/mirror/mirror_state.h"
 
 namespace slotkv::cli {
 
 // The cluster or server that a mirror writes to. While it is *fenced*, it refuses other writers.
 class MirrorTarget {
  public:
-  struct Identity {
-    // Changes whenever the target may have lost a write of the mirror, or accepted another one.
-    std::string text;
-    // The prefix of `text` that does not depend on the fence. It covers lost writes.
-    std::string stable_prefix;
-    bool is_fenced = false;
-  };
-
   static Result<std::unique_ptr<MirrorTarget>> open_target(const MirrorOptions& options,
                                                            uint64_t mirror_id, Duration timeout);
   virtual ~MirrorTarget() = default;
 
   // Also finds the primaries, which the other functions require.
-  virtual Result<Identity> refresh_identity() = 0;
+  virtual Result<TargetIdentity> refresh_identity() = 0;
   virtual Status set_fenced(bool is_fenced) = 0;
-  // Changes the identity of a fenced target, which invalidates the states of all other mirrors.
-  virtual Status renew_fence() = 0;
+  // Makes this mirror the only one that may write to the fenced target, until the fence is lifted.
+  virtual Status store_fence_owner() = 0;
   // Unlike the identity, it survives restarts and failovers.
   virtual std::string get_name() const = 0;
   // Zero unless the target is a slotkv cluster.
   virtual ClusterId get_cluster_id() const { return {}; }
 
   Result<std::vector<std::string>> list_keys();
-  // Runs those of `commands` whose keys are in `pending_slots`, and erases the slots that succeed.
-  // Afterwards no command of an earlier connection can run, even if its process was killed.
-  Status apply_commands(const std::vector<client::Command>& commands, SlotSet& pending_slots);
-  // A Redis or Valkey target must not be fenced.
-  Status replace_libraries(const std::vector<std::string>& libraries);
+  // Runs `state.commands`, and erases those of each key that succeeds. Appends the keys that the
+  // target has refused to `refused_keys`, and fails if any other remains. Afterwards no command of
+  // an earlier connection can run, even if its process was killed.
+  Status apply_commands(MirrorState& state, std::vector<RefusedKey>& refused_keys);
+  // Does nothing unless the target is a slotkv cluster. See FeedPosition for `records`.
+  virtual Status replace_import_records(const std::string& /*records*/) { return {}; }
+
+  // Returns the primaries on each of which a library must be loaded.
+  virtual std::vector<Endpoint> list_library_nodes() const;
+  // Runs a subcommand of FUNCTION. With `passes_fence`, the mirror must own the fence.
+  Result<client::Reply> run_library_command(const Endpoint& primary, const client::Command& command,
+                                            bool passes_fence);
 
  protected:
-  using CommandsBySlot = std::vector<std::pair<Slot, const client::Command*>>;
-
   MirrorTarget(client::ConnectionOptions options, uint64_t mirror_id);
 
-  // Adds the slots whose commands may not have run to `failed_slots`, unless `connection` closes.
-  virtual Status send_commands(client::Connection& connection, const CommandsBySlot& commands,
-                               SlotSet& failed_slots) = 0;
+  static constexpr const char* kArgumentLimitSetting = "proto-max-bulk-len";
+  // `reply` is that of CONFIG GET for this setting.
+  static void apply_argument_limit(const client::Reply& reply, TargetLimits& limits);
+
+  virtual GroupScope get_widest_scope() const { return GroupScope::kShard; }
+  // Queues the requests that run each of `groups`, and returns the reply count of each.
+  virtual Result<std::vector<size_t>> queue_groups(client::Connection& connection,
+                                                   std::span<const CommandGroup> groups) = 0;
+  virtual Result<client::Reply> run_behind_fence(const Endpoint& primary,
+                                                 const client::Command& command) = 0;
   virtual Status scan_keys(std::vector<std::string>& keys) = 0;
-  virtual Status prepare_connection(client::Connection& /*connection*/) { return {}; }
+  // Returns the term to which the node must restrict the writes of the new `connection`, or zero.
+  virtual Result<uint64_t> prepare_connection(client::Connection& connection) = 0;
   void set_primaries(const std::vector<SourceShard>& shards);
   // Calls for different primaries may be concurrent.
   Result<client::Connection*> get_connection(const Endpoint& primary);
+  // Follows an error, which may mean that the term of the connection has ended.
+  void close_connection(const Endpoint& primary) { primaries_.at(primary).connection.reset(); }
   // Runs the iteration of `command_name`, and sends each cursor to the result of `select_primary`.
   Status scan_with_cursor(const std::string& command_name,
                           const std::function<Endpoint(const std::string& cursor)>& select_primary,
@@ -63,17 +72,31 @@ class MirrorTarget {
 
   struct Primary {
     SlotSet slots;
+    ShardId shard_id;  // Zero unless the target is a slotkv cluster.
     std::optional<client::Connection> connection;
   };
 
   const client::ConnectionOptions options_;
+  const std::string owner_id_;  // The mirror's ID as text.
   std::map<Endpoint, Primary> primaries_;
   std::vector<const Endpoint*> primaries_by_slot_;
 
  private:
-  Status close_earlier_connections(client::Connection& connection) const;
+  // The part of apply_commands for one primary.
+  struct PrimaryTask {
+    std::vector<SlotCommand> commands;
+    ShardPosition position;
+    std::vector<CommandGroup> failed_groups;
+    std::vector<RefusedKey> refused_keys;
+    Status status;
+  };
 
-  const std::string client_name_;
+  // Fails if no command of `task` counts as applied.
+  Status run_primary_task(const Endpoint& primary, uint64_t position_number, PrimaryTask& task);
+  // Returns the first error reply of each group, or an empty text.
+  Result<std::vector<std::string>> send_groups(client::Connection& connection,
+                                               std::span<const CommandGroup> groups);
+  Status close_earlier_connections(client::Connection& connection) const;
 };
 
 std::unique_ptr<MirrorTarget> make_redis_target(const SourceNode& seed, uint64_t database_index,

@@ -1,25 +1,20 @@
-// A Redis or Valkey target has the fence of `import --follow`. Each transaction of the mirror lifts
-// and restores it, so no other client finds it lifted. The writes are in a script, because a node
-// refuses a plain write already when it is queued.
+// A Redis or Valkey target has the fence of `import --follow`, with a token of the mirror.
 
 #include <sstream>
 
+#include "cli/console.h"
 #include "cli/import/source_fence.h"
 #include "cli/import/source_replicas.h"
 #include "cli/mirror/mirror_target.h"
+#include "cli/mirror/redis_fence_bypass.h"
+#include "cli/mirror/redis_limits.h"
 #include "cli/subcommands/subcommands.h"
-#include "util/byte_size.h"
 
 namespace slotkv::cli {
 namespace {
 
-constexpr const char* kLiftedSetting = "min-replicas-max-lag";
-// ARGV has the argument count and the arguments of each command.
-constexpr const char* kReplayScript =
-    "local i = 1 while i <= #ARGV do local n = tonumber(ARGV[i]) "
-    "redis.call(unpack(ARGV, i + 1, i + n)) i = i + n + 1 end";
-constexpr size_t kMaxScriptBytes = 256 * kKiB;
-constexpr size_t kMaxPipelinedBytes = 4 * kMiB;
+// The fence refuses MIGRATE, so a slot with keys stays open. An empty one moves at once.
+constexpr Duration kMaxOpenSlotAge = 2s;
 
 // From this version on, a woken blocking command meets the fence again.
 constexpr SourceVersion kMinBlockedClientFenceVersion{7, 2};
@@ -64,6 +59,7 @@ class RedisTarget final : public MirrorTarget {
   RedisTarget(const SourceNode& seed, uint64_t database_index, uint64_t mirror_id)
       : MirrorTarget(seed.get_options(), mirror_id),
         database_index_(database_index),
+        token_(static_cast<int64_t>((mirror_id + database_index) % kMaxFenceToken) + 1),
         name_(format_text("{}/{}", format_endpoint(seed.get_endpoint()), database_index)),
         seed_(seed.get_endpoint()) {
     get_node(seed_);
@@ -71,8 +67,8 @@ class RedisTarget final : public MirrorTarget {
 
   std::string get_name() const override { return name_; }
 
-  // A restart, a failover, a resharding, an eviction and CONFIG REWRITE each change the result.
-  Result<Identity> refresh_identity() override {
+  // A restart, a failover, a resharding and an eviction each change the data history.
+  Result<TargetIdentity> refresh_identity() override {
     SLOTKV_ASSIGN_OR_RETURN(const SourceTopology topology, fetch_any_topology());
     is_cluster_ = !topology.nodes.empty();
     members_ = {seed_};
@@ -83,46 +79,30 @@ class RedisTarget final : public MirrorTarget {
     if (std::ranges::count(primaries_by_slot_, nullptr) > 0) {
       return Error{"a slot of the target has no owner"};
     }
+    TargetIdentity identity{.data_history = std::to_string(database_index_),
+                            .primary_count = primaries_.size()};
     std::set<std::string> lines;
-    std::string rewrite_counts;
-    bool is_fenced = true;
+    Status status;
     for (const auto& [endpoint, primary] : primaries_) {
-      SourceNode& node = get_node(endpoint);
-      SLOTKV_ASSIGN_OR_RETURN(const SourceTopology own, node.fetch_unchecked_topology());
-      const auto get_field = [&](const char* name) {
-        return client::find_info_field(own.info, name).value_or("");
-      };
-      const auto version = parse_source_version(get_field("redis_version"));
-      if (version < SourceVersion{7, 0}) {
-        return make_error("the target {} needs version 7.0 or later", format_endpoint(endpoint));
+      if (Result<std::string> line = inspect_primary(get_node(endpoint), primary.slots, identity)) {
+        lines.insert(*std::move(line));
+      } else {
+        status = line.get_error();
       }
-      if (get_field("role") != "master" ||
-          (is_cluster_ && (!own.check_no_migration() || own.nodes.empty() ||
-                           own.nodes.front().slots != primary.slots))) {
-        return make_error("the target {} is a replica, or is moving slots",
-                          format_endpoint(endpoint));
-      }
-      SLOTKV_ASSIGN_OR_RETURN(const bool has_fence, fetch_fence_state(node));
-      is_fenced &= has_fence;
-      if (has_fence && version < kMinBlockedClientFenceVersion &&
-          get_field("blocked_clients") != "0") {
-        SLOTKV_RETURN_IF_ERROR(unblock_writers(node));
-      }
-      SLOTKV_ASSIGN_OR_RETURN(const std::string rewrite_count, fetch_rewrite_count(node));
-      rewrite_counts += "\n" + rewrite_count;
-      lines.insert(format_text("{} {} {} {}", get_field("run_id"), get_field("master_replid"),
-                               get_field("evicted_keys"), format_slot_set(primary.slots)));
     }
-    std::string stable_prefix = std::to_string(database_index_);
+    SLOTKV_RETURN_IF_ERROR(status);
     for (const std::string& line : lines) {
-      stable_prefix += "\n" + line;
+      identity.data_history += "\n" + line;
     }
-    return Identity{stable_prefix + rewrite_counts, stable_prefix, is_fenced};
+    if (identity.is_owned()) {
+      fence_new_members(topology);
+    }
+    return identity;
   }
 
-  Status renew_fence() override {
+  Status store_fence_owner() override {
     for (const Endpoint& endpoint : std::views::keys(primaries_)) {
-      SLOTKV_RETURN_IF_ERROR(get_node(endpoint).run_command({"CONFIG", "REWRITE"}));
+      SLOTKV_RETURN_IF_ERROR(store_fence_token(get_node(endpoint), token_));
     }
     return {};
   }
@@ -145,21 +125,127 @@ class RedisTarget final : public MirrorTarget {
     return nodes_.try_emplace(endpoint, endpoint, options_).first->second;
   }
 
+  bool has_own_token(SourceNode& node) const {
+    const Result<int64_t> token = fetch_fence_token(node);
+    return token && *token == token_;
+  }
+
+  // For a standalone target, the result is that of its primary, even after a failover.
   Result<SourceTopology> fetch_any_topology() {
     Result<SourceTopology> topology = get_node(seed_).fetch_unchecked_topology();
-    for (auto member = members_.begin(); !topology && is_cluster_ && member != members_.end();
-         ++member) {
+    std::vector<Endpoint> candidates = members_;
+    candidates.insert(candidates.end(), fenced_members_.begin(), fenced_members_.end());
+    for (auto member = candidates.begin(); !topology && member != candidates.end(); ++member) {
       topology = get_node(seed_ = *member).fetch_unchecked_topology();
+    }
+    if (topology && topology->nodes.empty()) {
+      if (const std::optional<Endpoint> upstream = parse_upstream(topology->info);
+          upstream && has_own_token(get_node(seed_))) {
+        fenced_members_.insert(seed_);
+        topology = get_node(seed_ = *upstream).fetch_unchecked_topology();
+      }
     }
     return topology;
   }
 
-  Status prepare_connection(client::Connection& connection) override {
+  // Adds the primary of `slots` to `identity`, and returns its line of the data history.
+  Result<std::string> inspect_primary(SourceNode& node, const SlotSet& slots,
+                                      TargetIdentity& identity) {
+    const std::string address = format_endpoint(node.get_endpoint());
+    SLOTKV_ASSIGN_OR_RETURN(const SourceTopology own, node.fetch_unchecked_topology());
+    const auto get_field = [&](const char* name) {
+      return client::find_info_field(own.info, name).value_or("");
+    };
+    const auto version = parse_source_version(get_field("redis_version"));
+    if (version < SourceVersion{7, 0}) {
+      return make_error("the target {} needs version 7.0 or later", address);
+    }
+    if (!own.nodes.empty()) {
+      SLOTKV_RETURN_IF_ERROR(close_stalled_slot(node, own.nodes.front().migrating_slot));
+    }
+    if (get_field("role") != "master" ||
+        (is_cluster_ &&
+         (!own.check_no_migration() || own.nodes.empty() || own.nodes.front().slots != slots))) {
+      return make_error("the target {} is a replica, or is moving slots", address);
+    }
+    SLOTKV_ASSIGN_OR_RETURN(const bool has_fence, fetch_fence_state(node));
+    SLOTKV_ASSIGN_OR_RETURN(const int64_t token, fetch_fence_token(node));
+    identity.fenced_count += has_fence ? 1 : 0;
+    if (has_fence && token != 0) {
+      ++(token == token_ ? identity.owned_count : identity.foreign_count);
+    }
+    if (has_fence && version < kMinBlockedClientFenceVersion &&
+        get_field("blocked_clients") != "0") {
+      SLOTKV_RETURN_IF_ERROR(unblock_writers(node));
+    }
+    SLOTKV_ASSIGN_OR_RETURN(const std::string rewrite_count, fetch_rewrite_count(node));
+    identity.legacy_generation += "\n" + rewrite_count;
+    SLOTKV_ASSIGN_OR_RETURN(const client::Reply limit,
+                            node.run_checked_command({"CONFIG", "GET", kArgumentLimitSetting}));
+    apply_argument_limit(limit, identity.limits);
+    apply_version_limits(own.info, slots, identity.limits);
+    return format_text("{} {} {} {}", get_field("run_id"), get_field("master_replid"),
+                       get_field("evicted_keys"), format_slot_set(slots));
+  }
+
+  // `slot` is the one that `node` is migrating or importing, or empty.
+  Status close_stalled_slot(SourceNode& node, const std::string& slot) {
+    auto& [open_slot, first_time] = open_slots_[node.get_endpoint()];
+    const MonotonicTime now = read_monotonic_clock();
+    if (std::exchange(open_slot, slot) != slot) {
+      first_time = now;
+    }
+    if (!slot.empty() && now >= first_time + kMaxOpenSlotAge && has_own_token(node)) {
+      print_warning("cancelling the migration of slot {} on {}, because the fence refuses MIGRATE",
+                    sanitize_text(slot), format_endpoint(node.get_endpoint()));
+      SLOTKV_RETURN_IF_ERROR(node.run_checked_command({"CLUSTER", "SETSLOT", slot, "STABLE"}));
+    }
+    return {};
+  }
+
+  // Any of them can become a primary. One that fails is tried again only after a delay.
+  void fence_new_members(const SourceTopology& topology) {
+    constexpr Duration kMemberRetryInterval = 30s;
+    std::set<Endpoint> endpoints = list_unlisted_replicas(topology);
+    for (const SourceClusterNode& node : topology.nodes) {
+      endpoints.insert(node.endpoint);
+    }
+    std::erase_if(fenced_members_, [&](const Endpoint& item) { return !endpoints.contains(item); });
+    for (const Endpoint& endpoint : endpoints) {
+      if (fenced_members_.contains(endpoint) ||
+          (retry_times_.contains(endpoint) && read_monotonic_clock() < retry_times_.at(endpoint))) {
+        continue;
+      }
+      if (const Status status = fence_member(get_node(endpoint), topology)) {
+        fenced_members_.insert(endpoint);
+      } else {
+        print_warning("cannot fence {}: {}", sanitize_text(format_endpoint(endpoint)),
+                      status.get_error().message);
+        retry_times_[endpoint] = read_monotonic_clock() + kMemberRetryInterval;
+      }
+    }
+  }
+
+  Status fence_member(SourceNode& node, const SourceTopology& topology) const {
+    SLOTKV_ASSIGN_OR_RETURN(const SourceTopology own, node.fetch_unchecked_topology());
+    if (own.nodes.empty() ? !is_replica_of(own.info, seed_, topology.info)
+                          : std::ranges::count(topology.nodes, own.nodes.front().id,
+                                               &SourceClusterNode::id) == 0) {
+      return Error{"the server at that address does not belong to the target"};
+    }
+    if (primaries_.contains(node.get_endpoint()) || (is_node_fenced(node) && has_own_token(node))) {
+      return {};
+    }
+    SLOTKV_RETURN_IF_ERROR(fence_node(node, /*may_hold_pause=*/false));
+    return store_fence_token(node, token_);
+  }
+
+  Result<uint64_t> prepare_connection(client::Connection& connection) override {
     if (database_index_ != 0) {
       SLOTKV_RETURN_IF_ERROR(
           connection.run_checked_command({"SELECT", std::to_string(database_index_)}));
     }
-    return {};
+    return uint64_t{0};
   }
 
   Status scan_keys(std::vector<std::string>& keys) override {
@@ -170,58 +256,30 @@ class RedisTarget final : public MirrorTarget {
     return {};
   }
 
-  // A failure closes `connection`, so that all of its slots are repeated.
-  Status send_commands(client::Connection& connection, const CommandsBySlot& commands,
-                       SlotSet& /*failed_slots*/) override {
-    for (std::span remaining = commands; !remaining.empty();) {
-      if (const Status status = send_pipeline(connection, remaining); !status) {
-        return connection.is_open() ? connection.close_with_error(status.get_error()) : status;
-      }
-    }
-    return {};
+  GroupScope get_widest_scope() const override {
+    return is_cluster_ ? GroupScope::kSlot : GroupScope::kShard;
   }
 
-  // Removes the commands that it sends from `commands`.
-  Status send_pipeline(client::Connection& connection,
-                       std::span<const CommandsBySlot::value_type>& commands) const {
-    SLOTKV_ASSIGN_OR_RETURN(const client::Reply setting,
-                            connection.run_checked_command({"CONFIG", "GET", kLiftedSetting}));
-    const std::string& fence_value = setting.get_field(kLiftedSetting).text;
-    if (parse_int64(fence_value).value_or(0) < kFenceOffset) {
-      return Error{"the node is not fenced"};
-    }
-    std::vector<client::Command> pipeline;
-    for (size_t byte_count = 0; !commands.empty() && byte_count < kMaxPipelinedBytes;) {
-      const auto [slot, first_command] = commands.front();
-      client::Command script{"EVAL", kReplayScript, "1", first_command->at(1)};
-      for (const size_t max_byte_count = byte_count + kMaxScriptBytes;
-           !commands.empty() && byte_count < max_byte_count &&
-           (!is_cluster_ || commands.front().first == slot);
-           commands = commands.subspan(1)) {
-        script.push_back(std::to_string(commands.front().second->size()));
-        for (const std::string& argument : *commands.front().second) {
-          byte_count += script.emplace_back(argument).size();
-        }
-      }
-      pipeline.insert(pipeline.end(), {{"MULTI"}, {"CONFIG", "SET", kLiftedSetting, "0"}});
-      pipeline.push_back(std::move(script));
-      pipeline.insert(pipeline.end(), {{"CONFIG", "SET", kLiftedSetting, fence_value}, {"EXEC"}});
-    }
-    SLOTKV_ASSIGN_OR_RETURN(const auto replies, connection.run_pipeline(pipeline));
-    for (const client::Reply& reply : replies) {
-      const auto error = std::ranges::find_if(reply.elements, &client::Reply::is_error);
-      if (reply.is_error() || error != reply.elements.end()) {
-        return Error{sanitize_text(reply.is_error() ? reply.text : error->text)};
-      }
-    }
-    return {};
+  Result<std::vector<size_t>> queue_groups(client::Connection& connection,
+                                           std::span<const CommandGroup> groups) override {
+    return queue_fenced_groups(connection, token_, groups);
+  }
+
+  Result<client::Reply> run_behind_fence(const Endpoint& primary,
+                                         const client::Command& command) override {
+    SLOTKV_ASSIGN_OR_RETURN(client::Connection* const connection, get_connection(primary));
+    return run_fenced_command(*connection, get_node(primary), token_, command);
   }
 
   const uint64_t database_index_;
+  const int64_t token_;
   const std::string name_;
   Endpoint seed_;
   bool is_cluster_ = false;
   std::vector<Endpoint> members_;
+  std::set<Endpoint> fenced_members_;
+  std::map<Endpoint, MonotonicTime> retry_times_;  // Of the members that could not be fenced.
+  std::map<Endpoint, std::pair<std::string, MonotonicTime>> open_slots_;
   std::map<Endpoint, SourceNode> nodes_;
 };
 

@@ -1,9 +1,10 @@
-// A slotkv cluster is fenced by its setting read-only=yes. It loses acknowledged writes only in a
-// forced recovery, or when a shard is recreated.
+// A slotkv cluster is fenced by its setting read-only=yes, and admits only the mirror that the
+// setting mirror-owner names. Each shard stores the mirror's position with its keys.
 
-#include "cli/cluster/settings_report.h"
+#include "cli/mirror/cluster_fence.h"
 #include "cli/mirror/mirror_target.h"
 #include "cli/subcommands/subcommands.h"
+#include "util/mirror_names.h"
 #include "util/recovery_epoch.h"
 
 namespace slotkv::cli {
@@ -14,12 +15,14 @@ class SlotkvTarget final : public MirrorTarget {
   SlotkvTarget(const client::ConnectionOptions& options, uint64_t mirror_id, Duration timeout)
       : MirrorTarget(options, mirror_id), cluster_(options.credentials, timeout) {}
 
-  Status connect_cluster(const Endpoint& seed) { return cluster_.wait_for_seed(seed); }
+  Status connect_cluster(const Endpoint& seed) {
+    SLOTKV_RETURN_IF_ERROR(cluster_.wait_for_seed(seed));
+    return check_feature_enabled(cluster_, kMirrorOwnersFeature);
+  }
   ClusterId get_cluster_id() const override { return cluster_.get_map().get_cluster_id(); }
   std::string get_name() const override { return format_identifier(get_cluster_id()); }
-  Status renew_fence() override { return set_fenced(true); }
 
-  Result<Identity> refresh_identity() override {
+  Result<TargetIdentity> refresh_identity() override {
     SLOTKV_RETURN_IF_ERROR(cluster_.refresh_map());
     const ClusterMap& map = cluster_.get_map();
     std::vector<SourceShard> shards;
@@ -31,27 +34,52 @@ class SlotkvTarget final : public MirrorTarget {
     if (std::ranges::count(primaries_by_slot_, nullptr) > 0) {
       return Error{"a slot of the target has no owner"};
     }
-    const auto keys = std::views::keys(primaries_);
-    const std::vector<Endpoint> endpoints(keys.begin(), keys.end());
-    StoredSetting latest;
-    for (Result<StoredSettings>& settings : fetch_stored_settings(cluster_, endpoints)) {
-      SLOTKV_RETURN_IF_ERROR(settings);
-      if (const StoredSetting& setting = (*settings)["read-only"];
-          setting.sequence > latest.sequence) {
-        latest = setting;
-      }
-    }
-    std::string stable_prefix =
-        format_text("{} {}", get_name(), map.get_removed_shard_ids().size());
+    TargetIdentity identity{
+        .data_history = format_text("{} {}", get_name(), map.get_removed_shard_ids().size()),
+        .primary_count = 1,  // All share one fence.
+        .limits = {.is_slotkv = true}};
+    std::vector<Endpoint> endpoints;
     for (const auto& [shard_id, shard] : map.get_shards()) {
       if (const RecoveryEpoch epoch = get_recovery_epoch(shard.term); epoch.value > 0) {
-        stable_prefix += format_text(" {}:{}", format_identifier(shard_id), epoch.value);
+        identity.data_history += format_text(" {}:{}", format_identifier(shard_id), epoch.value);
+      }
+      endpoints.push_back(shard.get_primary().address.get_client_endpoint());
+      if (const auto primary = primaries_.find(endpoints.back()); primary != primaries_.end()) {
+        primary->second.shard_id = shard_id;
+      }
+      identity.shard_positions.push_back({shard_id});
+    }
+    identity.data_history += ';';  // No list of epochs is then a prefix of another.
+    SLOTKV_RETURN_IF_ERROR(fetch_positions_and_limits(endpoints, identity));
+    SLOTKV_ASSIGN_OR_RETURN(const ClusterFence fence, fetch_cluster_fence(cluster_));
+    identity.legacy_generation = std::to_string(fence.sequence);
+    identity.fenced_count = fence.is_set ? 1 : 0;
+    if (!fence.owner.empty()) {
+      ++(fence.owner == owner_id_ ? identity.owned_count : identity.foreign_count);
+    }
+    return identity;
+  }
+
+  Status store_fence_owner() override {
+    return run_config_set(cluster_,
+                          {"read-only", "yes", std::string(kMirrorOwnerSetting), owner_id_});
+  }
+
+  Status replace_import_records(const std::string& records) override {
+    for (const auto& [endpoint, primary] : primaries_) {
+      SLOTKV_ASSIGN_OR_RETURN(
+          const client::Reply reply,
+          run_behind_fence(
+              endpoint, {"CLUSTER", "SETMIRRORIMPORTS", format_slot_set(primary.slots), records}));
+      if (reply.is_error()) {
+        return make_error("cannot store the import records: {}", sanitize_text(reply.text));
       }
     }
-    stable_prefix += ';';  // No list of epochs is then a prefix of another.
-    return Identity{stable_prefix + std::to_string(latest.sequence), stable_prefix,
-                    equals_ignoring_case(latest.value.value_or(""), "yes")};
+    return {};
   }
+
+  // One primary stores a library on every shard.
+  std::vector<Endpoint> list_library_nodes() const override { return {primaries_.begin()->first}; }
 
   Status set_fenced(bool is_fenced) override {
     return is_fenced ? run_config_set(cluster_, {"read-only", "yes"})
@@ -68,23 +96,59 @@ class SlotkvTarget final : public MirrorTarget {
         keys);
   }
 
-  Status send_commands(client::Connection& connection, const CommandsBySlot& commands,
-                       SlotSet& failed_slots) override {
-    constexpr size_t kMaxPipelineLength = 10'000;
-    Status status;
-    for (size_t index = 0, queued_count = 0; index < commands.size(); ++index) {
-      for (; queued_count < std::min(commands.size(), index + kMaxPipelineLength); ++queued_count) {
-        connection.queue_command(*commands[queued_count].second);
-      }
-      if (const Result<client::Reply> reply = connection.read_checked_reply(); !reply) {
-        failed_slots.insert_slot(commands[index].first);
-        status = status ? reply.get_error() : status;
-      }
-      if (!connection.is_open()) {
-        break;
-      }
+  // `endpoints` is parallel to identity.shard_positions.
+  Status fetch_positions_and_limits(const std::vector<Endpoint>& endpoints,
+                                    TargetIdentity& identity) {
+    ConnectionPool& connections = cluster_.get_connections();
+    const auto positions =
+        connections.broadcast_command(endpoints, {"CLUSTER", "GETMIRRORPOSITION"});
+    for (size_t index = 0; index < endpoints.size(); ++index) {
+      SLOTKV_RETURN_IF_ERROR(positions[index]);
+      identity.shard_positions[index].value = positions[index]->integer;
     }
-    return status;
+    for (const Result<client::Reply>& reply :
+         connections.broadcast_command(endpoints, {"CONFIG", "GET", kArgumentLimitSetting})) {
+      SLOTKV_RETURN_IF_ERROR(reply);
+      apply_argument_limit(*reply, identity.limits);
+    }
+    return {};
+  }
+
+  // One key needs a transaction only beyond the limits of RESTORE, and would then exceed its
+  // limits.
+  Result<std::vector<size_t>> queue_groups(client::Connection& connection,
+                                           std::span<const CommandGroup> groups) override {
+    std::vector<size_t> reply_counts;
+    for (const CommandGroup group : groups) {
+      const bool is_transaction = group.front().get_key() != group.back().get_key();
+      if (is_transaction) {
+        connection.queue_command({"MULTI"});
+      }
+      for (const SlotCommand& item : group) {
+        connection.queue_command(*item.command);
+      }
+      if (is_transaction) {
+        connection.queue_command({"EXEC"});
+      }
+      reply_counts.push_back(group.size() + (is_transaction ? 2 : 0));
+    }
+    return reply_counts;
+  }
+
+  Result<client::Reply> run_behind_fence(const Endpoint& primary,
+                                         const client::Command& command) override {
+    SLOTKV_ASSIGN_OR_RETURN(client::Connection* const connection, get_connection(primary));
+    Result<client::Reply> reply = connection->run_command(command);
+    if (reply && reply->is_error()) {
+      close_connection(primary);
+    }
+    return reply;
+  }
+
+  Result<uint64_t> prepare_connection(client::Connection& connection) override {
+    SLOTKV_ASSIGN_OR_RETURN(const auto reply,
+                            connection.run_checked_command({"CLUSTER", "NODESTATE"}));
+    return parse_node_state(reply).term;
   }
 
   ClusterClient cluster_;

@@ -5,13 +5,13 @@
 #include "cli/backup/restore_time.h"
 #include "cli/console.h"
 #include "cli/mirror/change_encoder.h"
-#include "cli/mirror/mirror_state.h"
-#include "cli/mirror/mirror_target.h"
+#include "cli/mirror/cluster_fence.h"
+#include "cli/mirror/target_checks.h"
+#include "cli/mirror/target_claim.h"
+#include "cli/mirror/target_libraries.h"
 #include "cli/random_id.h"
-#include "cli/retry.h"
 #include "cli/subcommands/subcommands.h"
 #include "client/stop_signal.h"
-#include "util/mirror_names.h"
 #include "wal/posix_file_system.h"
 
 namespace slotkv::cli {
@@ -19,53 +19,35 @@ namespace {
 
 constexpr Duration kMirrorStepInterval = 20ms;
 constexpr Duration kTargetCheckInterval = 1s;
-constexpr Duration kSourceFenceTimeout = 5s;
+constexpr Duration kRefusedKeyRetryInterval = 200ms;
 
 enum class SourceFence : uint8_t { kUnset, kSet, kRefused };
-
-// Returns kRefused and changes nothing if another mirror is connected to a primary of `source`,
-// because read-only=yes does not stop that mirror's writes.
-Result<SourceFence> fence_source(ClusterClient& source) {
-  for (const auto& [shard_id, shard] : source.get_map().get_shards()) {
-    SLOTKV_ASSIGN_OR_RETURN(const client::Reply clients,
-                            source.run_on_primary(shard_id, {"CLIENT", "LIST"}));
-    if (clients.is_error()) {
-      return make_error("CLIENT LIST failed: {}", sanitize_text(clients.text));
-    }
-    if (clients.text.find(format_text(" name={}", kMirrorClientPrefix)) != std::string::npos) {
-      return SourceFence::kRefused;
-    }
-  }
-  SLOTKV_RETURN_IF_ERROR(run_config_set(source, {"read-only", "yes"}));
-  return SourceFence::kSet;
-}
 
 class Mirror {
  public:
   Mirror(ClusterClient& source, const MirrorOptions& options, MirrorTarget& target,
-         MirrorState state)
+         FileSystem& directory, MirrorState state)
       : options_(options),
         target_(target),
+        directory_(directory),
         state_(std::move(state)),
         credentials_(source.get_connections().get_options().credentials),
         feed_(source) {}
 
   // Returns after a stop signal, a request of `promote`, or an error that a retry cannot resolve.
-  Status follow_source(FileSystem& directory) {
+  Status follow_source() {
     while (!client::has_received_stop_signal() &&
            find_mirror_request(options_.directory, MirrorRequest::kStop).empty()) {
       const auto next_step_time = std::chrono::steady_clock::now() + kMirrorStepInterval;
       feed_.advance_shards();
-      update_drain_request();
+      SLOTKV_RETURN_IF_ERROR(update_drain_request());
       SLOTKV_ASSIGN_OR_RETURN(const bool is_target_ready, check_target());
-      if (is_target_ready && pending_slots_.is_empty()) {
+      if (is_target_ready && read_monotonic_clock() >= next_apply_time_) {
+        // A newer position also replaces what the target has yet to apply of the previous one.
         SLOTKV_RETURN_IF_ERROR(feed_.visit_position(
-            [&](const FeedPosition& position) { return store_position(directory, position); }));
-      }
-      if (is_target_ready && !pending_slots_.is_empty()) {
-        SLOTKV_ASSIGN_OR_RETURN(const bool is_applied, apply_position());
-        if (is_applied && !state_.drain_request_id.empty() &&
-            state_.drain_request_id == request_id_) {
+            [this](const FeedPosition& position) { return store_position(position); }));
+        SLOTKV_RETURN_IF_ERROR(is_position_pending_ ? apply_position() : Status{});
+        if (is_target_current_ && !request_id_.empty() && state_.drain_request_id == request_id_) {
           print_line("The source is read-only, and the target has all of its writes");
           return {};
         }
@@ -77,14 +59,18 @@ class Mirror {
   }
 
  private:
+  void print_new_warning(const std::string& message) {
+    if (std::exchange(last_warning_, message) != message) {
+      print_warning("{}", message);
+    }
+  }
+
   // Returns whether `status` is a success. Otherwise the next step checks the target again.
   bool record_target_status(const Status& status) {
     if (!status) {
+      is_target_current_ = false;
       next_check_time_ = MonotonicTime::min();
-      if (const std::string& message = status.get_error().message;
-          std::exchange(last_error_, message) != message) {
-        print_warning("cannot update the target, retrying: {}", message);
-      }
+      print_new_warning("cannot update the target, retrying: " + status.get_error().message);
     }
     return static_cast<bool>(status);
   }
@@ -94,152 +80,167 @@ class Mirror {
     if (read_monotonic_clock() < next_check_time_) {
       return true;
     }
-    const Result<MirrorTarget::Identity> identity = target_.refresh_identity();
+    const Result<TargetIdentity> identity = target_.refresh_identity();
     if (!identity) {
       return record_target_status(identity.get_error());
     }
-    if (!identity->is_fenced) {
-      return Error{"the target is no longer fenced, so it may have other writes"};
+    if (!identity->is_owned()) {
+      SLOTKV_RETURN_IF_ERROR(write_mirror_metrics(options_.directory, {}));
+      return Error{"the target is no longer fenced for this mirror, so it may have other writes"};
     }
-    if (!encoder_ || identity->text != state_.target_identity) {
+    const bool has_lost_writes = !has_acknowledged_writes(state_, *identity);
+    if (has_lost_writes) {
+      SLOTKV_RETURN_IF_ERROR(write_mirror_metrics(options_.directory, {}));
+    }
+    if (!encoder_ || has_lost_writes || encoder_->get_limits() != identity->limits) {
       const Result<std::vector<std::string>> keys = target_.list_keys();
       if (!keys) {
         return record_target_status(keys.get_error());
       }
-      if (encoder_) {
+      if (encoder_ && has_lost_writes) {
         print_warning("the target may have lost writes, so all keys are sent again");
       }
-      encoder_.emplace(*keys,
-                       /*is_slotkv_target=*/static_cast<bool>(target_.get_cluster_id()));
-      state_.target_identity = identity->text;
-      is_first_position_ = true;
-      pending_slots_ = {};
-      feed_.mark_all_slots_changed();
+      restart_copy(*identity, *keys);
     }
     next_check_time_ = read_monotonic_clock() + kTargetCheckInterval;
     return true;
   }
 
-  Status store_position(FileSystem& directory, const FeedPosition& position) {
-    SLOTKV_ASSIGN_OR_RETURN(state_.commands, encoder_->encode_changes(position));
+  // The stored state stays valid for what it has recorded until the next position replaces it.
+  void restart_copy(const TargetIdentity& identity, const std::vector<std::string>& target_keys) {
+    encoder_.emplace(target_keys, identity.limits);
+    state_.target_identity = identity.data_history;
+    state_.shard_positions = identity.shard_positions;
+    state_.position_number = std::max(state_.position_number, find_max_position_number(identity));
+    state_.commands = {};
+    is_first_position_ = true;
+    is_position_pending_ = false;
+    is_target_current_ = false;
+    feed_.mark_all_slots_changed();
+  }
+
+  // The substitute of a lost shard is empty, and the target may have the only copy of its keys.
+  Status check_source_not_recreated() {
+    const RecreationMarker marker = compute_recreation_marker(*feed_.get_map());
+    if (state_.source_marker && marker.follows_recreation(*state_.source_marker)) {
+      return Error{
+          "a shard of the source was recreated, so the target may have the only copy of its keys. "
+          "Back the target up or promote it. A mirror with a new --dir and --replace overwrites "
+          "it"};
+    }
+    state_.source_marker = marker;
+    return {};
+  }
+
+  Status store_position(const FeedPosition& position) {
+    SLOTKV_RETURN_IF_ERROR(check_source_not_recreated());
+    SLOTKV_ASSIGN_OR_RETURN(state_.commands, encoder_->encode_changes(position, state_.commands));
+    state_.refused_keys = encoder_->list_refused_keys();
+    ++state_.position_number;
     state_.time = position.time;
     state_.libraries = position.libraries;
-    state_.drain_request_id =
-        position.is_immutable && fence_state_ == SourceFence::kSet ? request_id_ : "";
-    pending_slots_ = {{kAllSlots}};
-    return write_mirror_state(directory, state_);
+    state_.reserved_slots = position.reserved_slots;
+    state_.import_records = position.import_records;
+    const bool is_final = position.fence_sequence != 0 && fence_state_ == SourceFence::kSet;
+    state_.drain_request_id = is_final ? request_id_ : "";
+    state_.source_fence_sequence = is_final ? position.fence_sequence : 0;
+    state_.source_endpoints = is_final ? list_endpoints(*feed_.get_map()) : std::vector<Endpoint>();
+    is_position_pending_ = true;
+    is_target_current_ = false;
+    return write_mirror_state(directory_, state_);
   }
 
   // The feed advances concurrently, until the function returns.
-  Result<bool> apply_position() {
+  Status apply_position() {
     const std::jthread feed_thread([this] { feed_.advance_shards(); });
-    if (!record_target_status(target_.apply_commands(state_.commands, pending_slots_))) {
-      return false;
+    std::vector<RefusedKey> refused_keys = state_.refused_keys;
+    if (!record_target_status(target_.apply_commands(state_, refused_keys))) {
+      return {};
     }
-    last_error_.clear();
+    is_position_pending_ = !state_.commands.empty();
+    if (is_position_pending_) {
+      next_apply_time_ = read_monotonic_clock() + kRefusedKeyRetryInterval;
+    }
+    if (!refused_keys.empty()) {
+      print_new_warning("the target is incomplete while it refuses keys, such as " +
+                        std::ranges::min(refused_keys, {}, &RefusedKey::key).describe_refusal());
+      return {};
+    }
+    is_target_current_ = true;
+    last_warning_.clear();
     SLOTKV_RETURN_IF_ERROR(write_mirror_metrics(options_.directory, *state_.time));
-    state_.commands = {};
     if (std::exchange(is_first_position_, false)) {
       print_line("Mirroring from {}", describe_restore_time(*state_.time));
     }
-    return true;
+    return {};
+  }
+
+  Status refuse_drain_request(const Error& cause) {
+    fence_state_ = SourceFence::kRefused;
+    print_warning("the planned switch is refused: {}", cause.message);
+    return write_drain_refusal(options_.directory, request_id_, cause);
   }
 
   // Fences the source on a thread, because it may be unreachable.
-  void update_drain_request() {
+  Status update_drain_request() {
     if (source_fence_.valid() && source_fence_.wait_for(0s) != std::future_status::ready) {
-      return;
+      return {};
     }
     if (source_fence_.valid()) {
-      const Result<SourceFence> fence = source_fence_.get();
-      fence_state_ = fence ? *fence : SourceFence::kUnset;
-      if (!fence) {
-        print_warning("cannot set read-only on the source: {}", fence.get_error().message);
-      } else if (*fence == SourceFence::kSet) {
+      if (const Result<bool> is_fenced = source_fence_.get(); !is_fenced) {
+        print_warning("cannot set read-only on the source: {}", is_fenced.get_error().message);
+      } else if (*is_fenced) {
+        fence_state_ = SourceFence::kSet;
         feed_.require_current_writes();
       } else {
-        print_warning(
-            "the planned switch is refused: the source is a standby, and read-only=yes does not "
-            "stop its own mirror. Promote the source first");
+        SLOTKV_RETURN_IF_ERROR(refuse_drain_request(
+            {"the source is a standby, and may lack writes of its own source. Promote it first"}));
       }
     }
     if (const std::string id = find_mirror_request(options_.directory, MirrorRequest::kDrain);
         std::exchange(request_id_, id) != id) {
       fence_state_ = SourceFence::kUnset;
     }
-    // Writes stop only once the target is current, so that the first copy causes no outage.
-    if (!request_id_.empty() && fence_state_ == SourceFence::kUnset && encoder_ &&
-        !is_first_position_ && last_error_.empty()) {
-      source_fence_ =
-          std::async(std::launch::async, [this, map = feed_.get_map()]() -> Result<SourceFence> {
-            ClusterClient source(credentials_, kSourceFenceTimeout);
-            Status status;
-            for (const Endpoint& endpoint : list_endpoints(*map)) {
-              if (status = source.fetch_map(endpoint); status) {
-                break;
-              }
-            }
-            SLOTKV_RETURN_IF_ERROR(status);
-            return fence_source(source);
-          });
+    // Writes stop only once the target is current and has accepted the libraries, so that neither
+    // causes an outage.
+    if (request_id_.empty() || fence_state_ != SourceFence::kUnset || !is_target_current_) {
+      return {};
     }
+    if (!state_.reserved_slots.is_empty()) {
+      return refuse_drain_request({"the target refuses " + state_.describe_reserved_slots()});
+    }
+    const auto refusals = copy_libraries(target_, state_, directory_, /*passes_fence=*/true);
+    if (!refusals) {
+      record_target_status(refusals.get_error());
+      return {};
+    }
+    if (!refusals->empty()) {
+      return refuse_drain_request({"the target refuses " + refusals->front()});
+    }
+    source_fence_ = std::async(std::launch::async, fence_source, credentials_, state_.source_id,
+                               list_endpoints(*feed_.get_map()));
+    return {};
   }
 
   const MirrorOptions& options_;
   MirrorTarget& target_;
-  MirrorState state_;
+  FileSystem& directory_;
+  MirrorState state_;  // Unlike the stored state, it omits the commands that are applied.
   const client::Credentials credentials_;
   ClusterFeed feed_;
 
   std::optional<ChangeEncoder> encoder_;
-  bool is_first_position_ = true;  // Of `encoder_`.
-  SlotSet pending_slots_;          // The target may lack their part of state_.commands.
+  bool is_first_position_ = true;     // Of `encoder_`.
+  bool is_position_pending_ = false;  // The target has yet to apply `state_`.
+  bool is_target_current_ = false;    // It has all keys of `state_`.
   MonotonicTime next_check_time_ = MonotonicTime::min();
-  std::string last_error_;
+  MonotonicTime next_apply_time_ = MonotonicTime::min();
+  std::string last_warning_;
 
   std::string request_id_;                         // Of the present drain request.
   SourceFence fence_state_ = SourceFence::kUnset;  // For that request.
-  std::future<Result<SourceFence>> source_fence_;
+  std::future<Result<bool>> source_fence_;
 };
-
-// Only an empty target is fenced here, so a command with the wrong --to changes no live data.
-Status claim_target(MirrorTarget& target, const MirrorState& state, bool replaces_keys,
-                    Duration timeout) {
-  MirrorTarget::Identity identity;
-  size_t key_count = 0;
-  const auto inspect_target = [&]() -> Status {
-    SLOTKV_ASSIGN_OR_RETURN(identity, target.refresh_identity());
-    SLOTKV_ASSIGN_OR_RETURN(const std::vector<std::string> keys, target.list_keys());
-    key_count = keys.size();
-    return {};
-  };
-  SLOTKV_RETURN_IF_ERROR(retry_until_success(timeout, inspect_target));
-  if (!identity.is_fenced && key_count > 0) {
-    return make_error(
-        "the target has {} keys and accepts writes, so it may be in use. A target must be empty, "
-        "or fenced by `slotkv import --follow` or by the setting read-only=yes",
-        key_count);
-  }
-  const bool was_fenced = identity.is_fenced;
-  if (!was_fenced) {
-    SLOTKV_RETURN_IF_ERROR(target.set_fenced(true));
-    SLOTKV_RETURN_IF_ERROR(retry_until_success(timeout, inspect_target));
-  }
-  if (key_count > 0 && !replaces_keys && target.get_name() != state.target_name) {
-    return make_error(
-        "the target has {} keys. --replace overwrites them, and deletes those that the source "
-        "lacks",
-        key_count);
-  }
-  if (!was_fenced || identity.text == state.target_identity) {
-    return {};
-  }
-  // Otherwise `promote` would replay the position of another directory over newer values.
-  return retry_until_success(timeout, [&]() -> Status {
-    SLOTKV_ASSIGN_OR_RETURN(identity, target.refresh_identity());
-    return identity.is_fenced ? target.renew_fence() : Status{};
-  });
-}
 
 }  // namespace
 
@@ -248,8 +249,10 @@ Status run_mirror(ClusterClient& source, const MirrorOptions& options) {
   SLOTKV_ASSIGN_OR_RETURN(auto directory, open_posix_file_system(options.directory));
   SLOTKV_ASSIGN_OR_RETURN(auto stored_state, read_mirror_state(options.directory));
   const ClusterId source_id = source.get_map().get_cluster_id();
-  const bool is_new = !stored_state;
-  MirrorState state = std::move(stored_state).value_or(MirrorState{draw_random_id(), source_id});
+  MirrorState state =
+      std::move(stored_state)
+          .value_or(MirrorState{
+              .mirror_id = draw_random_id(), .source_id = source_id, .has_fence_owner = true});
   if (state.source_id != source_id) {
     return make_error("{} belongs to a mirror of cluster {}, not of cluster {}", options.directory,
                       format_identifier(state.source_id), format_identifier(source_id));
@@ -263,15 +266,15 @@ Status run_mirror(ClusterClient& source, const MirrorOptions& options) {
   if (target->get_cluster_id() == source_id) {
     return Error{"--seed and --to name the same cluster"};
   }
-  SLOTKV_RETURN_IF_ERROR(claim_target(*target, state, options.replaces_keys, source.get_timeout()));
-  state.target_name = target->get_name();
-  if (is_new) {
-    SLOTKV_RETURN_IF_ERROR(write_mirror_state(*directory, state));
+  SLOTKV_RETURN_IF_ERROR(
+      claim_target(*target, state, *directory, options.replaces_keys, source.get_timeout()));
+  // The stored position may be unapplied, so only the previous metric says what the target has.
+  if (!state.time || !has_mirror_metrics(options.directory)) {
+    SLOTKV_RETURN_IF_ERROR(write_mirror_metrics(options.directory, {}));
   }
-  SLOTKV_RETURN_IF_ERROR(write_mirror_metrics(options.directory, state.time.value_or(UnixTime{})));
   client::install_stop_signal_handler();
-  Mirror mirror(source, options, *target, std::move(state));
-  Status status = mirror.follow_source(*directory);
+  Mirror mirror(source, options, *target, *directory, std::move(state));
+  Status status = mirror.follow_source();
   directory.reset();  // `promote` need not wait for the threads that read a silent source.
   return status;
 }

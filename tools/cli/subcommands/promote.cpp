@@ -4,8 +4,10 @@
 
 #include "cli/backup/restore_time.h"
 #include "cli/console.h"
-#include "cli/mirror/mirror_state.h"
-#include "cli/mirror/mirror_target.h"
+#include "cli/mirror/cluster_fence.h"
+#include "cli/mirror/target_checks.h"
+#include "cli/mirror/target_claim.h"
+#include "cli/mirror/target_libraries.h"
 #include "cli/random_id.h"
 #include "cli/retry.h"
 #include "cli/subcommands/subcommands.h"
@@ -17,130 +19,266 @@ namespace {
 constexpr const char* kReadOnlySourceAdvice =
     "The source may be read-only now: repeat the command with a running mirror, or run `slotkv "
     "config unset read-only` on the source unless it is a standby itself";
+constexpr const char* kLostSourceAdvice =
+    "If the source is lost, make sure that no client can write to it, and pass --source-fenced";
+// For this long, the mirror's report of the drained source counts if `promote` cannot ask the
+// source itself, as without its credentials.
+constexpr Duration kMaxDrainReportAge = 10s;
 
 Result<MirrorState> read_existing_mirror_state(const std::string& directory) {
   SLOTKV_ASSIGN_OR_RETURN(std::optional<MirrorState> state, read_mirror_state(directory));
   if (!state) {
     return make_error("{} is not the directory of a mirror", directory);
   }
+  if (!state->time) {
+    return Error{"the mirror has not finished its first copy"};
+  }
   return *std::move(state);
 }
 
-// Retries `action` while the target is unavailable. Fails at once if the target is not that of
-// `state`, before or after `action`, or may have changed.
-Status run_on_unchanged_target(MirrorTarget& target, const MirrorState& state, Duration timeout,
-                               const std::function<Status()>& action) {
-  Status identity_status;
-  const auto check_identity = [&]() -> Status {
-    SLOTKV_ASSIGN_OR_RETURN(const MirrorTarget::Identity identity, target.refresh_identity());
-    if (identity.text != state.target_identity || !identity.is_fenced) {
-      identity_status = Error{
-          "--to is not the mirror's target, may have lost writes or its fence, or was claimed with "
-          "another --dir. `slotkv mirror` must copy all keys first"};
-    }
-    return identity_status;
-  };
-  const auto run_attempt = [&]() -> Status {
-    SLOTKV_RETURN_IF_ERROR(check_identity());
-    SLOTKV_RETURN_IF_ERROR(action());
-    return check_identity();
-  };
-  return retry_until_success(timeout, run_attempt, [&] { return identity_status; });
-}
+class Promotion {
+ public:
+  Promotion(const MirrorOptions& options, client::Credentials source_credentials,
+            MirrorTarget& target, MirrorState state, Duration timeout)
+      : options_(options),
+        source_credentials_(std::move(source_credentials)),
+        target_(target),
+        state_(std::move(state)),
+        timeout_(timeout) {}
 
-// An interrupted run may have lifted the fence of some nodes, or of all.
-Status finish_promotion(MirrorTarget& target, const MirrorState& state, Duration timeout) {
-  Status identity_status;
-  const auto check_identity = [&]() -> Status {
-    SLOTKV_ASSIGN_OR_RETURN(const MirrorTarget::Identity identity, target.refresh_identity());
-    if (!state.target_identity.starts_with(identity.stable_prefix)) {
-      identity_status =
-          Error{"--to is not the mirror's target, or may have lost writes during the promotion"};
+  Status promote_target() {
+    // A wrong --to must not stop the source's writes.
+    SLOTKV_RETURN_IF_ERROR(verify_target());
+    SLOTKV_RETURN_IF_ERROR(end_mirror());
+    SLOTKV_ASSIGN_OR_RETURN(state_, read_existing_mirror_state(options_.directory));
+    state_.replaces_libraries |= options_.replaces_keys;
+    if (state_.stage == MirrorStage::kPromoted) {
+      print_result(is_source_drained());
+      return {};
     }
-    return identity_status;
-  };
-  const auto get_identity_status = [&] { return identity_status; };
-  const auto replace_libraries = [&]() -> Status {
-    SLOTKV_RETURN_IF_ERROR(check_identity());
-    return target.replace_libraries(state.libraries);
-  };
-  SLOTKV_RETURN_IF_ERROR(retry_until_success(timeout, check_identity, get_identity_status));
-  SLOTKV_RETURN_IF_ERROR(target.set_fenced(false));
-  return retry_until_success(timeout, replace_libraries, get_identity_status);
-}
+    if (options_.is_source_fenced) {
+      state_.drain_request_id.clear();  // The source may have accepted writes again since then.
+    }
+    if (state_.stage == MirrorStage::kFollowing) {
+      if (!options_.is_source_fenced && state_.drain_request_id.empty()) {
+        return make_error("a planned switch needs a running `slotkv mirror`. {}",
+                          kLostSourceAdvice);
+      }
+      if (const Status status = complete_position(); !status) {
+        return make_error(
+            "{}. {}", status.get_error().message,
+            options_.is_source_fenced ? "Nothing was promoted" : kReadOnlySourceAdvice);
+      }
+    }
+    SLOTKV_RETURN_IF_ERROR(lift_fence());
+    print_result(!options_.is_source_fenced);
+    return {};
+  }
 
-// Returns the locked directory once the mirror has ended.
-Result<std::unique_ptr<FileSystem>> end_mirror(const MirrorOptions& options,
-                                               const std::string& request_id, Duration timeout) {
-  SLOTKV_ASSIGN_OR_RETURN(
-      const FileDescriptor request,
-      open_mirror_request(options.directory,
-                          options.is_source_fenced ? MirrorRequest::kStop : MirrorRequest::kDrain,
-                          request_id));
-  for (const MonotonicTime deadline = read_monotonic_clock() + timeout;;
-       std::this_thread::sleep_for(10ms)) {
-    auto directory = open_posix_file_system(options.directory);
-    if (directory) {
-      return directory;
-    }
-    if (read_monotonic_clock() >= deadline) {
-      return make_error(
-          "the mirror has not ended within {} s, and its output names the cause. {}", timeout / 1s,
-          options.is_source_fenced ? "Kill it, and repeat the command" : kReadOnlySourceAdvice);
+ private:
+  // Locks the directory once the mirror has ended.
+  Status end_mirror() {
+    SLOTKV_ASSIGN_OR_RETURN(
+        const FileDescriptor request,
+        open_mirror_request(
+            options_.directory,
+            options_.is_source_fenced ? MirrorRequest::kStop : MirrorRequest::kDrain, request_id_));
+    for (const MonotonicTime deadline = read_monotonic_clock() + timeout_;;
+         std::this_thread::sleep_for(10ms)) {
+      const MonotonicTime now = read_monotonic_clock();
+      if (auto directory = open_posix_file_system(options_.directory)) {
+        directory_ = *std::move(directory);
+        return {};
+      }
+      mirror_running_time_ = now;
+      if (const Status status = check_drain_refusal(options_.directory, request_id_); !status) {
+        return make_error("the planned switch is refused: {}", status.get_error().message);
+      }
+      if (now >= deadline) {
+        return make_error(
+            "the mirror has not ended within {} s, and its output names the cause. {}",
+            timeout_ / 1s,
+            options_.is_source_fenced ? "Kill it, and repeat the command" : kReadOnlySourceAdvice);
+      }
     }
   }
-}
+
+  // Retries `action` while the target is unavailable. Fails at once if the target is not that of
+  // the state, or may have changed.
+  Status run_on_verified_target(const std::function<Status()>& action) {
+    Status verdict;
+    const auto run_attempt = [&]() -> Status {
+      SLOTKV_ASSIGN_OR_RETURN(identity_, target_.refresh_identity());
+      verdict = check_promotable(state_, identity_, /*is_mirror_running=*/!directory_);
+      return verdict ? action() : verdict;
+    };
+    return retry_until_success(timeout_, run_attempt, [&] { return verdict; });
+  }
+
+  Status verify_target() {
+    return run_on_verified_target([] { return Status{}; });
+  }
+
+  bool is_source_drained() const {
+    if (state_.drain_request_id.empty()) {
+      return false;
+    }
+    const Result<bool> is_unchanged = verify_source_fence(source_credentials_, state_);
+    return is_unchanged && *is_unchanged;
+  }
+
+  // Fails unless the source can have no write that the state lacks, or the operator accepts that.
+  Status verify_source() const {
+    if (options_.is_source_fenced) {
+      return {};
+    }
+    bool is_unchanged = false;
+    const auto ask_source = [&]() -> Status {
+      const Result<bool> result = verify_source_fence(source_credentials_, state_);
+      const bool has_recent_report =
+          state_.drain_request_id == request_id_ && mirror_running_time_ &&
+          read_monotonic_clock() < *mirror_running_time_ + kMaxDrainReportAge;
+      is_unchanged = result ? *result : has_recent_report;
+      return result || has_recent_report ? Status{} : result.get_error();
+    };
+    const Duration timeout = state_.source_endpoints.empty() ? Duration() : timeout_;
+    if (const Status status = retry_until_success(timeout, ask_source); !status) {
+      return make_error(
+          "cannot verify that the source is still read-only: {}. Give its credentials as for "
+          "`slotkv mirror`. {}",
+          status.get_error().message, kLostSourceAdvice);
+    }
+    if (!is_unchanged) {
+      return make_error(
+          "the source's setting read-only has changed since it was drained, so the target may lack "
+          "writes. A planned switch needs a running `slotkv mirror`{}. {}",
+          state_.stage == MirrorStage::kFollowing ? "" : " with a new --dir", kLostSourceAdvice);
+    }
+    return {};
+  }
+
+  // Fails if there are `refusals`, unless the operator accepts them.
+  Status report_refusals(const std::vector<std::string>& refusals) const {
+    for (const std::string& refusal : refusals) {
+      print_warning("the target {} {}", options_.skips_refused ? "omits" : "refuses", refusal);
+    }
+    if (refusals.empty() || options_.skips_refused) {
+      return {};
+    }
+    return make_error(
+        "the target refuses {} keys, libraries or reservations. Remove the cause, or pass "
+        "--source-fenced and "
+        "--skip-refused to promote without them",
+        refusals.size());
+  }
+
+  // Leaves the stored redo log whole.
+  Result<std::vector<RefusedKey>> apply_commands(std::vector<client::Command> commands) {
+    MirrorState progress{.commands = std::move(commands),
+                         .position_number = state_.position_number};
+    std::vector<RefusedKey> refused_keys;
+    SLOTKV_RETURN_IF_ERROR(run_on_verified_target([&] {
+      refused_keys.clear();
+      progress.shard_positions = identity_.shard_positions;
+      Status status = target_.apply_commands(progress, refused_keys);
+      state_.shard_positions = progress.shard_positions;
+      return status;
+    }));
+    return refused_keys;
+  }
+
+  Result<std::vector<std::string>> load_libraries(bool passes_fence) {
+    std::vector<std::string> refusals;
+    SLOTKV_RETURN_IF_ERROR(run_on_verified_target([&]() -> Status {
+      SLOTKV_ASSIGN_OR_RETURN(refusals, copy_libraries(target_, state_, *directory_, passes_fence));
+      return {};
+    }));
+    return refusals;
+  }
+
+  // Gives the fenced target all keys, libraries and import records.
+  Status complete_position() {
+    SLOTKV_RETURN_IF_ERROR(run_on_verified_target(
+        [this] { return adopt_legacy_fence(target_, identity_, state_, *directory_); }));
+    SLOTKV_ASSIGN_OR_RETURN(std::vector<RefusedKey> refused_keys, apply_commands(state_.commands));
+    std::ranges::copy(state_.refused_keys, std::back_inserter(refused_keys));
+    SLOTKV_ASSIGN_OR_RETURN(auto refusals, load_libraries(/*passes_fence=*/true));
+    if (!state_.reserved_slots.is_empty()) {
+      refusals.push_back(state_.describe_reserved_slots());
+    }
+    std::vector<client::Command> deletions;  // A refused key may have an earlier value.
+    for (const RefusedKey& key : refused_keys) {
+      refusals.push_back(key.describe_refusal());
+      deletions.push_back({"DEL", key.key});
+    }
+    SLOTKV_RETURN_IF_ERROR(report_refusals(refusals));
+    if (!deletions.empty()) {
+      SLOTKV_ASSIGN_OR_RETURN(refused_keys, apply_commands(std::move(deletions)));
+      if (!refused_keys.empty()) {
+        return make_error("the target refuses to delete {}", refused_keys[0].describe_refusal());
+      }
+    }
+    if (state_.import_records.empty()) {  // Release 0.4.0 stored none.
+      return {};
+    }
+    return run_on_verified_target(
+        [this] { return target_.replace_import_records(state_.import_records); });
+  }
+
+  Status store_stage(MirrorStage stage) {
+    state_.stage = stage;
+    state_.commands = {};
+    return write_mirror_state(*directory_, state_);
+  }
+
+  Status lift_fence() {
+    SLOTKV_RETURN_IF_ERROR(verify_target());
+    SLOTKV_RETURN_IF_ERROR(verify_source());
+    SLOTKV_RETURN_IF_ERROR(store_stage(MirrorStage::kPromoting));
+    SLOTKV_RETURN_IF_ERROR(verify_target());  // The source may have taken long to answer.
+    SLOTKV_RETURN_IF_ERROR(target_.set_fenced(false));
+    if (!state_.has_fence_owner) {  // Release 0.4.0 has begun, which loaded the libraries last.
+      SLOTKV_ASSIGN_OR_RETURN(const auto refusals, load_libraries(/*passes_fence=*/false));
+      SLOTKV_RETURN_IF_ERROR(report_refusals(refusals));
+    }
+    // Lifting the fence can take long, and status 0 must describe the present.
+    SLOTKV_RETURN_IF_ERROR(verify_target());
+    SLOTKV_RETURN_IF_ERROR(verify_source());
+    SLOTKV_RETURN_IF_ERROR(remove_mirror_metrics(*directory_));
+    return store_stage(MirrorStage::kPromoted);
+  }
+
+  void print_result(bool is_complete) const {
+    const std::string time_text = describe_restore_time(state_.time.value_or(UnixTime{}));
+    if (is_complete) {
+      print_line("Promoted. No write is missing. The source became read-only before {}", time_text);
+    } else {
+      print_line("Promoted. Writes of the source after {} may be missing", time_text);
+    }
+  }
+
+  const MirrorOptions& options_;
+  const client::Credentials source_credentials_;
+  MirrorTarget& target_;
+  MirrorState state_;
+  const Duration timeout_;
+  const std::string request_id_ = std::to_string(draw_random_id());
+  std::unique_ptr<FileSystem> directory_;             // Null until the mirror has ended.
+  std::optional<MonotonicTime> mirror_running_time_;  // The last at which it had not ended.
+  TargetIdentity identity_;                           // The last one read.
+};
 
 }  // namespace
 
-Status run_promote(const MirrorOptions& options, Duration timeout) {
+Status run_promote(const MirrorOptions& options,
+                   const client::CredentialOptions& source_credentials, Duration timeout) {
+  SLOTKV_ASSIGN_OR_RETURN(client::Credentials credentials,
+                          client::load_credentials(source_credentials));
   SLOTKV_ASSIGN_OR_RETURN(MirrorState state, read_existing_mirror_state(options.directory));
   SLOTKV_ASSIGN_OR_RETURN(const auto target,
                           MirrorTarget::open_target(options, state.mirror_id, timeout));
-  if (!state.time) {
-    return Error{"the mirror has not finished its first copy"};
-  }
-  if (state.stage == MirrorStage::kFollowing) {  // A wrong --to must not stop the source's writes.
-    SLOTKV_RETURN_IF_ERROR(
-        run_on_unchanged_target(*target, state, timeout, [] { return Status{}; }));
-  }
-  const std::string request_id = std::to_string(draw_random_id());
-  SLOTKV_ASSIGN_OR_RETURN(const auto directory, end_mirror(options, request_id, timeout));
-  SLOTKV_ASSIGN_OR_RETURN(state, read_existing_mirror_state(options.directory));
-
-  if (state.stage == MirrorStage::kFollowing) {
-    if (options.is_source_fenced) {
-      state.drain_request_id.clear();  // The source may have accepted writes again since then.
-    } else if (state.drain_request_id != request_id) {
-      return Error{
-          "a planned switch needs a running `slotkv mirror`. If the source is lost, make sure that "
-          "no client can write to it, and pass --source-fenced"};
-    }
-    SlotSet pending_slots{{kAllSlots}};
-    if (const Status status = run_on_unchanged_target(
-            *target, state, timeout,
-            [&] { return target->apply_commands(state.commands, pending_slots); });
-        !status) {
-      return make_error("{}. {}", status.get_error().message,
-                        options.is_source_fenced ? "Nothing was promoted" : kReadOnlySourceAdvice);
-    }
-    state.stage = MirrorStage::kPromoting;
-    state.commands = {};
-    SLOTKV_RETURN_IF_ERROR(write_mirror_state(*directory, state));
-  }
-  if (state.stage == MirrorStage::kPromoting) {
-    SLOTKV_RETURN_IF_ERROR(finish_promotion(*target, state, timeout));
-    SLOTKV_RETURN_IF_ERROR(remove_mirror_metrics(*directory));
-    state.stage = MirrorStage::kPromoted;
-    SLOTKV_RETURN_IF_ERROR(write_mirror_state(*directory, state));
-  }
-  const std::string time_text = describe_restore_time(state.time.value_or(UnixTime{}));
-  if (state.drain_request_id.empty()) {
-    print_line("Promoted. Writes of the source after {} may be missing", time_text);
-  } else {
-    print_line("Promoted. No write is missing. The source became read-only before {}", time_text);
-  }
-  return {};
+  return Promotion(options, std::move(credentials), *target, std::move(state), timeout)
+      .promote_target();
 }
 
 }  // namespace slotkv::cli

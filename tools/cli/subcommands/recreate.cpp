@@ -10,6 +10,7 @@
 #include "cli/cluster/health.h"
 #include "cli/cluster/member_query.h"
 #include "cli/cluster/placement.h"
+#include "cli/cluster/recreation_marker.h"
 #include "cli/cluster/selector.h"
 #include "cli/cluster/shard_fence.h"
 #include "cli/cluster/slot_plan.h"
@@ -21,9 +22,6 @@
 
 namespace slotkv::cli {
 namespace {
-
-// Exceeds the epoch of every handoff that only the lost shard has heard of.
-constexpr uint64_t kSubstituteEpochStep = uint64_t{1} << 40;
 
 // The shards that an attempt needs, and those that it does without.
 struct ShardPartition {

@@ -138,7 +138,8 @@ Status run_unfence(const std::string& url, const client::CredentialOptions& cred
 Status unfence_source(const SourceNode& seed);
 
 Status run_mirror(ClusterClient& source, const MirrorOptions& options);
-Status run_promote(const MirrorOptions& options, Duration timeout);
+Status run_promote(const MirrorOptions& options,
+                   const client::CredentialOptions& source_credentials, Duration timeout);
 
 Status run_backup(ClusterClient& cluster, const BackupOptions& options);
 Status run_backup_status(const std::string& directory, bool verifies_checksums, bool is_json);

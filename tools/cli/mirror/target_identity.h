@@ -1,0 +1,64 @@
+#pragma once
+
+// What a mirror reads from its target.
+
+#include <string>
+#include <vector>
+
+#include "util/clock.h"
+#include "util/identifiers.h"
+#include "util/slot_set.h"
+#include "util/text.h"
+
+namespace slotkv::cli {
+
+// A shard of a standby stores `value` in its log after the mirror's writes. The low bits count the
+// attempts to apply the position whose number is in the other bits.
+struct ShardPosition {
+  static constexpr int kAttemptBitCount = 24;
+
+  ShardId shard_id;
+  uint64_t value = 0;
+
+  uint64_t get_position_number() const { return value >> kAttemptBitCount; }
+};
+
+struct TargetLimits {
+  // Its RESTORE accepts slotkv's payload of a hash with field deadlines, and limits the size of its
+  // effects.
+  bool is_slotkv = false;
+  size_t max_argument_bytes = SIZE_MAX;
+  bool has_field_deadlines = true;
+  UnixTime max_field_deadline = UnixTime::max();
+  SlotSet compact_slots;  // Their primaries need BackLengthWidth::kCompact.
+
+  friend bool operator==(const TargetLimits&, const TargetLimits&) = default;
+};
+
+struct RefusedKey {
+  std::string key;
+  std::string cause;
+
+  std::string describe_refusal() const {
+    return format_text("key '{}': {}", sanitize_text(key), cause);
+  }
+};
+
+struct TargetIdentity {
+  // Changes whenever the target may have lost a write in a way that `shard_positions` does not
+  // show.
+  std::string data_history;
+  std::vector<ShardPosition> shard_positions;  // Empty unless the target is a slotkv cluster.
+  // Release 0.4.0 stored no owner. It detected a new fence by this suffix of `data_history`.
+  std::string legacy_generation;
+  size_t primary_count = 0;
+  size_t fenced_count = 0;   // Of the primaries.
+  size_t owned_count = 0;    // Of the fenced primaries, by this mirror.
+  size_t foreign_count = 0;  // Of the fenced primaries, by another mirror.
+  TargetLimits limits;
+
+  bool is_fenced() const { return fenced_count == primary_count; }
+  bool is_owned() const { return owned_count == primary_count; }
+};
+
+}  // namespace slotkv::cli
