@@ -15,7 +15,9 @@ bool has_message(std::string_view effects) {
   return false;
 }
 
-Admission request_log_space(ReplicatedLog& log, uint64_t batch_bytes) {
+}  // namespace
+
+Admission admit_added_bytes(ReplicatedLog& log, uint64_t batch_bytes) {
   const LogSpaceVerdict verdict = log.request_log_space(batch_bytes);
   if (verdict == LogSpaceVerdict::kRefused) {
     return refuse_for_disk_space();
@@ -23,18 +25,16 @@ Admission request_log_space(ReplicatedLog& log, uint64_t batch_bytes) {
   return {verdict == LogSpaceVerdict::kPending ? WaitReason::kLog : WaitReason::kNone};
 }
 
-}  // namespace
-
 Admission admit_request_bytes(ReplicatedLog& log, const CommandSpec& command,
                               const AdmissionRequirements& requirements, uint64_t batch_bytes) {
   const bool adds_data = requirements.grows_memory || command.name == "import|apply";
-  return adds_data && !requirements.is_waiter ? request_log_space(log, batch_bytes) : Admission{};
+  return adds_data && !requirements.is_waiter ? admit_added_bytes(log, batch_bytes) : Admission{};
 }
 
 Admission admit_effect_bytes(ReplicatedLog& log, const AdmissionRequirements& requirements,
                              std::string_view effects, uint64_t batch_bytes) {
   const bool adds_data = !effects.empty() && (requirements.grows_memory || has_message(effects));
-  return adds_data && !requirements.is_waiter ? request_log_space(log, batch_bytes) : Admission{};
+  return adds_data && !requirements.is_waiter ? admit_added_bytes(log, batch_bytes) : Admission{};
 }
 
 }  // namespace slotkv

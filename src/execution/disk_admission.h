@@ -15,6 +15,8 @@ inline Admission refuse_for_disk_space() {
               Error{"OOM command not allowed when free disk space < 'min-free-disk-space'."}};
 }
 
+// For a batch that is known to add data.
+Admission admit_added_bytes(ReplicatedLog& log, uint64_t batch_bytes);
 // Before a unit runs. `batch_bytes` includes the size of its request.
 Admission admit_request_bytes(ReplicatedLog& log, const CommandSpec& command,
                               const AdmissionRequirements& requirements, uint64_t batch_bytes);

@@ -118,6 +118,8 @@ void Executor::begin_batch() {
   transactions_.expire_drains(shard_time_);
   read_validations_.remove_expired_reads(node_.now.monotonic);
   writer_.reset();
+  admission_state_.write_credit_bytes =
+      admission_state_.role == ServingRole::kPrimary ? log.get_write_credit() : UINT64_MAX;
   if (admission_state_.role == ServingRole::kPrimary) {
     writer_.emplace(keyspace_, shard_time_).set_work_limiter(&work_limiter_);
     max_batch_effect_bytes_ = log.get_proposal_capacity();
@@ -386,6 +388,14 @@ ExecutionResult Executor::execute_unit(Unit& unit, Attempt& attempt) {
 
   const size_t reply_offset = attempt.output.size();
   unit.savepoint = keyspace_.get_savepoint();
+  if (const uint64_t batch_bytes = unit.savepoint.effect_bytes + attempt.request_bytes;
+      batch_bytes > admission_state_.write_credit_bytes) [[unlikely]] {
+    if (const Admission admission =
+            admit_request_bytes(node_.log, *unit.request.command, unit.requirements, batch_bytes);
+        !admission.is_granted()) {
+      return defer_or_refuse(admission, unit, attempt);
+    }
+  }
   const uint64_t old_padding_bytes = keyspace_.get_padding_bytes();
   work_limiter_.reset_steps();
   const bool may_write =
@@ -451,6 +461,12 @@ ExecutionResult Executor::execute_unit(Unit& unit, Attempt& attempt) {
         !admission.is_granted()) {
       outcome = std::move(admission);
     }
+  }
+  if (const std::string_view effects = keyspace_.get_open_effects();
+      effects.size() > admission_state_.write_credit_bytes && outcome.is_granted() &&
+      !reply.has_error() && !flags.requires_primary) [[unlikely]] {
+    outcome = admit_effect_bytes(node_.log, unit.requirements,
+                                 effects.substr(unit.savepoint.effect_bytes), effects.size());
   }
   if (writer_ && (reply.has_error() || !outcome.is_granted())) [[unlikely]] {
     keyspace_.roll_back_to(unit.savepoint);

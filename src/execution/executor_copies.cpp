@@ -90,10 +90,22 @@ Admission Executor::admit_exported_writes(const Unit& unit, const Attempt& attem
   if (is_backlogged && part.header.allowance_bytes >= kMinHeavyWriteBytes) [[unlikely]] {
     return {WaitReason::kCopiers};
   }
+  // The outcome is logged without a further check. On a low disk, it can only remove data.
+  const uint64_t credit_bytes =
+      admission_state_.needs_low_disk ? UINT64_MAX : admission_state_.write_credit_bytes;
+  if (part.header.allowance_bytes > credit_bytes) [[unlikely]] {
+    if (Admission admission = admit_added_bytes(node_.log, part.header.allowance_bytes);
+        !admission.is_granted()) {
+      return admission;
+    }
+  }
   if (vote.rules) {
     vote.rules->write_refusal = get_refusal_message(part.write_admission);
     vote.rules->growth_refusal = get_refusal_message(part.growth_admission);
-    vote.rules->max_outcome_bytes = is_backlogged ? kMinHeavyWriteBytes : kMaxPartBytes;
+    vote.rules->max_outcome_bytes =
+        is_backlogged ? kMinHeavyWriteBytes
+                      : std::min<uint64_t>(kMaxPartBytes,
+                                           std::max(credit_bytes, part.header.allowance_bytes));
   }
   return {};
 }

@@ -4,7 +4,7 @@
 // enforces MemoryBudget::get_unit_limits. The flag grows_memory only refuses a command early, as
 // Valkey does. No limit depends on it.
 
-#include "execution/admission.h"
+#include "execution/disk_admission.h"
 
 namespace slotkv {
 
@@ -22,8 +22,7 @@ inline Admission admit_write_memory(const AdmissionState& state,
     return refuse_for_memory();
   }
   if (requirements.grows_memory && state.needs_low_disk) [[unlikely]] {
-    return {.refusal =
-                Error{"OOM command not allowed when free disk space < 'min-free-disk-space'."}};
+    return refuse_for_disk_space();
   }
   const bool must_wait =
       state.keyspace.get_undo_bytes() >= state.settings.replication.max_uncommitted_bytes ||

@@ -78,6 +78,16 @@ void ShardManager::sample_disk_space() {
   }
 }
 
+Result<bool> ShardManager::request_log_space(uint64_t byte_count) {
+  const LogSpaceVerdict verdict = log_.request_log_space(byte_count);
+  if (verdict == LogSpaceVerdict::kRefused) {
+    return make_error(
+        "the shard's disks lack {} bytes beyond min-free-disk-space={} and a checkpoint",
+        byte_count, node_.settings.min_free_disk_bytes);
+  }
+  return verdict == LogSpaceVerdict::kGranted;
+}
+
 void ShardManager::run_after_requests(bool can_propose) {
   registrar_.answer_queries(is_confirmed_primary());
   registrar_.run_timers(node_.now.monotonic, can_propose && is_confirmed_primary());

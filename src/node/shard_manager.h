@@ -39,6 +39,7 @@ class ShardManager final : public ShardControl {
   void update_serving_state();
   // Needs an empty open batch, to which a primary may add.
   void run_before_requests();
+  Result<bool> request_log_space(uint64_t byte_count);  // See TransferEnvironment.
   void run_after_requests(bool can_propose);
   MonotonicTime get_next_wakeup() const;
 

@@ -248,7 +248,10 @@ void ShardReplica::begin_batch() {
        .scheduler = shared_.transfer_scheduler,
        .next_log_index = log_.get_last_position().index.value + 1,
        .commit_index = log_.get_commit_index().value,
-       .outdated_member_address = manager_.get_outdated_member_address()});
+       .outdated_member_address = manager_.get_outdated_member_address(),
+       .request_log_space = [this](uint64_t byte_count) {
+         return manager_.request_log_space(byte_count);
+       }});
   clients_.get_import_flow().set_max_buffer_bytes(transfers_.get_max_source_buffer_bytes());
   executor_.begin_batch();
 }

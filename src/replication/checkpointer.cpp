@@ -110,8 +110,12 @@ void Checkpointer::advance_copy() {
     pacer_->finish_chunks(clock_.get_time());
   }
   if (clock_.get_time() >= get_next_chunk_time()) {
-    output_.append_chunk(
-        reader_->read_chunk_of_size(pacer_->begin_chunk(get_progress(), clock_.get_time())));
+    ByteBuffer chunk =
+        reader_->read_chunk_of_size(pacer_->begin_chunk(get_progress(), clock_.get_time()));
+    if (!budget_.has_room_for_chunk(chunk.size())) {
+      return reader_->mark_failed(make_error("the disk has no room for the concurrent writes"));
+    }
+    output_.append_chunk(std::move(chunk));
   }
   if (reader_->get_phase() == SnapshotReader::Phase::kComplete) {
     output_.finish_file(reader_->get_metadata());

@@ -101,6 +101,7 @@ void DiskBudget::record_free_bytes(uint64_t free_bytes, uint64_t min_free_bytes)
   min_free_bytes_ = min_free_bytes;
   sample_time_ = clock_.get_time();
   sample_log_offset_ = get_log_offset();
+  sample_file_bytes_ = is_file_open() ? output_.get_written_bytes() : 0;
   is_sample_outdated_ = false;
   was_file_open_ = is_file_open();
   own_ = measure_demand();
@@ -216,10 +217,12 @@ bool DiskBudget::has_room_for_checkpoint() const {
   return estimate_checkpoint_bytes() <= get_available_bytes();
 }
 
-bool DiskBudget::is_file_overflowing() const {
-  return output_.get_phase() == CheckpointOutput::Phase::kWriting &&
-         output_.get_written_bytes() > file_state_bytes_ + get_margin_bytes() / 4 &&
-         free_bytes_ < get_margin_bytes() / 2;
+bool DiskBudget::has_room_for_chunk(uint64_t byte_count) const {
+  const uint64_t file_bytes = output_.get_appended_bytes() + byte_count;
+  const uint64_t unsampled_bytes = subtract_saturating(file_bytes, sample_file_bytes_);
+  return file_bytes <= file_state_bytes_ + get_margin_bytes() / 4 ||
+         unsampled_bytes + get_margin_bytes() / 2 + total_.pending_bytes <=
+             to_unsigned(to_signed(free_bytes_)) + own_.pending_bytes;
 }
 
 // The claim is published before it is checked, so that two servers never take the same space.

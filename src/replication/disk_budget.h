@@ -31,8 +31,8 @@ class DiskBudget {
   bool try_reserve_snapshot(uint64_t state_bytes);
   // Whether a checkpoint fitted at the last sample.
   bool has_room_for_checkpoint() const;
-  // Whether the open file has outgrown its estimate, and is about to fill the disk.
-  bool is_file_overflowing() const;
+  // False if the open file has outgrown its estimate, and is about to fill the disk.
+  bool has_room_for_chunk(uint64_t byte_count) const;
 
   // Absent while the space is ample.
   std::optional<LogSpace> get_log_space() const;
@@ -72,6 +72,7 @@ class DiskBudget {
   DiskDemand total_;
   std::optional<LogSpace> space_;
   uint64_t sample_log_offset_ = 0;
+  uint64_t sample_file_bytes_ = 0;
   uint64_t min_due_log_bytes_ = 0;
   bool is_low_ = false;
   bool is_critical_ = false;

@@ -18,6 +18,7 @@ class SnapshotReader {
   Phase get_phase() const { return phase_; }
   // The cause of kFailed.
   const Error& get_error() const { return error_; }
+  void mark_failed(Error error);
   // Must run in each iteration before the log is trimmed.
   void update_phase();
   // Requires kReading. `size_factor` multiplies `chunk_bytes`, but not the limit of its growth.
@@ -30,8 +31,6 @@ class SnapshotReader {
   const CheckpointMetadata& get_metadata() const { return metadata_; }
 
  private:
-  void mark_failed(Error error);
-
   const LocalLog& log_;
   size_t chunk_bytes_;
   std::unique_ptr<SnapshotSource> source_;

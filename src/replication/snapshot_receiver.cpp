@@ -92,6 +92,9 @@ void SnapshotReceiver::consume_buffered_chunks() {
 
 Status SnapshotReceiver::consume_chunk(BufferedChunk chunk) {
   if (!chunk.metadata) {
+    if (!budget_.has_room_for_chunk(chunk.data.size())) {
+      return make_error("the disk has no room after {} bytes", output_.get_appended_bytes());
+    }
     SLOTKV_RETURN_IF_ERROR(log_.apply_snapshot_chunk(chunk.data.get_view()));
     output_.append_chunk(std::move(chunk.data));
     return {};
@@ -124,7 +127,7 @@ void SnapshotReceiver::run_timers() {
     log_info("installed a snapshot: index={} bytes={}", output_.get_active_index().value,
              output_.get_active_bytes());
     end_transfer(SnapshotOutcome::kInstalled);
-  } else if (phase == CheckpointOutput::Phase::kFailed || budget_.is_file_overflowing() ||
+  } else if (phase == CheckpointOutput::Phase::kFailed ||
              (phase == CheckpointOutput::Phase::kWriting && is_sender_silent)) {
     log_warning("the snapshot from {} failed", format_endpoint(transfer_.sender.endpoint));
     end_transfer(SnapshotOutcome::kFailed);

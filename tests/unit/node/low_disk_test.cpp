@@ -1,7 +1,5 @@
 // A shard whose disks all have less free space than min-free-disk-space.
 
-#include <gtest/gtest-spi.h>
-
 #include "unit/node/shard_fixture.h"
 
 namespace slotkv::simulation {
@@ -18,7 +16,6 @@ class LowDiskTest : public ShardTest {
   }
 };
 
-// An expected failure: see docs/known-issues.md.
 TEST_F(LowDiskTest, MigrationDoesNotUseTheReservedSpace) {
   BlockingClient source = cluster.connect_to(foreign_primary);
   ASSERT_EQ(source.run_command({"SET", make_key(kForeignSlot), std::string(kMiB, 'v')}), "OK");
@@ -28,8 +25,8 @@ TEST_F(LowDiskTest, MigrationDoesNotUseTheReservedSpace) {
             "OK");
   world.run_for(3s);
 
-  const bool has_migrated = cluster.find_owner(make_slot(kForeignSlot)) == &primary;
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(has_migrated), "has_migrated");
+  EXPECT_EQ(cluster.find_owner(make_slot(kForeignSlot)), &foreign_primary);
+  EXPECT_EQ(source.run_command({"SET", make_key(kForeignSlot), "v"}), "OK");
 }
 
 }  // namespace
