@@ -12,11 +12,11 @@ margin of 260 ms whether a prepare that it had not seen was in the past or the f
 That needs no new record, so it also holds for backups and nodes of 0.4.0.
 
 For plain writes, a primary notes when each entry commits, which is between its request and its reply. The follower converts that to its own clock by
-round trips, and a restore ends all shards at one such instant. A logical clock in requests would miss clients that use no proxy. Barriers
+round trips, and a restore, like a position of the mirror, ends all shards at one such instant. A logical clock in requests would miss clients that use no proxy. Barriers
 prove a cut only while no write commits between them, and a follower must not delay writes.
 
 **Limit.** The conversion errs by up to half a round trip for each shard, and by a millisecond for entries that are read after a failover. It reorders
-two writes only if that exceeds a commit plus the client's round trip. A standby's positions and files of 0.4.0 have no commit times.
+two writes only if that exceeds a commit plus the client's round trip. Streams of 0.4.0 have no commit times.
 
 **Cost.** About 10 bytes for each entry, and two requests for each chunk. A shard whose clock is behind ends earlier, by the offset.
 

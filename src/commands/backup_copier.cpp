@@ -73,7 +73,7 @@ void BackupCopier::advance_continuous_copy(Keyspace& keyspace, ChangeHistory& hi
 void BackupCopier::finish_continuous_copy(const LogState& log) {
   copier_->read_chunk(SIZE_MAX, buffer_);
   copier_.reset();
-  reader_.emplace(log.last_position, options_.is_resumable);
+  reader_.emplace(log.last_position, options_.has_details);
   reader_->append_mark(log.clocks.shard_time, {log.clocks.monotonic_time, log.last_position},
                        buffer_);
   committed_bound_ = {log.last_position.index, log.clocks.shard_time};  // Once a client has it.
@@ -92,7 +92,7 @@ void BackupCopier::update_time_bounds(LogIndex commit_index, const LogState& log
 }
 
 void BackupCopier::start_after(LogPosition position, ChangeHistory& history) {
-  reader_.emplace(position, options_.is_resumable);
+  reader_.emplace(position, options_.has_details);
   history.add_reader(position.index);
 }
 

@@ -32,7 +32,8 @@ class BackupCopier {
     uint64_t id = 0;
     bool follows_writes = false;  // Otherwise the copier ends once it has caught up.
     bool is_continuous = false;
-    bool is_resumable = false;  // Its marks have MarkDetails.
+    bool has_details = false;   // Its marks have MarkDetails, and its chunks a StreamShardState.
+    bool is_resumable = false;  // The members retain their changes for it.
     Term term;                  // A continuous stream ends with it.
     size_t max_backlog_bytes = 0;
     size_t max_chunk_bytes = SIZE_MAX;  // Splits effects if necessary.

@@ -13,8 +13,8 @@
 namespace slotkv {
 
 // A *mark* follows the copy of the keys, and then each log entry that has changed the shard. It
-// sets this record to the shard time of that state as i64 Unix ms. In a resumable stream, the
-// encoded MarkDetails follow.
+// sets this record to the shard time of that state as i64 Unix ms. In a detailed or resumable
+// stream, the encoded MarkDetails follow.
 inline constexpr std::string_view kBackupMarkName = "mark";
 
 struct MarkDetails {
@@ -49,7 +49,7 @@ std::optional<FlushRecord> decode_flush_record(const Effect& effect);
 // While this record exists, every member keeps a ChangeHistory for the streams that may resume.
 inline constexpr std::string_view kRetainedChangesRecordName = "retained-changes";
 
-// The third element of a reply to BACKUP READ on a resumable stream, if that has caught up.
+// The third element of a reply to BACKUP READ on a stream with MarkDetails, if that has caught up.
 struct StreamShardState {
   bool is_drained = false;  // The shard has no slot and no outcome of a transaction.
   // Its slots that have no data: they are reserved, or a forced recovery has lost their handoff.

@@ -26,6 +26,7 @@ constexpr std::string_view kNotPrimaryError = "ERR only a primary serves a backu
 struct BeginRequest {
   bool follows_writes = false;
   bool is_continuous = false;
+  bool has_details = false;
   bool is_resumable = false;
   std::optional<LogPosition> position;
 };
@@ -35,8 +36,9 @@ std::optional<BeginRequest> parse_begin_request(Arguments arguments) {
     return BeginRequest{};
   }
   const bool is_resumable = equals_ignoring_case(arguments[2], "resumable");
-  const bool is_continuous = is_resumable || equals_ignoring_case(arguments[2], "continuous");
-  BeginRequest request{/*follows_writes=*/true, is_continuous, is_resumable};
+  const bool has_details = is_resumable || equals_ignoring_case(arguments[2], "detailed");
+  const bool is_continuous = has_details || equals_ignoring_case(arguments[2], "continuous");
+  BeginRequest request{/*follows_writes=*/true, is_continuous, has_details, is_resumable};
   if (arguments.size() == 3 && (is_continuous || equals_ignoring_case(arguments[2], "follow"))) {
     return request;
   }
@@ -78,7 +80,7 @@ std::weak_ptr<BackupCopier>* allocate_stream(NodeServices& node, const BeginRequ
   return is_admitted ? &streams.emplace_back() : nullptr;
 }
 
-// BACKUP BEGIN [FOLLOW | CONTINUOUS | RESUMABLE [term index]]
+// BACKUP BEGIN [FOLLOW | CONTINUOUS | DETAILED | RESUMABLE [term index]]
 void execute_backup_begin(ServerContext& context, ReplyWriter& reply) {
   const std::optional<BeginRequest> request = parse_begin_request(context.arguments);
   if (!request) {
@@ -113,6 +115,7 @@ void execute_backup_begin(ServerContext& context, ReplyWriter& reply) {
       .id = (node.statistics.run_id + context.session.id.value) & INT64_MAX,
       .follows_writes = request->follows_writes,
       .is_continuous = request->is_continuous,
+      .has_details = request->has_details,
       .is_resumable = request->is_resumable,
       .term = node.log.get_term(),
       .max_backlog_bytes = node.settings.replication.max_backlog_bytes};
@@ -172,7 +175,7 @@ void execute_backup_read(ServerContext& context, ReplyWriter& reply) {
     context.should_retry = true;
     return;
   }
-  const bool has_shard_state = backup->get_options().is_resumable && chunk->snapshot_time;
+  const bool has_shard_state = backup->get_options().has_details && chunk->snapshot_time;
   reply.write_array_header(has_shard_state ? 3 : 2);
   reply.write_bulk_string(chunk->bytes);
   chunk->snapshot_time ? reply.write_integer(to_unix_ms(*chunk->snapshot_time))

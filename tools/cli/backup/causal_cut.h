@@ -22,7 +22,6 @@ struct ShardTimeline {
   bool has_recovered = false;       // A forced recovery may have lost what other shards depend on.
   uint64_t offset = 0;              // The end of the prefix.
   std::deque<StreamBatch> batches;  // Those that may follow it.
-  UnixTime end_time;                // The shard has no further batch before this time.
   // Any of the transactions whose prepares precede the batches.
   std::deque<TransactionId> earlier_prepare_ids;
 };

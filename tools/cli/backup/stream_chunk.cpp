@@ -13,6 +13,7 @@ namespace {
 // read costs a quorum round, so many shards that were polled faster would delay a cut.
 constexpr size_t kMinUnpacedChunkBytes = 256 * kKiB;
 constexpr Duration kFollowInterval = 100ms;
+constexpr int kClockSamplesPerChunk = 2;
 
 Result<NodeState> fetch_member_state(client::Connection& connection, ShardId shard_id) {
   SLOTKV_ASSIGN_OR_RETURN(const auto reply,
@@ -32,8 +33,14 @@ Result<StreamStart> read_stream_start(client::Connection& connection, ShardId sh
 }  // namespace
 
 Result<StreamStart> begin_continuous_stream(client::Connection& connection, ShardId shard_id) {
-  SLOTKV_RETURN_IF_ERROR(connection.run_checked_command({"BACKUP", "BEGIN", "CONTINUOUS"}));
-  return read_stream_start(connection, shard_id);
+  const Result<client::Reply> reply =
+      connection.run_checked_command({"BACKUP", "BEGIN", "DETAILED"});
+  const bool has_details = reply || !reply.get_error().message.ends_with("ERR syntax error");
+  SLOTKV_RETURN_IF_ERROR(
+      has_details ? reply : connection.run_checked_command({"BACKUP", "BEGIN", "CONTINUOUS"}));
+  SLOTKV_ASSIGN_OR_RETURN(StreamStart start, read_stream_start(connection, shard_id));
+  start.has_details = has_details;
+  return start;
 }
 
 Result<std::optional<StreamStart>> begin_resumable_stream(client::Connection& connection,
@@ -75,9 +82,14 @@ void wait_for_next_chunk(const StreamChunk& chunk) {
   }
 }
 
-std::optional<UnixTime> decode_mark(const Effect& effect) {
-  const std::optional<StreamMark> mark = decode_stream_mark(effect);
-  return mark ? std::optional(mark->time) : std::nullopt;
+Status sample_node_clock(client::Connection& connection, ClockMapping& mapping, Duration offset) {
+  for (int count = 0; count < kClockSamplesPerChunk; ++count) {
+    const MonotonicTime send_time = read_monotonic_clock() + offset;
+    SLOTKV_ASSIGN_OR_RETURN(const auto reply, connection.run_checked_command({"BACKUP", "CLOCK"}));
+    mapping.add_sample(MonotonicTime(Duration(reply.integer)), send_time,
+                       read_monotonic_clock() + offset);
+  }
+  return {};
 }
 
 bool is_control_effect(const Effect& effect) {

@@ -2,6 +2,7 @@
 
 // The client's side of BACKUP READ.
 
+#include "cli/backup/clock_mapping.h"
 #include "client/connection.h"
 #include "commands/stream_records.h"
 
@@ -10,17 +11,19 @@ namespace slotkv::cli {
 struct StreamChunk {
   std::string bytes;
   std::optional<UnixTime> snapshot_time;  // See BackupChunk.
-  StreamShardState shard_state;  // Only a resumable stream has it, and only with `snapshot_time`.
+  StreamShardState
+      shard_state;  // Only a stream with details has it, and only with `snapshot_time`.
 };
 
 struct StreamStart {
   StreamChunk chunk;
   bool has_recovered = false;  // The shard has had a forced recovery.
+  bool has_details = true;     // In its marks. A node of format version 4 gives none.
 };
 
 // Fails unless the node is the primary of `shard_id`.
 Result<StreamStart> begin_continuous_stream(client::Connection& connection, ShardId shard_id);
-// The same for a stream whose marks have details. With `position`, it has no copy and continues
+// The same for a stream that can be resumed. With `position`, it has no copy and continues
 // after that entry, and the result is empty if the primary does not have the later entries.
 Result<std::optional<StreamStart>> begin_resumable_stream(client::Connection& connection,
                                                           ShardId shard_id,
@@ -28,9 +31,10 @@ Result<std::optional<StreamStart>> begin_resumable_stream(client::Connection& co
 Result<StreamChunk> read_stream_chunk(client::Connection& connection);
 // Sleeps if `chunk` shows that the stream has little to read.
 void wait_for_next_chunk(const StreamChunk& chunk);
+// Follows each chunk of a stream with details. `mapping` is to the local clock plus `offset`.
+Status sample_node_clock(client::Connection& connection, ClockMapping& mapping,
+                         Duration offset = {});
 
-// Returns the time of `effect` if it is a mark of a continuous stream.
-std::optional<UnixTime> decode_mark(const Effect& effect);
 // Whether `effect` changes what EffectSpool::build_control_state returns.
 bool is_control_effect(const Effect& effect);
 

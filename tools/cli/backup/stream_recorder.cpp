@@ -3,8 +3,6 @@
 namespace slotkv::cli {
 namespace {
 
-constexpr int kClockSamplesPerChunk = 2;
-
 Error make_release_error() { return {"another connection has taken over the stream"}; }
 
 }  // namespace
@@ -61,7 +59,8 @@ Status StreamRecorder::record_stream(const std::stop_token& stop_token) {
   StreamWriter writer(*file, std::move(stream));
   StreamChunk chunk = std::move(start->chunk);
   for (bool is_last_chunk = false;;) {
-    SLOTKV_RETURN_IF_ERROR(sample_clock(connection, writer.get_clock_mapping()));
+    SLOTKV_RETURN_IF_ERROR(
+        sample_node_clock(connection, writer.get_clock_mapping(), clock_offset_));
     SLOTKV_RETURN_IF_ERROR(record_chunk(writer, chunk, request_time));
     if (is_last_chunk) {
       return {};
@@ -96,16 +95,6 @@ Result<std::unique_ptr<File>> StreamRecorder::open_stream_file() {
     return end_resumption(make_error("{} is truncated", name));
   }
   return file;
-}
-
-Status StreamRecorder::sample_clock(client::Connection& connection, ClockMapping& mapping) const {
-  for (int count = 0; count < kClockSamplesPerChunk; ++count) {
-    const MonotonicTime send_time = read_monotonic_clock() + clock_offset_;
-    SLOTKV_ASSIGN_OR_RETURN(const auto reply, connection.run_checked_command({"BACKUP", "CLOCK"}));
-    mapping.add_sample(MonotonicTime(Duration(reply.integer)), send_time,
-                       read_monotonic_clock() + clock_offset_);
-  }
-  return {};
 }
 
 Status StreamRecorder::record_chunk(StreamWriter& writer, const StreamChunk& chunk,

@@ -36,7 +36,6 @@ class StreamRecorder {
   Status record_stream(const std::stop_token& stop_token);
   Result<std::unique_ptr<File>> open_stream_file();
   Status record_chunk(StreamWriter& writer, const StreamChunk& chunk, MonotonicTime request_time);
-  Status sample_clock(client::Connection& connection, ClockMapping& mapping) const;
   // Returns `cause`.
   Error end_resumption(Error cause);
   void update_progress(const std::function<void(Progress&)>& update);

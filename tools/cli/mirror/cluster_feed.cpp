@@ -74,10 +74,12 @@ void ClusterFeed::advance_shards() {
     watermark_ = std::min(watermark_, shards_.at(shard_id).end_time);
   }
   min_watermark_ = std::max(min_watermark_, watermark_);
+  const MonotonicTime instant = find_common_instant();
   for (auto& [shard_id, timeline] : timelines_) {
-    timeline.end_time = watermark_;
     for (auto& batches = shards_.at(shard_id).later_batches;
-         !batches.empty() && batches.front().time <= watermark_; batches.pop_front()) {
+         !batches.empty() && batches.front().time <= watermark_ &&
+         batches.front().commit_time < instant;
+         batches.pop_front()) {
       timeline.batches.push_back(std::move(batches.front()));
     }
     for (const StreamBatch& batch : timeline.batches) {
@@ -97,6 +99,19 @@ void ClusterFeed::advance_shards() {
       states_.at(shard_id)->run_maintenance(/*max_steps=*/10'000);
     }
   }
+}
+
+MonotonicTime ClusterFeed::find_common_instant() const {
+  MonotonicTime instant = MonotonicTime::max();
+  for (const auto& [shard_id, state] : states_) {
+    const Shard& shard = shards_.at(shard_id);
+    const auto batch =
+        std::ranges::upper_bound(shard.later_batches, watermark_, {}, &StreamBatch::time);
+    const std::optional<MonotonicTime> commit_time =
+        batch == shard.later_batches.end() ? shard.end_commit_time : batch->commit_time;
+    instant = std::min(instant, commit_time.value_or(instant));
+  }
+  return instant;
 }
 
 void ClusterFeed::update_streams() {
@@ -148,6 +163,7 @@ void ClusterFeed::collect_progress(ShardId shard_id, Shard& shard) {
   }
   std::ranges::move(progress.batches, std::back_inserter(shard.later_batches));
   shard.end_time = progress.end_time;
+  shard.end_commit_time = progress.end_commit_time;
   shard.catch_up_time = progress.catch_up_time;
 }
 
@@ -268,8 +284,10 @@ Status ClusterFeed::visit_position(const PositionVisitor& visitor) {
   position_.time = watermark_;
   for (const auto& [shard_id, timeline] : timelines_) {
     cut[shard_id].snapshot_time = watermark_;
-    if (!timeline.batches.empty()) {
-      position_.time = std::min(position_.time, timeline.batches.front().time - 1ms);
+    if (const auto& batches =
+            timeline.batches.empty() ? shards_.at(shard_id).later_batches : timeline.batches;
+        !batches.empty()) {
+      position_.time = std::min(position_.time, batches.front().time - 1ms);
     }
   }
   // A failed check means that a shard has yet to catch up with another's copy.

@@ -46,13 +46,16 @@ class ClusterFeed {
  private:
   struct Shard {
     std::unique_ptr<ShardFeed> feed;
-    std::deque<StreamBatch> later_batches;  // Those after `watermark_`.
+    std::deque<StreamBatch> later_batches;  // Those after `watermark_` or the common instant.
     UnixTime end_time;
+    std::optional<MonotonicTime> end_commit_time;
     MonotonicTime catch_up_time;
     RetryBackoff backoff{100ms, 1s};
     std::string last_error;
   };
 
+  // Returns the earliest commit time of a write after `watermark_`. See backup/commit_order.h.
+  MonotonicTime find_common_instant() const;
   void update_streams();
   void collect_progress(ShardId shard_id, Shard& shard);
   // The shard has no state until it is copied again.

@@ -25,7 +25,7 @@ ShardFeed::Progress ShardFeed::take_progress() {
   return {std::move(progress_.copy), progress_.start_time,
           progress_.has_recovered,   std::exchange(progress_.batches, {}),
           progress_.end_time,        progress_.catch_up_time,
-          progress_.status};
+          progress_.end_commit_time, progress_.status};
 }
 
 Status ShardFeed::read_stream(const client::ConnectionOptions& options, ShardId shard_id,
@@ -39,6 +39,8 @@ Status ShardFeed::read_stream(const client::ConnectionOptions& options, ShardId 
   MonotonicTime read_time = MonotonicTime::min();
   MonotonicTime emptying_read_time = MonotonicTime::min();
   for (StreamChunk chunk = std::move(start.chunk); !stop_token.stop_requested();) {
+    SLOTKV_RETURN_IF_ERROR(start.has_details ? sample_node_clock(connection, clock_mapping_)
+                                             : Status{});
     SLOTKV_RETURN_IF_ERROR(
         splitter.split_bytes(chunk.bytes, std::bind_front(&ShardFeed::handle_effect, this)));
     if (copy_) {
@@ -47,6 +49,10 @@ Status ShardFeed::read_stream(const client::ConnectionOptions& options, ShardId 
       const std::scoped_lock lock(mutex_);
       progress_.end_time = std::max(progress_.end_time, *chunk.snapshot_time);
       progress_.catch_up_time = std::exchange(emptying_read_time, read_time);
+      if (start.has_details) {
+        progress_.end_commit_time = std::max(progress_.end_commit_time, std::optional(read_time));
+        clock_mapping_.discard_samples_before(MonotonicTime::max());
+      }
     }
     if (chunk.snapshot_time) {
       std::this_thread::sleep_for(kFeedReadInterval);
@@ -58,8 +64,8 @@ Status ShardFeed::read_stream(const client::ConnectionOptions& options, ShardId 
 }
 
 Status ShardFeed::handle_effect(const Effect& effect, std::string_view bytes) {
-  const std::optional<UnixTime> time = decode_mark(effect);
-  if (!time) {
+  const std::optional<StreamMark> mark = decode_stream_mark(effect);
+  if (!mark) {
     if (!effect.is_notification() && effect.kind != EffectKind::kReplies) {
       unmarked_effects_ += bytes;
     }
@@ -68,17 +74,24 @@ Status ShardFeed::handle_effect(const Effect& effect, std::string_view bytes) {
   std::string effects = std::exchange(unmarked_effects_, {});
   SLOTKV_RETURN_IF_ERROR(copy_ ? copy_->apply_effects(effects) : Status{});
   const std::scoped_lock lock(mutex_);
+  if (mark->details) {
+    const MonotonicTime commit_time = clock_mapping_.convert_time(mark->details->commit_time);
+    clock_mapping_.discard_samples_before(mark->details->commit_time);
+    progress_.end_commit_time = std::max(progress_.end_commit_time, std::optional(commit_time));
+  }
   if (copy_) {
     progress_.copy = std::move(copy_);
-    progress_.start_time = *time;
+    progress_.start_time = mark->time;
     progress_.has_recovered = has_recovered_;
   } else if (queued_bytes_ > kMaxQueuedBatchBytes) {
     return make_error("the unprocessed writes exceed {} bytes", kMaxQueuedBatchBytes);
   } else {
     queued_bytes_ += effects.size();
-    progress_.batches.push_back({.control_effects = std::move(effects), .time = *time});
+    progress_.batches.push_back({.control_effects = std::move(effects),
+                                 .time = mark->time,
+                                 .commit_time = progress_.end_commit_time});
   }
-  progress_.end_time = std::max(progress_.end_time, *time - 1ms);
+  progress_.end_time = std::max(progress_.end_time, mark->time - 1ms);
   return {};
 }
 

@@ -20,6 +20,8 @@ class ShardFeed {
     UnixTime end_time;                 // No later batch has this time or an earlier one.
     // The writes that had run at this instant have a time of at most `end_time` + 1 ms.
     MonotonicTime catch_up_time = MonotonicTime::min();
+    // No later batch has an earlier commit time, on the local clock. See StreamStart::has_details.
+    std::optional<MonotonicTime> end_commit_time;
     Status status;
   };
 
@@ -43,6 +45,7 @@ class ShardFeed {
   std::unique_ptr<Keyspace> copy_;  // Null from the first mark on.
   bool has_recovered_ = false;
   std::string unmarked_effects_;
+  ClockMapping clock_mapping_;
 
   std::mutex mutex_;  // Guards the next two members.
   Progress progress_;
