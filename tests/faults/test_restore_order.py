@@ -1,4 +1,4 @@
-"""A restored or promoted state has no write without those that it follows, whatever the shard clocks show."""
+"""A restored or promoted state has no write without those before it, whatever the clocks show."""
 
 import itertools
 from collections.abc import Callable, Iterator
