@@ -160,10 +160,9 @@ TEST_P(SharedServerTest, NodesThatStayDownAfterACrashDoNotPinTheLog) {
   start_nodes_and_expect_all_keys();
 }
 
-TEST_P(SharedServerTest, NodeWithAFailingDirectoryPinsTheLogOnlyUntilThatWorksAgain) {
+TEST_P(SharedServerTest, NodeWithAFailingDirectoryDoesNotPinTheLog) {
   nodes[0]->get_disk().get_faults().error_probability = 1;
-  EXPECT_GT(measure_log_under_writes(),
-            kMaxLogBytes);  // The log has its only copy of some entries.
+  EXPECT_LT(measure_log_under_writes(), kMaxLogBytes);
   nodes[0]->get_disk().get_faults() = {};
   measure_log_under_writes();
   EXPECT_LT(server.get_log_directory().count_used_bytes(), kMaxLogBytes);
