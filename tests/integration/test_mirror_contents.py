@@ -46,6 +46,17 @@ def test_dump_of_an_ambiguous_stream_value_is_readable(start_cluster, start_refe
         assert client.try_execute("RESTORE", "events", 0, source.execute("DUMP", "events")) == "OK"
 
 
+def test_exported_group_has_read_at_most_the_added_entries(start_cluster, start_reference):
+    source, server = start_cluster(1), start_reference("valkey")
+    source.execute("XADD", "events", "*", "seat", 1)
+    source.execute("XGROUP", "CREATE", "events", "workers", "$", "ENTRIESREAD", 1000)
+
+    server.execute("RESTORE", "events", 0, source.execute("DUMP", "events"))
+
+    [group] = server.execute("XINFO", "GROUPS", "events")
+    assert group[group.index("entries-read") + 1] == 1
+
+
 def test_mirror_memory_follows_the_data_during_an_outage(
     start_cluster, start_reference, start_mirror
 ):

@@ -273,6 +273,18 @@ def test_blocked_clients_leave_a_read_only_cluster(start_cluster, start_proxy, c
     assert [get_error_code(client.read_reply()) for client in clients] == ["READONLY"] * 2
 
 
+def test_blocked_clients_leave_a_fenced_redis(start_cluster, start_reference, cleanup):
+    server = start_reference("valkey")
+    server.execute("XGROUP", "CREATE", "events", "workers", "$", "MKSTREAM")
+    for command in ("BLPOP jobs 0", "XREADGROUP GROUP workers first BLOCK 0 STREAMS events >"):
+        cleanup.enter_context(server.connect()).send_commands([command.split()])
+    wait_until(lambda: "blocked_clients:2" in server.execute("INFO"), "both clients are blocked")
+
+    run_import(start_cluster(1), server.url, "--follow")
+
+    assert "blocked_clients:0" in server.execute("INFO")
+
+
 @pytest.mark.parametrize("name", ["slotkv", "valkey"])
 @pytest.mark.parametrize("step", ["resume", "promote-planned", "promote-unplanned"])
 def test_directory_of_format_4_keeps_working(

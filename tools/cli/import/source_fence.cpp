@@ -71,24 +71,38 @@ Status restart_pause(SourceNode& node) {
   return {};
 }
 
-// A write that a pause has held since the cut-over must not run when the pause ends: its client may
-// have repeated it on the target. CLIENT LIST gives such a client the flag of a blocking command.
-// Nor may the unread writes of a mirror, which would also restore the fence.
-Status disconnect_held_clients(SourceNode& node) {
+using ClientFields = std::map<std::string, std::string>;  // A line of CLIENT LIST.
+
+Status disconnect_clients(SourceNode& node, bool (*is_selected)(ClientFields&)) {
   SLOTKV_ASSIGN_OR_RETURN(const auto clients, node.run_checked_command({"CLIENT", "LIST"}));
   std::istringstream lines(clients.text);
   for (std::string line; std::getline(lines, line);) {
-    auto fields = parse_named_values(line, ' ');
-    const auto is_running = [&](const char* prefix) { return fields["cmd"].starts_with(prefix); };
-    const bool is_held =
-        fields["flags"].find('b') != std::string::npos &&
-        fields["flags"].find('M') == std::string::npos &&
-        std::ranges::none_of(std::array{"bl", "br", "bz", "xread", "wait"}, is_running);
-    if (is_held || fields["name"].starts_with(kMirrorClientPrefix)) {
+    if (ClientFields fields = parse_named_values(line, ' '); is_selected(fields)) {
       SLOTKV_RETURN_IF_ERROR(node.run_checked_command({"CLIENT", "KILL", "ID", fields["id"]}));
     }
   }
   return {};
+}
+
+bool is_client_blocked(ClientFields& fields) {
+  return fields["flags"].find('b') != std::string::npos &&
+         fields["flags"].find('M') == std::string::npos;
+}
+
+bool has_command_prefix(ClientFields& fields, std::initializer_list<const char*> prefixes) {
+  return std::ranges::any_of(prefixes,
+                             [&](const char* prefix) { return fields["cmd"].starts_with(prefix); });
+}
+
+// A write that a pause has held since the cut-over must not run when the pause ends: its client may
+// have repeated it on the target. CLIENT LIST gives such a client the flag of a blocking command.
+// Nor may the unread writes of a mirror, which would also restore the fence.
+Status disconnect_held_clients(SourceNode& node) {
+  return disconnect_clients(node, [](ClientFields& fields) {
+    return fields["name"].starts_with(kMirrorClientPrefix) ||
+           (is_client_blocked(fields) &&
+            !has_command_prefix(fields, {"bl", "br", "bz", "xread", "wait"}));
+  });
 }
 
 }  // namespace
@@ -114,6 +128,13 @@ Result<std::string> predict_volatility_cause(SourceNode& node, bool may_rewrite)
   return may_rewrite ? rewrite_configuration(node) : "";
 }
 
+Status disconnect_blocked_writers(SourceNode& node) {
+  return disconnect_clients(node, [](ClientFields& fields) {
+    return is_client_blocked(fields) &&
+           has_command_prefix(fields, {"bl", "br", "bz", "xreadgroup"});
+  });
+}
+
 Result<NodeFence> fence_node(SourceNode& node, bool may_hold_pause) {
   SLOTKV_ASSIGN_OR_RETURN(const SourceVersion version, node.fetch_version());
   const bool fences_scripts = version >= kMinScriptFenceVersion;
@@ -121,6 +142,11 @@ Result<NodeFence> fence_node(SourceNode& node, bool may_hold_pause) {
   const Status revocation =
       status && !fences_scripts && may_hold_pause ? revoke_script_permissions(node) : Status{};
   const std::string cause = status ? rewrite_configuration(node) : status.get_error().message;
+  if (const Status disconnection = status ? disconnect_blocked_writers(node) : Status{};
+      !disconnection) {
+    print_warning("blocked clients may stay on {}: {}", format_endpoint(node.get_endpoint()),
+                  disconnection.get_error().message);
+  }
   if (status && fences_scripts) {
     return NodeFence{.volatility_cause = cause};
   }

@@ -21,6 +21,8 @@ Result<std::string> predict_volatility_cause(SourceNode& node, bool may_rewrite)
 // Leaves any pause of `node` in place. Fails instead of holding one unless `may_hold_pause`.
 // Idempotent.
 Result<NodeFence> fence_node(SourceNode& node, bool may_hold_pause);
+// Closes the connections of the blocked pops and XREADGROUPs, which a fenced node never serves.
+Status disconnect_blocked_writers(SourceNode& node);
 // Whether `node` reports the fence's settings.
 Result<bool> fetch_fence_state(SourceNode& node);
 // A mirror stores a token from 1 to kMaxFenceToken in the fence's first setting, so whatever lifts

@@ -19,22 +19,8 @@ constexpr Duration kMaxOpenSlotAge = 2s;
 // From this version on, a woken blocking command meets the fence again.
 constexpr SourceVersion kMinBlockedClientFenceVersion{7, 2};
 
-// A pop that has blocked since before the fence would consume what the mirror writes.
-Status unblock_writers(SourceNode& node) {
-  SLOTKV_ASSIGN_OR_RETURN(const auto clients, node.run_checked_command({"CLIENT", "LIST"}));
-  std::istringstream lines(clients.text);
-  for (std::string line; std::getline(lines, line);) {
-    auto fields = parse_named_values(line, ' ');
-    if (fields["flags"].find('b') != std::string::npos &&
-        (fields["cmd"].starts_with('b') || fields["cmd"] == "xreadgroup")) {
-      SLOTKV_RETURN_IF_ERROR(
-          node.run_checked_command({"CLIENT", "UNBLOCK", fields["id"], "ERROR"}));
-    }
-  }
-  return {};
-}
-
-// Each change of the fence runs CONFIG REWRITE. The count includes failed calls.
+// For the legacy generation. Each change of the fence runs CONFIG REWRITE. The count includes
+// failed calls.
 Result<std::string> fetch_rewrite_count(SourceNode& node) {
   SLOTKV_ASSIGN_OR_RETURN(const auto info, node.run_checked_command({"INFO", "commandstats"}));
   const auto statistics = client::find_info_field(info.text, "cmdstat_config|rewrite");
@@ -176,7 +162,8 @@ class RedisTarget final : public MirrorTarget {
     }
     if (has_fence && version < kMinBlockedClientFenceVersion &&
         get_field("blocked_clients") != "0") {
-      SLOTKV_RETURN_IF_ERROR(unblock_writers(node));
+      // A pop that has blocked since before the fence would consume what the mirror writes.
+      SLOTKV_RETURN_IF_ERROR(disconnect_blocked_writers(node));
     }
     SLOTKV_ASSIGN_OR_RETURN(const std::string rewrite_count, fetch_rewrite_count(node));
     identity.legacy_generation += "\n" + rewrite_count;
