@@ -18,6 +18,8 @@ None but the last was built, so these are arguments and not measurements.
 
 ## Design
 
+Changes of libraries and settings have since gained [a sequencer](bugs/catalog-changes-have-no-order.md).
+
 The node with the command reads the highest sequence from every primary, and then stores the change on every primary with the
 next one. Control records already roll back, replicate, and appear in snapshots and backups, so the logs needed nothing new.
 Concurrent changes are ordered by a hash of their content and not by a node ID. So the copies of one command that a cluster

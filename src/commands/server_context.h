@@ -116,7 +116,9 @@ struct NodeServices {
   ClientPause client_pause;
   bool is_membership_check_pending = false;
   RecoveryState recovery_state = RecoveryState::kCurrent;
-  SlotSet in_doubt_slots;  // In kAwaitsSkippedShards: a skipped shard may serve them.
+  SlotSet in_doubt_slots;           // In kAwaitsSkippedShards: a skipped shard may serve them.
+  bool is_catalog_complete = true;  // The node has applied all cluster settings and libraries.
+  bool has_catalog_copy = true;     // Another shard has reported the same libraries and settings.
   std::array<CachedReply, 2> cluster_slots_replies;  // RESP2 and RESP3.
   SlowLog slow_log;
   std::weak_ptr<BackupCopier> backup;  // Owned by the session that reads it.

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <bitset>
 
+#include "commands/scripts/script_catalog.h"
 #include "execution/memory_admission.h"
 #include "util/mirror_names.h"
 
@@ -302,6 +303,10 @@ Admission admit_request(const AdmissionState& state, const AdmissionRequirements
                      (reads_keys && (!requirements.allows_replica_reads || state.is_drained)))) {
     return defer_to_primary(state, requirements, progress);
   }
+  if (state.keyspace.get_records().contains(kIncompleteCatalogRecordName) &&
+      (!requirements.keys.empty() || requirements.changes_keys)) [[unlikely]] {
+    return await_complete_catalog(state, progress);
+  }
   if (needs_recovery_plan(state, requirements)) [[unlikely]] {
     return progress.waited < state.settings.unavailable_timeout
                ? Admission{WaitReason::kRouting}
@@ -331,6 +336,12 @@ Admission admit_request(const AdmissionState& state, const AdmissionRequirements
     return admit_after_barrier(BarrierKind::kReadIndex, state, requirements, progress);
   }
   return requirements.is_write ? admit_write(state, requirements) : Admission{};
+}
+
+Admission await_complete_catalog(const AdmissionState& state, const RequestProgress& progress) {
+  return progress.waited < state.settings.unavailable_timeout
+             ? Admission{WaitReason::kRouting}
+             : refuse_routing(format_text("CLUSTERDOWN {}", kIncompleteCatalogReason));
 }
 
 Duration compute_remaining_barrier_wait(const NodeSettings& settings, Duration waited,

@@ -118,6 +118,9 @@ struct Admission {
 Admission admit_request(const AdmissionState& state, const AdmissionRequirements& requirements,
                         const RequestProgress& progress);
 
+// Never grants the request.
+Admission await_complete_catalog(const AdmissionState& state, const RequestProgress& progress);
+
 // Returns how much longer a request may wait for a barrier. While the primary is heard, a slow
 // barrier means an overloaded primary or network, to which a redirect would only add work.
 Duration compute_remaining_barrier_wait(const NodeSettings& settings, Duration waited,

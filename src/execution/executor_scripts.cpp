@@ -65,19 +65,15 @@ class Executor::ScriptCommandRunner final : public ScriptHost {
 
   void defer_request() override { unit_.outcome = {WaitReason::kLog}; }
   bool can_wait_for_change() const override { return !unit_.requirements.is_exec; }
+  bool is_from_mirror() const override { return unit_.requirements.is_from_mirror; }
 
  private:
   // With `allows_stale_state`, a replica without a primary answers from its own state.
   bool admit_catalog_read(bool allows_stale_state) {
     const AdmissionState& state = executor_.admission_state_;
     unit_.reads_replicated_state = true;
-    if (is_serving_state(state.serving_state) &&
-        state.keyspace.get_records().contains(kIncompleteCatalogRecordName)) {
-      unit_.outcome =
-          attempt_.progress.waited < state.settings.unavailable_timeout
-              ? Admission{WaitReason::kRouting}
-              : Admission{.refusal = Error{"CLUSTERDOWN The new shard lacks the loaded scripts",
-                                           ErrorCode::kUnavailable}};
+    if (is_serving_state(state.serving_state) && !executor_.node_.is_catalog_complete) {
+      unit_.outcome = await_complete_catalog(state, attempt_.progress);
     } else if (state.serving_state == ServingState::kReplica) {
       Admission admission = admit_after_barrier(BarrierKind::kReadIndex, state, unit_.requirements,
                                                 attempt_.progress);

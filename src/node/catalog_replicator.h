@@ -3,10 +3,10 @@
 #include <deque>
 #include <list>
 #include <set>
-#include <variant>
 
 #include "commands/cluster/cluster_settings.h"
 #include "commands/server_context.h"
+#include "node/catalog_messages.h"
 #include "replication/replicated_log.h"
 #include "storage/keyspace.h"
 #include "topology/cluster_map.h"
@@ -14,49 +14,15 @@
 
 namespace slotkv {
 
-// GossipMessage::CatalogPayload holds an encoded Body. All but Confirmation and SettingsUpdate go
-// to primaries.
-struct CatalogMessage {
-  // Without entries, it only asks for the catalog's position.
-  struct StoreRequest {
-    uint64_t round_id = 0;
-    std::vector<CatalogEntry> entries;
-  };
-  // Sent once the entries are committed, and a quorum has recognized the primary.
-  struct Confirmation {
-    uint64_t round_id = 0;
-    ShardId shard_id;
-    uint64_t max_sequence = 0;
-    uint64_t digest = 0;
-    uint64_t shard_set_digest = 0;  // Of the shards that the sender would wait for.
-    bool is_supported = true;       // By the sender's format version.
-  };
-  // The recipient answers with a PullRequest if its digest differs.
-  struct Announcement {
-    uint64_t digest = 0;
-  };
-  struct PullRequest {
-    ShardId shard_id;
-    std::vector<CatalogEntry> known_entries;  // Only their keys and versions.
-  };
-  struct PullReply {
-    ShardId shard_id;
-    std::vector<CatalogEntry> entries;
-    bool is_complete = false;  // The sender has no kIncompleteCatalogRecordName.
-  };
-  // For a spare, which has no log.
-  struct SettingsUpdate {
-    std::vector<CatalogEntry> entries;
-  };
-  using Body = std::variant<StoreRequest, Confirmation, Announcement, PullRequest, PullReply,
-                            SettingsUpdate>;
-};
-
 // Keeps the ScriptCatalog in the log of every shard. See docs/guide/scripting.md.
 //
-// The node that has a command's change runs two rounds with all primaries: one reads the highest
-// sequence, and the other stores the entries with the next one. Announcements repair what a shard
-// has missed. A node with an empty, complete catalog sends nothing.
+// The node that has a command's change runs a round with all primaries: it reads the highest
+// sequence, and then stores the entries with the next one. Between the two, a change of libraries
+// or settings must pass a compare-and-set on the *sequencer*, the shard with the lowest ID. If
+// another change has come first, the round validates its change again and restarts.
+//
+// Announcements repair what a shard has missed. A node with an empty, complete catalog sends
+// nothing.
 class CatalogReplicator {
  public:
   CatalogReplicator(NodeServices& node, Keyspace& keyspace, PeerSender& peers,
@@ -84,20 +50,32 @@ class CatalogReplicator {
   bool take_progress() { return std::exchange(has_progress_, false); }
 
  private:
+  static constexpr Duration kAnnouncementInterval = 500ms;
+
+  struct Route {
+    Endpoint endpoint;
+    std::optional<Endpoint> relay;
+  };
   struct ShardCall {
     NodeId primary_id;
     MonotonicTime retry_time = MonotonicTime::min();
     std::optional<CatalogMessage::Confirmation> confirmation;
   };
+  enum class Phase : uint8_t { kQueued, kRead, kCompareAndSet, kStore };
   struct Round {
     std::shared_ptr<CatalogChange> change;
-    uint64_t id = 0;
-    bool stores_entries = false;
+    std::optional<Term> primary_term;  // Present if a primary has admitted an awaited change.
     MonotonicTime deadline;
+    Phase phase = Phase::kQueued;
+    uint64_t id = 0;  // New in each phase.
     std::map<ShardId, ShardCall> calls;
+    CatalogPrecondition precondition;
+    ShardId sequencer_id;
+    MonotonicTime next_repair_time;
+    bool is_sequenced = false;  // The sequencer has stored the entries.
   };
   struct HeldMessage {
-    Endpoint recipient;
+    Route recipient;
     CatalogMessage::Body body;
     Term term;
     LogIndex index;
@@ -106,28 +84,44 @@ class CatalogReplicator {
 
   void advance_work(bool is_primary, bool can_propose);
 
-  // The part of the node that has the command.
-  Round create_round(std::shared_ptr<CatalogChange> change, bool stores_entries);
+  // The part of the node that has the command, in catalog_replicator_rounds.cpp.
+  void advance_rounds();
   CatalogChange::State advance_round(Round& round);
+  bool is_abandoned(const Round& round) const;
+  void begin_phase(Round& round, Phase phase);
+  CatalogChange::State restart_round(Round& round);
   bool send_requests(Round& round, const std::vector<const ShardRecord*>& shards);
-  CatalogChange::State finish_round(Round& round);
+  CatalogChange::State finish_phase(Round& round);
+  CatalogChange::State finish_read_phase(Round& round);
+  CatalogChange::State acknowledge_change(const CatalogChange& change);
+  void repair_divergent_shards(Round& round);
   void probe_silent_shards();
   void record_confirmation(const CatalogMessage::Confirmation& confirmation);
 
   // The part of each primary.
-  void handle_body(const Endpoint& sender, const CatalogMessage::StoreRequest& request);
-  void handle_body(const Endpoint& sender, const CatalogMessage::Announcement& announcement);
-  void handle_body(const Endpoint& sender, const CatalogMessage::PullRequest& request);
-  void handle_body(const Endpoint& sender, const CatalogMessage::PullReply& reply);
+  void handle_body(const Route& sender, const CatalogMessage::StoreRequest& request);
+  void handle_body(const Route& sender, const CatalogMessage::Announcement& announcement);
+  void handle_body(const Route& sender, const CatalogMessage::PullRequest& request);
+  void handle_body(const Route& sender, const CatalogMessage::PullReply& reply);
+  bool is_precondition_met(const CatalogPrecondition& precondition) const;
+  void mark_complete();
   void merge_entries(const std::vector<CatalogEntry>& entries);
-  void hold_message(const Endpoint& recipient, CatalogMessage::Body body);
+  void hold_message(const Route& recipient, CatalogMessage::Body body);
   void release_messages(bool is_primary);
   void repair_catalog();
   void send_settings_to_spares();
-  void send_pull_request(const Endpoint& recipient);
+  void send_pull_request(const Route& recipient);
 
-  void receive_body(const Endpoint& sender, CatalogMessage::Body body);
-  void send_body(const Endpoint& recipient, CatalogMessage::Body body);
+  void receive_body(const Route& sender, CatalogMessage::Body body);
+  void send_body(const Route& recipient, CatalogMessage::Body body);
+  void receive_relayed_message(const Endpoint& sender,
+                               const CatalogMessage::RelayedMessage& message);
+  // Cycles through the direct route to the primary of `shard` and the routes through its replicas.
+  Route select_route(const ShardRecord& shard, uint64_t attempt_index) const;
+  static Route get_direct_route(const ShardRecord& shard) {
+    return {shard.get_primary().address.get_peer_endpoint()};
+  }
+  static uint64_t hash_shard_ids(const std::vector<const ShardRecord*>& shards);
   // Omits new shards that have not published a record, which own no slot and cannot pull.
   std::vector<const ShardRecord*> list_shards() const;
   bool is_supported() const;
@@ -139,6 +133,7 @@ class CatalogReplicator {
   ClusterSettings& cluster_settings_;
   const ScriptCatalog& catalog_ = node_.scripts.get_catalog();
   bool has_progress_ = false;
+  bool has_completeness_change_ = false;
   bool has_setting_change_ = false;
   bool are_settings_replaced_ = false;  // Since the last change, as opposed to merged.
   ClusterId settings_cluster_id_;
@@ -149,12 +144,13 @@ class CatalogReplicator {
   std::set<ShardId>
       silent_shard_ids_;  // Each has missed a round's deadline, and not answered since.
 
-  std::deque<std::pair<Endpoint, CatalogMessage::Body>> inbox_;
+  std::deque<std::pair<Route, CatalogMessage::Body>> inbox_;
   std::deque<HeldMessage> held_messages_;
   MonotonicTime next_poll_time_ = MonotonicTime::max();
   MonotonicTime next_repair_time_ = MonotonicTime::max();
   uint64_t repair_count_ = 0;
-  std::set<ShardId> pulled_shard_ids_;  // While the catalog is incomplete.
+  std::optional<uint64_t> copied_digest_;  // The last sequenced digest that another shard shared.
+  std::set<ShardId> pulled_shard_ids_;     // While the catalog is incomplete.
 };
 
 }  // namespace slotkv

@@ -191,6 +191,9 @@ std::string ShardManager::describe_unavailability() const {
   if (std::string reason = health_.describe_write_stall(node_.now.monotonic); !reason.empty()) {
     return reason;
   }
+  if (!node_.is_catalog_complete) {
+    return std::string(kIncompleteCatalogReason);
+  }
   return node_.recovery_state == RecoveryState::kAwaitsPlan ? std::string(kAwaitsPlanReason) : "";
 }
 

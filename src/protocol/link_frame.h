@@ -63,7 +63,8 @@ enum class FrameKind : uint8_t {
   kUserAccess,
   kEndpoint,  // From a node, after a kIdentity: its announced client Endpoint.
   // From a proxy, after its kIdentity: requests logged replies. From a node: it logs those of all
-  // later data, and `value` is a ReadPosition. The node repeats it after each kPing.
+  // later data, and `value` is a ReadPosition. The node repeats it after each kPing and each SCRIPT
+  // FLUSH. Its payload is the encoded sequence of the last flush, and is empty from release 0.4.0.
   kLogReplies,
 };
 

@@ -28,6 +28,8 @@ class LinkObserver {
   virtual void handle_departure_change(const NodeLink& link) = 0;
   // The result of denies_reads has become true.
   virtual void handle_denied_user() = 0;
+  // The result of get_script_flush_sequence has changed.
+  virtual void handle_script_flush() = 0;
   // An error closes the link.
   virtual Status handle_map_update(const MapUpdate& update) = 0;
 

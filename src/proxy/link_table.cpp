@@ -95,6 +95,16 @@ void LinkTable::handle_usability_change(NodeLink& link) {
   }
 }
 
+// The maximum decreases if a flush is rolled back, and a later flush may then reuse its sequence.
+void LinkTable::handle_script_flush() {
+  std::optional<uint64_t> sequence;
+  for (const auto& [endpoint, link] : links_) {
+    sequence = std::max(sequence, link.get_script_flush_sequence());
+  }
+  has_script_flush_ |= script_flush_sequence_ && script_flush_sequence_ != sequence;
+  script_flush_sequence_ = sequence;
+}
+
 void LinkTable::handle_departure_change(const NodeLink& link) {
   has_route_changed_ = true;
   routes_.handle_departure_change(link);

@@ -45,6 +45,10 @@ class LinkTable final : public LinkReceiver, private LinkObserver {
   }
   // Returns whether that has become true for a credential since the last call.
   bool take_user_denial() { return std::exchange(has_denied_user_, false); }
+  // Of the latest SCRIPT FLUSH that any node has reported.
+  std::optional<uint64_t> get_script_flush_sequence() const { return script_flush_sequence_; }
+  // Returns whether that has changed since the last call, other than by the first report.
+  bool take_script_flush() { return std::exchange(has_script_flush_, false); }
   // Connects, pings and removes links.
   void maintain_links();
   // Sends the output that is due.
@@ -60,6 +64,7 @@ class LinkTable final : public LinkReceiver, private LinkObserver {
   void activate_link(NodeLink& link) override { active_links_.push_back(link); }
   void handle_departure_change(const NodeLink& link) override;
   void handle_denied_user() override { has_denied_user_ = true; }
+  void handle_script_flush() override;
   Status handle_map_update(const MapUpdate& update) override;
 
   NodeLink& get_link(const Endpoint& endpoint);
@@ -85,6 +90,8 @@ class LinkTable final : public LinkReceiver, private LinkObserver {
   NodeLink* subscribed_link_ = nullptr;
   bool has_route_changed_ = false;
   bool has_denied_user_ = false;
+  std::optional<uint64_t> script_flush_sequence_;
+  bool has_script_flush_ = false;
   bool is_subscription_distrusted_ = false;
   bool has_shard_usability_changed_ = true;
   bool may_have_unlisted_link_ = false;

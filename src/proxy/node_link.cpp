@@ -348,6 +348,10 @@ Status NodeLink::handle_control_frame(const Frame& frame) {
   if (frame.header.kind == FrameKind::kLogReplies) {
     logs_replies_ = true;
     position_ = {frame.header.value};
+    if (const auto sequence = decode_value<uint64_t>(frame.payload);
+        std::exchange(script_flush_sequence_, sequence) != sequence) {
+      environment_.observer.handle_script_flush();
+    }
     return {};
   }
   if (frame.header.kind == FrameKind::kSchedule) {

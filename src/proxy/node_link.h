@@ -154,6 +154,8 @@ class NodeLink : public AutoUnlinkHook {
 
   // Whether the node ran 0.3.0 at the last handshake.
   bool is_legacy_node() const { return is_legacy_node_; }
+  // Of the node's last SCRIPT FLUSH. A node of 0.4.0 reports none.
+  std::optional<uint64_t> get_script_flush_sequence() const { return script_flush_sequence_; }
 
   void connect_if_due();
   // The node is known to run, so the next attempt need not wait.
@@ -236,6 +238,7 @@ class NodeLink : public AutoUnlinkHook {
   std::string logged_reason_;
   boost::unordered_flat_set<size_t> denied_user_indexes_;
   boost::unordered_flat_set<uint64_t> loaded_scripts_;
+  std::optional<uint64_t> script_flush_sequence_;
 };
 
 }  // namespace slotkv

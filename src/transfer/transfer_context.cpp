@@ -1,5 +1,6 @@
 #include "transfer/transfer_context.h"
 
+#include "commands/scripts/script_catalog.h"
 #include "storage/transaction_table.h"
 #include "util/features.h"
 #include "util/slot_filter.h"
@@ -82,6 +83,9 @@ Status TransferContext::check_accepts_slots(bool is_requested) const {
       cluster_map.is_member_removed(environment.shard_id, environment.node_id,
                                     environment.primary_term)) {
     return Error{"the target shard is being removed from the cluster"};
+  }
+  if (keyspace.get_records().contains(kIncompleteCatalogRecordName)) {
+    return Error{std::string(kIncompleteCatalogReason)};
   }
   return {};
 }

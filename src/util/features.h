@@ -44,6 +44,7 @@ inline constexpr Feature kSilentVotersFeature{"restarts beside silent voters", k
 inline constexpr Feature kZoneRepairsFeature{"repairs into other zones", kFormatVersion4};
 inline constexpr Feature kLoggedRepliesFeature{"logged replies", kFormatVersion4};
 inline constexpr Feature kScriptCatalogFeature{"function libraries", kFormatVersion4};
+inline constexpr Feature kCatalogSequencerFeature{"sequenced catalog changes", kFormatVersion5};
 inline constexpr Feature kClusterSettingsFeature{"cluster settings", kFormatVersion4};
 inline constexpr Feature kCrossShardFeature{"cross-shard transactions", kFormatVersion4};
 inline constexpr Feature kHotSlotsFeature{"automatic moves of hot slots", kFormatVersion4};

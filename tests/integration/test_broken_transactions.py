@@ -47,6 +47,10 @@ def test_recovery_lists_a_transaction_that_one_shard_has_lost(
     assert {cluster.execute("GET", key) for key in (ORDER_KEY, SEAT_KEY)} == {"old", "new"}
     [entry] = re.findall(r"^  .*participant=.*", output, re.MULTILINE)
     assert re.search(expected_entry, entry)
+    participant_id = entry.split("participant=")[1].split()[0]
+    removal = run_operation(cluster, "remove-shard", participant_id, "--timeout", 2, check=False)
+    # A recovered participant has one voter, and so refuses every change.
+    assert ["broken-transactions --clear", "NOREPLICAS"][lost_index] in removal.stderr
     assert entry in run_operation(cluster, "broken-transactions").stdout
     assert entry in run_operation(cluster, "broken-transactions", "--clear").stdout
     assert "No shard lists" in run_operation(cluster, "broken-transactions").stdout

@@ -13,7 +13,7 @@ from harness import (
     run_program,
     wait_until,
 )
-from harness.imports import KnownIssueError, mark_known_issue, run_failing_import, run_import
+from harness.imports import run_failing_import, run_import
 from harness.operations import run_operation
 from harness.transfers import migrate_slots
 
@@ -48,7 +48,7 @@ def list_nodes(cluster):
 
 
 def load_concurrently(cluster, libraries):
-    """Loads one library on each of two primaries, which hear of the other's only after checking."""
+    """Returns the replies of two primaries, which hear of the other's load only after checking."""
     first, second = (shard.wait_for_primary() for shard in cluster.shards)
 
     def delay_links(delay_seconds):
@@ -56,12 +56,14 @@ def load_concurrently(cluster, libraries):
         cluster.network.delay_links([second], [first], delay_seconds)
 
     def load_library(node, source):
-        node.execute("FUNCTION", "LOAD", source)
+        with node.connect() as client:
+            return str(client.try_execute("FUNCTION", "LOAD", source))
 
     delay_links(0.2)
     with ThreadPoolExecutor() as executor:
-        list(executor.map(load_library, (first, second), libraries))
+        replies = list(executor.map(load_library, (first, second), libraries))
     delay_links(0)
+    return replies
 
 
 def test_function_is_atomic_and_obeys_its_flags(shard):
@@ -274,8 +276,10 @@ def test_concurrent_libraries_with_one_function_name_stay_restorable(start_clust
     cluster = start_cluster(2, fault_injection=True)
     primaries = [shard.wait_for_primary() for shard in cluster.shards]
     libraries = [make_library(f"library{index}", f"return {index}", "sell") for index in range(2)]
-    load_concurrently(cluster, libraries)
-    later_index = primaries[0].execute("FCALL", "sell", 0)
+    replies = load_concurrently(cluster, libraries)
+    loaded_index = primaries[0].execute("FCALL", "sell", 0)
+    assert replies[loaded_index] == f"library{loaded_index}"
+    assert "Function sell already exists" in replies[1 - loaded_index]
 
     primaries[0].execute("FUNCTION", "LOAD", make_library("unrelated", "return 0"))
     primaries[1].execute("FUNCTION", "RESTORE", primaries[0].execute("FUNCTION", "DUMP"), "REPLACE")
@@ -284,24 +288,37 @@ def test_concurrent_libraries_with_one_function_name_stay_restorable(start_clust
     run_import(restored, tmp_path / "backup")
 
     for node in [*primaries, restored.shards[0].wait_for_primary()]:
-        assert list(list_libraries(node)) == [f"library{later_index}", "unrelated"]
-        assert node.execute("FCALL", "sell", 0) == later_index
+        assert list(list_libraries(node)) == [f"library{loaded_index}", "unrelated"]
+        assert node.execute("FCALL", "sell", 0) == loaded_index
 
 
-@mark_known_issue("concurrent loads can exceed the size limit of the libraries together")
 def test_concurrent_libraries_at_the_size_limit_stay_restorable(start_cluster):
     cluster = start_cluster(2, fault_injection=True)
     primary = cluster.shards[0].wait_for_primary()
     for index in range(4):
         primary.execute("FUNCTION", "LOAD", make_library(f"large{index}", " " * 1_045_000))
-    load_concurrently(cluster, [make_library(f"small{index}", " " * 5_000) for index in range(2)])
+    libraries = [make_library(f"small{index}", " " * 5_000) for index in range(2)]
+    replies = load_concurrently(cluster, libraries)
+    assert sorted("exceeds the limit" in reply for reply in replies) == [False, True]
 
     with primary.connect() as client:
         payload = client.execute("FUNCTION", "DUMP")
         reply = client.try_execute("FUNCTION", "RESTORE", payload, "FLUSH")
-    if "exceeds the limit" in str(reply):
-        raise KnownIssueError(reply)
     assert reply == "OK"
+
+
+def test_each_restored_library_has_its_own_time_limit(start_cluster):
+    cluster = start_cluster(1, {"election-timeout-ms": 3000, "script-timeout-ms": 300})
+    primary = cluster.shards[0].wait_for_primary()
+    # A load takes some milliseconds, and all loads together several times the time limit.
+    top_level = "\nlocal sum = 0 for index = 1, 1000000 do sum = sum + index end"
+    for index in range(200):
+        primary.execute("FUNCTION", "LOAD", make_library(f"library{index}", "return 1") + top_level)
+    expected = list_libraries(primary)
+
+    primary.execute("FUNCTION", "RESTORE", primary.execute("FUNCTION", "DUMP"), "FLUSH")
+
+    assert list_libraries(primary) == expected
 
 
 def test_deposed_primary_runs_no_replaced_function(start_cluster):

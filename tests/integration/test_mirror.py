@@ -413,7 +413,6 @@ def test_position_refused_with_oom_is_superseded_by_a_deletion(start_cluster, st
     assert mirror.run_promote(check=False).returncode == 0
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="see docs/known-issues.md")
 def test_read_only_cluster_refuses_function_changes(shard):
     primary = shard.wait_for_primary()
     run_program("slotkv", "config", "set", "--seed", primary.address, "read-only", "yes")

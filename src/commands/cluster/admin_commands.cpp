@@ -9,6 +9,7 @@
 #include "replication/replicated_log.h"
 #include "storage/transaction_table.h"
 #include "topology/recovery_state.h"
+#include "transaction/broken_transactions.h"
 #include "transfer/transfer_manager.h"
 #include "util/features.h"
 
@@ -121,6 +122,17 @@ Status remove_spare(ServerContext& context) {
   return {};
 }
 
+// No migration copies the list.
+Status check_no_broken_transactions(const Keyspace& keyspace) {
+  if (const size_t count = list_broken_transactions(keyspace).size(); count > 0) {
+    return make_error(
+        "ERR the shard lists {} broken transactions; reconcile them, and run 'slotkv cluster "
+        "broken-transactions --clear' first",
+        count);
+  }
+  return {};
+}
+
 // CLUSTER RETIRESHARD [BEGIN | CANCEL]
 Status retire_shard(ServerContext& context) {
   SLOTKV_RETURN_IF_ERROR(
@@ -129,6 +141,9 @@ Status retire_shard(ServerContext& context) {
     const bool is_retiring = equals_ignoring_case(options[0], "begin");
     if (options.size() > 1 || (!is_retiring && !equals_ignoring_case(options[0], "cancel"))) {
       return Error{std::string(kSyntaxError)};
+    }
+    if (is_retiring) {
+      SLOTKV_RETURN_IF_ERROR(check_no_broken_transactions(context.node.keyspace));
     }
     context.node.shard.set_retiring(is_retiring);
     return {};
@@ -149,6 +164,11 @@ Status retire_shard(ServerContext& context) {
     context.should_retry = context.waited < context.node.settings.unavailable_timeout;
     return make_error("ERR the shard has {} unconfirmed decisions of cross-shard transactions",
                       count);
+  }
+  SLOTKV_RETURN_IF_ERROR(check_no_broken_transactions(context.node.keyspace));
+  if (!context.node.has_catalog_copy) {
+    context.should_retry = context.waited < context.node.settings.unavailable_timeout;
+    return make_error("ERR no other shard has confirmed a copy of the settings and libraries");
   }
   context.node.shard.retire_shard();
   return {};

@@ -33,6 +33,11 @@ std::vector<CatalogEntry> list_setting_entries(const ScriptCatalog& catalog) {
   return entries;
 }
 
+bool is_cluster_read_only(const ScriptCatalog& catalog) {
+  const ScriptCatalog::Item* item = catalog.find_item(kSettingKeyPrefix, "read-only");
+  return item != nullptr && get_setting_value(item->entry) == "yes";
+}
+
 ClusterSettings::ClusterSettings(NodeSettings& settings)
     : settings_(settings), startup_settings_(settings) {}
 

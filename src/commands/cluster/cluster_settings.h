@@ -14,6 +14,7 @@ namespace slotkv {
 CatalogEntry make_setting_entry(std::string_view name, std::optional<std::string_view> value);
 std::optional<std::string_view> get_setting_value(const CatalogEntry& entry);
 std::vector<CatalogEntry> list_setting_entries(const ScriptCatalog& catalog);
+bool is_cluster_read_only(const ScriptCatalog& catalog);
 
 // Applies the setting entries of the catalog to a node. Each version of an entry is assigned once,
 // so it overrides the flags and every earlier CONFIG SET. See journal/cluster-settings.md.

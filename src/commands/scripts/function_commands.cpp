@@ -1,19 +1,16 @@
 #include <algorithm>
 #include <array>
-#include <set>
 
 #include "commands/argument_parsing.h"
 #include "commands/command_families.h"
 #include "commands/reply_fields.h"
+#include "commands/scripts/library_changes.h"
 #include "commands/scripts/script_support.h"
 #include "rdb/function_payload.h"
 #include "util/glob.h"
 
 namespace slotkv {
 namespace {
-
-using Entries = std::vector<CatalogEntry>;
-using ChangePlanner = Result<Entries> (*)(ScriptContext& context);
 
 // FCALL function numkeys [key ...] [arg ...], and FCALL_RO.
 template <ScriptAccess kAccess>
@@ -33,144 +30,6 @@ Status execute_fcall(ScriptContext& context, ReplyWriter& reply) {
   return run_flagged_call({function->library, parameters.first, parameters.second,
                            kAccess == ScriptAccess::kReadOnly, function->spec.name},
                           flags, (flags & kNoWritesFlag) == 0, context, reply);
-}
-
-// A cluster client sends each change to every primary. So a node accepts once what the command to
-// another node has already done.
-bool is_repetition(const CatalogEntry& entry, const ScriptContext& context) {
-  const ScriptCatalog& catalog = context.node.scripts.get_catalog();
-  return !context.session.is_proxied && catalog.has_content(entry) &&
-         !catalog.find_item(kLibraryKeyPrefix, entry.get_name())->is_acknowledged;
-}
-
-bool conflicts_with_library(const CatalogEntry& entry, const ScriptContext& context) {
-  const auto* item =
-      context.node.scripts.get_catalog().find_item(kLibraryKeyPrefix, entry.get_name());
-  return item != nullptr && !item->entry.source.empty() && !is_repetition(entry, context);
-}
-
-// Checks the function names and the size of the libraries that the catalog would have.
-Status check_resulting_libraries(const Entries& entries, const ScriptCatalog& catalog) {
-  std::map<std::string_view, size_t> bytes_by_key;
-  std::map<std::string_view, const CatalogEntry*> libraries;
-  if (std::ranges::none_of(entries, &CatalogEntry::is_flush)) {
-    for (const auto& [key, item] : catalog.get_items()) {
-      if (key.starts_with(kLibraryKeyPrefix)) {
-        bytes_by_key[key] = item.entry.get_charged_bytes();
-      }
-    }
-    for (const ScriptCatalog::Item* item : catalog.list_libraries()) {
-      libraries[item->entry.key] = &item->entry;
-    }
-  }
-  for (const CatalogEntry& entry : entries) {
-    bytes_by_key[entry.key] = entry.get_charged_bytes();
-    libraries[entry.key] = &entry;
-  }
-  std::set<std::string> names;
-  for (const auto& [key, entry] : libraries) {
-    for (const FunctionSpec& function : entry->functions) {
-      if (!names.insert(to_lower_case(function.name)).second) {
-        return make_error("ERR Function {} already exists", function.name);
-      }
-    }
-  }
-  size_t total_bytes = 0;
-  for (const auto& [key, byte_count] : bytes_by_key) {
-    total_bytes += byte_count;
-  }
-  if (total_bytes > kMaxCatalogBytes) {
-    return make_error(
-        "ERR the libraries need {} bytes, which exceeds the limit of {} bytes. The names of "
-        "deleted "
-        "libraries count until FUNCTION FLUSH",
-        total_bytes, kMaxCatalogBytes);
-  }
-  return {};
-}
-
-// FUNCTION LOAD [REPLACE] source
-Result<Entries> plan_load(ScriptContext& context) {
-  OptionReader options(context.arguments, 2);
-  const bool replaces = options.consume_keyword("replace", 1);
-  const std::string_view source = options.consume_argument();
-  if (options.has_more()) {
-    return make_error("ERR Unknown option given: {}", sanitize_text(source));
-  }
-  SLOTKV_ASSIGN_OR_RETURN(CatalogEntry entry,
-                          context.node.scripts.compile_library(source, context));
-  if (!replaces && conflicts_with_library(entry, context)) {
-    return make_error("ERR Library '{}' already exists", entry.get_name());
-  }
-  Entries entries{std::move(entry)};
-  SLOTKV_RETURN_IF_ERROR(check_resulting_libraries(entries, context.node.scripts.get_catalog()));
-  return entries;
-}
-
-// FUNCTION DELETE library
-Result<Entries> plan_delete(ScriptContext& context) {
-  const CatalogEntry entry{.key = std::string(kLibraryKeyPrefix).append(context.arguments[2])};
-  if (!conflicts_with_library(entry, context) && !is_repetition(entry, context)) {
-    return Error{"ERR Library not found"};
-  }
-  return Entries{entry};
-}
-
-// FUNCTION FLUSH [ASYNC | SYNC]
-Result<Entries> plan_flush(ScriptContext& context) {
-  if (!has_valid_flush_mode(context.arguments)) {
-    return Error{"ERR FUNCTION FLUSH only supports SYNC|ASYNC option"};
-  }
-  return Entries{{.key = std::string(kLibraryKeyPrefix)}};
-}
-
-// FUNCTION RESTORE payload [FLUSH | APPEND | REPLACE]
-Result<Entries> plan_restore(ScriptContext& context) {
-  OptionReader options(context.arguments, 3);
-  const bool flushes = options.consume_keyword("flush");
-  const bool appends = !flushes && !options.consume_keyword("replace");
-  if (appends) {
-    options.consume_keyword("append");
-  }
-  if (options.has_more()) {
-    return Error{
-        "ERR Wrong restore policy given, value should be either FLUSH, APPEND or REPLACE."};
-  }
-  SLOTKV_ASSIGN_OR_RETURN(const std::vector<std::string> sources,
-                          decode_function_payload(context.arguments[2], kMaxCatalogBytes));
-  Entries entries;
-  if (flushes) {
-    entries.push_back({.key = std::string(kLibraryKeyPrefix)});
-  }
-  std::set<std::string> keys;
-  for (const std::string& source : sources) {
-    SLOTKV_ASSIGN_OR_RETURN(CatalogEntry entry,
-                            context.node.scripts.compile_library(source, context));
-    if (!keys.insert(entry.key).second || (appends && conflicts_with_library(entry, context))) {
-      return make_error("ERR Library {} already exists", entry.get_name());
-    }
-    entries.push_back(std::move(entry));
-  }
-  SLOTKV_RETURN_IF_ERROR(check_resulting_libraries(entries, context.node.scripts.get_catalog()));
-  return entries;
-}
-
-template <ChangePlanner plan_change>
-Status execute_change(ScriptContext& context, ReplyWriter& reply) {
-  if (!context.session.catalog_change) {
-    if (!context.host.admit_writes(/*grows_memory=*/false) || !context.host.await_libraries()) {
-      return {};
-    }
-    SLOTKV_ASSIGN_OR_RETURN(Entries entries, plan_change(context));
-    start_catalog_change({.entries = std::move(entries)}, context);
-  }
-  if (const std::shared_ptr<CatalogChange> change = await_catalog_change(context)) {
-    SLOTKV_RETURN_IF_ERROR(check_change_stored(*change));
-    equals_ignoring_case(context.arguments[1], "load")
-        ? reply.write_bulk_string(change->entries.front().get_name())
-        : reply.write_ok();
-  }
-  return {};
 }
 
 void write_function(const FunctionSpec& function, ReplyWriter& reply) {
@@ -271,19 +130,19 @@ constexpr auto kCommands = std::to_array<CommandSpec>({
      "Runs a function, and applies all of its changes or none."},
     {"fcall_ro", -3, execute_fcall<ScriptAccess::kReadOnly>, kDeclaredKeys,
      {.is_read_only_script = true}, "Runs a function that has the flag no-writes."},
-    {"function|delete", 3, execute_change<plan_delete>, {}, kChangeFlags,
+    {"function|delete", 3, execute_function_delete, {}, kChangeFlags,
      "Deletes a library from the cluster."},
     {"function|dump", 2, execute_function_dump, {}, {.is_read_only_script = true},
      "Serializes all libraries."},
-    {"function|flush", -2, execute_change<plan_flush>, {}, kAdminChangeFlags,
+    {"function|flush", -2, execute_function_flush, {}, kAdminChangeFlags,
      "Deletes all libraries from the cluster."},
     {"function|kill", 2, execute_script_kill, {}, {.forbids_script = true},
      "Answers NOTBUSY, because the time limit ends a slow function."},
     {"function|list", -2, execute_function_list, {}, {.is_read_only_script = true},
      "Describes the libraries and their functions."},
-    {"function|load", -3, execute_change<plan_load>, {}, kChangeFlags,
+    {"function|load", -3, execute_function_load, {}, kChangeFlags,
      "Stores a library on every shard."},
-    {"function|restore", -3, execute_change<plan_restore>, {}, kAdminChangeFlags,
+    {"function|restore", -3, execute_function_restore, {}, kAdminChangeFlags,
      "Stores the libraries of a FUNCTION DUMP on every shard."},
     {"function|stats", 2, execute_function_stats, {}, {.is_read_only_script = true},
      "Counts the libraries and their functions."},

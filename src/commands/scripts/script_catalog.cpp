@@ -43,7 +43,7 @@ void ScriptCatalog::set_entry(CatalogEntry entry, uint64_t library_id) {
         .id = library_id, .source = entry.source, .shebang_bytes = entry.source.find('\n')};
   }
   erase_entry(entry.key);
-  digest_ ^= hash_entry(entry);
+  toggle_digests(entry);
   keys_by_version_.emplace(entry.version, entry.key);
   script_bytes_ += get_script_bytes(entry);
   memory_bytes_ += entry.get_charged_bytes() + item.library.source.size();
@@ -58,12 +58,18 @@ void ScriptCatalog::erase_entry(std::string_view key) {
   }
   if (const auto position = items_.find(key); position != items_.end()) {
     const Item& item = position->second;
-    digest_ ^= hash_entry(item.entry);
+    toggle_digests(item.entry);
     keys_by_version_.erase({item.entry.version, item.entry.key});
     script_bytes_ -= get_script_bytes(item.entry);
     memory_bytes_ -= item.entry.get_charged_bytes() + item.library.source.size();
     items_.erase(position);
   }
+}
+
+void ScriptCatalog::toggle_digests(const CatalogEntry& entry) {
+  const uint64_t hash = hash_entry(entry);
+  digest_ ^= hash;
+  sequenced_digest_ ^= entry.is_sequenced() ? hash : 0;
 }
 
 void ScriptCatalog::mark_acknowledged(const CatalogEntry& entry) {
@@ -122,6 +128,12 @@ bool ScriptCatalog::is_new_entry(const CatalogEntry& entry) const {
   const auto position = items_.find(entry.key);
   return entry.version >= get_flush_version(entry.get_prefix()) &&
          (position == items_.end() || position->second.entry.version < entry.version);
+}
+
+CatalogVersion ScriptCatalog::find_current_version(const CatalogEntry& entry) const {
+  const auto position = items_.find(entry.key);
+  return position != items_.end() ? position->second.entry.version
+                                  : get_flush_version(entry.get_prefix());
 }
 
 bool ScriptCatalog::has_content(const CatalogEntry& entry) const {

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <deque>
+#include <functional>
 #include <map>
 #include <memory>
 #include <optional>
@@ -14,6 +16,8 @@ namespace slotkv {
 inline constexpr std::string_view kCatalogRecordPrefix = "catalog/";
 // The shard was added to a running cluster, and has not received the catalog yet.
 inline constexpr std::string_view kIncompleteCatalogRecordName = "incomplete-catalog";
+inline constexpr std::string_view kIncompleteCatalogReason =
+    "the new shard has not received the cluster's settings and libraries from another shard";
 
 // The key of a script continues with its digest, and that of a library with its name. The prefix
 // alone is the key of the last flush, which removes all earlier entries of that kind.
@@ -43,6 +47,8 @@ struct CatalogEntry {
   std::string_view get_prefix() const { return std::string_view(key).substr(0, key.find('/') + 1); }
   std::string_view get_name() const { return std::string_view(key).substr(key.find('/') + 1); }
   bool is_flush() const { return get_name().empty(); }
+  // Whether its changes pass the sequencer. See node/catalog_replicator.h.
+  bool is_sequenced() const { return get_prefix() != kScriptKeyPrefix; }
   size_t get_charged_bytes() const;
   bool is_valid() const {
     return get_prefix() == kScriptKeyPrefix || get_prefix() == kLibraryKeyPrefix ||
@@ -50,13 +56,21 @@ struct CatalogEntry {
   }
 };
 
+class ScriptCatalog;
+
 // A command's request to add `entries` to the catalog of every shard.
 struct CatalogChange {
-  enum class State : uint8_t { kPending, kStored, kUnknown, kUnsupported };
+  enum class State : uint8_t { kCompiling, kPending, kStored, kRefused, kUnknown, kUnsupported };
+  using Validator = std::function<Status(const std::vector<CatalogEntry>&, const ScriptCatalog&)>;
 
   std::vector<CatalogEntry> entries;  // Without versions.
   bool skips_silent_shards = false;
+  // Optional. It runs again whenever another change precedes this one.
+  Validator validate_entries;
+  std::deque<std::string> uncompiled_sources;  // Libraries that are not in `entries` yet.
+  bool is_proxied = false;
   State state = State::kPending;
+  Status validation_status;  // The error of kRefused.
 };
 
 // The loaded scripts, function libraries and settings of the cluster: an index of this shard's
@@ -91,6 +105,8 @@ class ScriptCatalog {
 
   // Whether merging `entry` would change the catalog.
   bool is_new_entry(const CatalogEntry& entry) const;
+  // Returns the version of the entry or flush that determines the key of `entry`, or zero.
+  CatalogVersion find_current_version(const CatalogEntry& entry) const;
   // Whether the catalog has the content of `entry`, at any version.
   bool has_content(const CatalogEntry& entry) const;
   // The entries that precede a flush, and the oldest scripts beyond kMaxCatalogBytes.
@@ -99,13 +115,18 @@ class ScriptCatalog {
   uint64_t find_max_sequence() const;
   // Equal for equal catalogs, and zero for an empty one.
   uint64_t get_digest() const { return digest_; }
+  // The same for the entries with CatalogEntry::is_sequenced.
+  uint64_t get_sequenced_digest() const { return sequenced_digest_; }
   size_t get_memory_bytes() const { return memory_bytes_; }
 
  private:
+  void toggle_digests(const CatalogEntry& entry);
+
   ItemMap items_;
   std::set<std::pair<CatalogVersion, std::string>> keys_by_version_;
   size_t script_bytes_ = 0;  // Charged for the scripts, without their flush.
   uint64_t digest_ = 0;
+  uint64_t sequenced_digest_ = 0;
   size_t memory_bytes_ = 0;
   mutable std::optional<std::map<std::string_view, Function>> functions_;  // Built on demand.
 };

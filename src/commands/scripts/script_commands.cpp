@@ -42,8 +42,19 @@ Status execute_eval(ScriptContext& context, ReplyWriter& reply) {
       script->flags, script->declares_writes(), context, reply);
 }
 
-// SCRIPT CACHE script
+// SCRIPT CACHE script [flush-sequence]. A proxy adds the sequence of the last SCRIPT FLUSH that it
+// knew when it received the script.
 Status execute_script_cache(ScriptContext& context, ReplyWriter& reply) {
+  if (context.arguments.size() > 3) {
+    if (context.arguments.size() > 4 || !context.session.is_proxied) {
+      return make_arity_error("script|cache");
+    }
+    SLOTKV_ASSIGN_OR_RETURN(const int64_t sequence, parse_integer(context.arguments[3]));
+    if (std::cmp_less(sequence, context.node.scripts.get_flush_sequence())) {
+      reply.write_null();  // The script was flushed.
+      return {};
+    }
+  }
   SLOTKV_ASSIGN_OR_RETURN(const Script* script, find_by_source(context, context.arguments[2]));
   reply.write_bulk_string(script->digest);
   return {};
@@ -136,7 +147,7 @@ constexpr auto kCommands = std::to_array<CommandSpec>({
      "Runs a cached script, given its SHA-1 digest."},
     {"evalsha_ro", -3, execute_eval<find_by_digest, ScriptAccess::kReadOnly>, kDeclaredKeys,
      {.is_read_only_script = true}, "Runs a cached script that may not write."},
-    {"script|cache", 3, execute_script_cache, {}, {},
+    {"script|cache", -3, execute_script_cache, {}, {},
      "Compiles a script into this node's cache only, as EVAL does."},
     {"script|exists", -3, execute_script_exists, {}, {.is_read_only_script = true},
      "Reports which scripts are loaded, or in this node's cache."},

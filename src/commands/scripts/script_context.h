@@ -23,6 +23,8 @@ class ScriptHost {
   virtual void defer_request() = 0;
   // False inside a transaction.
   virtual bool can_wait_for_change() const = 0;
+  // Whether the request may write although the cluster has read-only=yes.
+  virtual bool is_from_mirror() const = 0;
 };
 
 struct ScriptContext {

@@ -49,12 +49,14 @@ bool has_valid_flush_mode(Arguments arguments) {
 }
 
 void start_catalog_change(CatalogChange change, ScriptContext& context) {
+  change.is_proxied = context.session.is_proxied;
   context.session.catalog_change = std::make_shared<CatalogChange>(std::move(change));
   context.node.scripts.get_submitted_changes().push_back(context.session.catalog_change);
 }
 
 std::shared_ptr<CatalogChange> await_catalog_change(ScriptContext& context) {
-  if (context.session.catalog_change->state == CatalogChange::State::kPending) {
+  if (const CatalogChange::State state = context.session.catalog_change->state;
+      state == CatalogChange::State::kPending || state == CatalogChange::State::kCompiling) {
     context.host.defer_request();
     return nullptr;
   }
@@ -71,7 +73,7 @@ Status check_change_stored(const CatalogChange& change) {
   if (change.state == CatalogChange::State::kUnknown) {
     return Error{"UNKNOWN Not every shard has confirmed the change; it may still take effect"};
   }
-  return {};
+  return change.validation_status;
 }
 
 }  // namespace slotkv
