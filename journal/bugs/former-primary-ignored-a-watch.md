@@ -2,10 +2,14 @@
 
 **Found by** an independent tester (a model): after a failover, an `EXEC` without keys succeeded although the new primary had changed the watched key.
 
-**Cause.** A replica redirected only requests with keys.
+The same tester read that a script without declared keys could miss its connection's read position there.
 
-**Fix.** Watches count as keys. After `READONLY`, a transaction with only watches first passes a read barrier.
+**Cause.** A replica applied both checks only to requests with keys.
+
+**Fix.** Watches count as keys. After `READONLY`, a transaction with only watches first passes a read barrier. Every script and
+transaction obeys the read position.
 
 **Cost.** One round trip to the primary for such a transaction.
 
-**Test.** `TransactionTest.FormerPrimaryDoesNotCheckAWatchAgainstItsLaggingState`.
+**Test.** `TransactionTest.FormerPrimaryDoesNotCheckAWatchAgainstItsLaggingState` and
+`ScriptWithoutDeclaredKeysObeysTheReadPositionOfItsCircuit`.

@@ -9,7 +9,8 @@ watch without a circuit for one that had never been answered.
 **Fix.** `record_watch_reply` sees every reply to a piece. Any error loses the watch, and a watch that has answered `OK` ends only by the
 client. A node also fails the next `EXEC` after a later `WATCH` got `LOCKED`.
 
-**Audit.** The other discarded replies are those of `UNWATCH`, `MULTI`, queued commands and script loads, whose errors fail the request that follows.
+**Audit.** The other discarded replies are those of `UNWATCH`, `MULTI`, queued commands, script loads and the adoption of a tracking client.
+An error of those fails the request that follows, or closes its circuit.
 
 **Cost.** `EXEC` returns null after such an error, where the earlier keys alone used to decide.
 

@@ -379,8 +379,10 @@ ExecutionResult Executor::execute_unit(Unit& unit, Attempt& attempt) {
       return defer_or_refuse(admission, unit, attempt);
     }
   }
+  // A script can read keys that it does not declare.
   if (!writer_ && !read_position_.covers(attempt.session.min_read_position) &&
-      unit.requirements.uses_replicated_state() && !attempt.progress.passed_barrier) [[unlikely]] {
+      (unit.requirements.uses_replicated_state() || unit.requirements.is_transaction) &&
+      !attempt.progress.passed_barrier) [[unlikely]] {
     return defer_or_refuse(admit_after_barrier(BarrierKind::kReadIndex, admission_state_,
                                                unit.requirements, attempt.progress),
                            unit, attempt);

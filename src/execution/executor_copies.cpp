@@ -90,7 +90,7 @@ Admission Executor::admit_exported_writes(const Unit& unit, const Attempt& attem
   if (is_backlogged && part.header.allowance_bytes >= kMinHeavyWriteBytes) [[unlikely]] {
     return {WaitReason::kCopiers};
   }
-  // The outcome is logged without a further check. On a low disk, it can only remove data.
+  // The outcome is logged without a further check. On a low disk, it must be small.
   const uint64_t credit_bytes =
       admission_state_.needs_low_disk ? UINT64_MAX : admission_state_.write_credit_bytes;
   if (part.header.allowance_bytes > credit_bytes) [[unlikely]] {
@@ -102,10 +102,13 @@ Admission Executor::admit_exported_writes(const Unit& unit, const Attempt& attem
   if (vote.rules) {
     vote.rules->write_refusal = get_refusal_message(part.write_admission);
     vote.rules->growth_refusal = get_refusal_message(part.growth_admission);
+    vote.rules->needs_low_disk = admission_state_.needs_low_disk;
+    const uint64_t deletion_bytes = 2 * part_keys_.get_memory_bytes();  // With their events.
     vote.rules->max_outcome_bytes =
-        is_backlogged ? kMinHeavyWriteBytes
-                      : std::min<uint64_t>(kMaxPartBytes,
-                                           std::max(credit_bytes, part.header.allowance_bytes));
+        admission_state_.needs_low_disk ? kMinHeavyWriteBytes + deletion_bytes
+        : is_backlogged                 ? kMinHeavyWriteBytes
+                                        : std::min<uint64_t>(kMaxPartBytes,
+                                                             std::max(credit_bytes, part.header.allowance_bytes));
   }
   return {};
 }
@@ -166,8 +169,12 @@ Admission Executor::return_copies(const TransactionPart& part, BorrowedKeys& bor
       return {.refusal = Error{"OOM the keys of another shard would exceed its 'maxmemory' or "
                                "'min-free-disk-space'."}};
     }
-    if (const uint64_t outcome_bytes = outcomes[index].effects.size();
-        lacks_memory || (vote.rules && outcome_bytes > vote.rules->max_outcome_bytes)) {
+    const uint64_t outcome_bytes = outcomes[index].effects.size();
+    const bool is_too_large = vote.rules && outcome_bytes > vote.rules->max_outcome_bytes;
+    if (is_too_large && vote.rules->needs_low_disk) {
+      return refuse_for_disk_space();
+    }
+    if (lacks_memory || is_too_large) {
       allowances += format_text(" {} {}", static_cast<int64_t>(vote.participant_id.value),
                                 std::max(growth_bytes[index], outcome_bytes));
     }

@@ -168,6 +168,13 @@ void Executor::adopt_event_setting() {
 }
 
 void Executor::record_misses(const Request& request) {
+  // These need no value. A proxy sends them for a pop across shards.
+  const std::string_view name = request.command->name;
+  if (name == "awaitkey" ||
+      (name == "assert" && (equals_ignoring_case(request.arguments[2], "absent") ||
+                            equals_ignoring_case(request.arguments[2], "any")))) {
+    return;
+  }
   for (const SlotKey& key :
        request.command->keys.is_cursor ? request.keys.first(0) : request.keys) {
     if (get_reader().find_key(key) == nullptr &&

@@ -26,6 +26,7 @@ struct OwnerRules {
   std::string_view write_refusal;
   std::string_view growth_refusal;
   uint64_t max_outcome_bytes = 0;
+  bool needs_low_disk = false;   // No allowance would have raised `max_outcome_bytes`.
   bool has_free_memory = false;  // A larger allowance would have raised Vote::max_growth_bytes.
   KeyEventFlags event_classes = 0;
   std::vector<std::string_view> missed_keys;  // Their keymiss events are due at the commit.

@@ -13,7 +13,11 @@ from faults.node_faults import NODE_FAULTS, FaultTarget, wait_for_write
 from harness import Node, get_error_code, make_key, wait_until
 from harness.background import repeat_in_background
 from harness.keys import execute_in_batches
-from harness.transactions import get_transaction_gauges, wait_until_transactions_released
+from harness.transactions import (
+    assert_no_broken_transaction,
+    get_transaction_gauges,
+    wait_until_transactions_released,
+)
 
 SHARD_COUNT = 3
 SLOTS = (1000, 7000, 13000)  # One of each shard.
@@ -54,6 +58,7 @@ def test_history_and_checkouts_have_no_violation(
     result = load.finish(additional_errors=PROXY_ERRORS)
     assert result.onsale_totals["orders_confirmed"] > 0
     wait_until_transactions_released(cluster)
+    assert_no_broken_transaction(cluster)
 
 
 @pytest.mark.parametrize("victim", ["proxy", "decider", "participant", "all_nodes"])
@@ -92,6 +97,7 @@ def test_prepared_transaction_is_resolved_whole_after_a_crash(start_cluster, sta
     else:
         assert (reply, values) == ([2, 2, 2], ["2"] * 3)
     wait_until_transactions_released(cluster)
+    assert_no_broken_transaction(cluster)
 
 
 @pytest.mark.timeout(1800)

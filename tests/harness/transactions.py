@@ -13,6 +13,13 @@ def get_transaction_gauges(node: Node) -> dict[str, int]:
     return {name: info[name] for name in TRANSACTION_GAUGES if info[name] != 0}
 
 
+def assert_no_broken_transaction(cluster: Cluster) -> None:
+    """Only a forced recovery may leave one."""
+    for shard in cluster.shards:
+        report = shard.wait_for_primary().execute("CLUSTER", "TRANSACTIONS")
+        assert report[-2:] == ["broken", []], f"a shard lists broken transactions: {report}"
+
+
 def wait_until_transactions_released(cluster: Cluster) -> None:
     """Waits until no running node has a lock or a decision record."""
     nodes = [node for node in cluster.nodes if node.is_running()]

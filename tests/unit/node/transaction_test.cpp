@@ -148,5 +148,18 @@ TEST_F(TransactionTest, FormerPrimaryDoesNotCheckAWatchAgainstItsLaggingState) {
   }
 }
 
+TEST_F(TransactionTest, ScriptWithoutDeclaredKeysObeysTheReadPositionOfItsCircuit) {
+  BlockingClient reader = cluster.connect_to(replica);
+  ASSERT_EQ(reader.run_command({"READONLY"}), "OK");
+  const ClientId id{std::stoull(reader.run_command({"CLIENT", "ID"}))};
+  network.set_extra_delay(replica, {.input = 20ms});
+  ASSERT_EQ(client.run_command({"SET", key, "sold"}), "OK");
+  network.set_extra_delay(replica, {});
+  const ReplicatedLog& log = primary.get_services().log;
+  const_cast<Session*>(replica.get_services().control.find_session(id))->min_read_position =
+      make_read_position(log.get_recovery_epoch(), log.get_commit_index().value);
+  EXPECT_EQ(reader.run_command({"EVAL_RO", "return redis.call('GET', ARGV[1])", "0", key}), "sold");
+}
+
 }  // namespace
 }  // namespace slotkv::simulation

@@ -105,12 +105,16 @@ TEST_P(OwnerRulesTest, ConcurrentWritesStayWithinTheOwnersMemory) {
 }
 
 TEST_P(OwnerRulesTest, OwnerWithALowDiskAdmitsOnlyRemovals) {
-  ASSERT_EQ(client.run_command({"SET", key, "held"}), "OK");
+  ASSERT_EQ(client.run_command({"MSET", key, "held", other_key, std::string(100'000, 'x')}), "OK");
   for (const Machine* machine : {&primary, &replica, &other_replica}) {
     machine->get_services().log.record_free_disk_bytes(48 * kMiB, /*min_free_bytes=*/64 * kMiB);
   }
   world.run_for(1s);
   EXPECT_THAT(run_write({"SET", key, "sold"}), HasSubstr("min-free-disk-space"));
+  // The outcome of a copy has its whole value.
+  EXPECT_THAT(run_write({"EXPIRE", other_key, "600"}),
+              StartsWith(GetParam() == WritePath::kCopied ? "-OOM" : "1"));
+  EXPECT_EQ(run_write({"DEL", other_key}), "1");
   EXPECT_EQ(run_write({"GETDEL", key}), "held");
 }
 
@@ -173,6 +177,16 @@ TEST_F(OwnerRulesTest, RolledBackTransactionEmitsNoMiss) {
   EXPECT_EQ(application.run_command({"MGET", foreign_key, key}), "[text, nil]");
   world.run_for(1s);
   EXPECT_THAT(subscriber.take_texts(), ElementsAre(HasSubstr(key + ", keymiss")));
+}
+
+TEST_F(OwnerRulesTest, PopAcrossShardsEmitsNoMiss) {
+  set_event_flags(primary, "Km");
+  ASSERT_EQ(application.run_command({"RPUSH", foreign_key, "job"}), "1");
+  RecordingSubscriber subscriber(world, primary, "PSUBSCRIBE __keyspace*");
+  world.run_for(1s);
+  EXPECT_THAT(application.run_command({"BLPOP", key, foreign_key, "1"}), HasSubstr("job"));
+  world.run_for(1s);
+  EXPECT_THAT(subscriber.take_texts(), testing::IsEmpty());
 }
 
 TEST_F(OwnerRulesTest, ScriptCannotPublishToAnUndeclaredChannelOfAnotherShard) {
