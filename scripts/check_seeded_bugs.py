@@ -452,8 +452,8 @@ SEEDED_BUGS = (
     SeededBug(
         "command-ignores-lock",
         "src/execution/executor_locks.cpp",
-        "holders.empty()",
-        "holders.empty() || part == nullptr",
+        "if (holders.empty())",
+        "if (holders.empty() || part == nullptr)",
         "cross-shard",
     ),
     SeededBug(

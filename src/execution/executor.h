@@ -138,6 +138,8 @@ class Executor {
     bool is_yielding = false;      // No holder conflicts with it, but other requests go first.
     bool is_observer = false;      // See LockWait.
     LockRequest request;           // For `key`.
+    bool is_drained = false;       // It yields to a drain.
+    std::optional<SlotRange> listed_slots;  // The unit needs these free, besides its named keys.
   };
   class ScriptCommandRunner;
   struct UndeclaredKey {
@@ -179,13 +181,31 @@ class Executor {
   // Follows the handler, and admits the keys on which a result of SCAN or RANDOMKEY depends.
   Admission admit_listed_keys(const Request& request, const Unit& unit, Attempt& attempt);
   Admission admit_watched_keys(const Unit& unit, Attempt& attempt);
-  Admission admit_key_lock(const SlotKey& key, LockMode mode, const Unit& unit, Attempt& attempt);
+  Admission admit_key_lock(const SlotKey& key, LockMode mode, const Unit& unit, Attempt& attempt,
+                           std::optional<SlotRange> listed_slots = {});
+  // Admits a lock that no holder conflicts with.
+  Admission admit_before_waiters(const SlotKey& key, const LockRequest& request, const Unit& unit,
+                                 Attempt& attempt);
+  // Whether the unit is one read of at most one key, or one listing.
+  bool is_single_read(const Unit& unit) const;
   Admission admit_unnamed_keys(const Request& request, const Unit& unit, Attempt& attempt);
   // Whether `key` is in a slot that the unit has borrowed from another shard.
   bool is_borrowed_key(const Unit& unit, const SlotKey& key) const;
+
+  // executor_lock_waits.cpp
   LockWait& get_lock_wait(Session& session) const;
   // Returns WaitReason::kLock, or a refusal once the unit's timeout has passed.
   Admission wait_for_lock(const LockObstacle& obstacle, const Unit& unit, Attempt& attempt);
+  bool has_admin_command(const Unit& unit) const;
+  Duration compute_lock_timeout(const LockObstacle& obstacle, const Unit& unit,
+                                const LockWait& wait) const;
+  bool is_primary_unresponsive() const;
+  Error make_lock_timeout_error(const LockObstacle& obstacle, const Unit& unit,
+                                Duration timeout) const;
+  bool needs_drain(const LockObstacle& obstacle, const Unit& unit) const;
+  void claim_keys(const LockObstacle& obstacle, const Unit& unit, LockWait& wait);
+  // Starts, extends or suspends the unit's drain, and advances its retry time for that.
+  void drain_keys(const LockObstacle& obstacle, const Unit& unit, Session& session);
 
   // executor_parts.cpp
   ExecutionResult execute_part(const Request& request, Attempt& attempt);

@@ -62,6 +62,16 @@ ExecutionResult Executor::execute_blocking_request(Request request, Attempt& att
   if (blocked != nullptr) {
     statistics.call_count = call_count;
   }
+  if (result.wait_reason == WaitReason::kLock && blocked != nullptr) {
+    if (node_.now.monotonic >= blocked->deadline) {
+      return finish_blocked_request(attempt, {});
+    }
+    // Later waiters must leave its element to it.
+    session.blocked->reservation_deadline = MonotonicTime::max();
+    if (!is_premature && blocked->registration->get_state() != KeyWaitQueues::State::kReserving) {
+      blocked->registration->set_state(KeyWaitQueues::State::kReserving);
+    }
+  }
   if (result.wait_reason != WaitReason::kNone) {
     return result;
   }
@@ -87,10 +97,13 @@ ExecutionResult Executor::execute_blocking_request(Request request, Attempt& att
     ReplyWriter(attempt.output, session.resp_version).write_error(status.get_error());
     return result;
   }
+  if (KeyWaitQueues::Registration& registration = *session.blocked->registration;
+      registration.get_state() != KeyWaitQueues::State::kSleeping) {
+    registration.set_state(KeyWaitQueues::State::kSleeping);
+  }
   if (session.is_proxied) {
     write_blocked_notice(session.blocked->wait, attempt.output);
     session.blocked->wait.replacements.clear();  // The proxy applies them.
-    session.blocked->registration->set_state(KeyWaitQueues::State::kSleeping);
     return result;
   }
   return node_.now.monotonic < session.blocked->deadline ? ExecutionResult{WaitReason::kKey}

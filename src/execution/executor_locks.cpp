@@ -1,6 +1,7 @@
 // Admits each command, of a request, a transaction, a script or a part, against the locks of
 // cross-shard transactions. See docs/internals/cross-shard-protocol.md.
 
+#include "commands/data/scan_options.h"
 #include "commands/key_pattern.h"
 #include "execution/executor.h"
 #include "execution/transaction_part.h"
@@ -8,10 +9,6 @@
 
 namespace slotkv {
 namespace {
-
-constexpr Duration kPollInterval = 1ms;
-// A part that yields to other requests may hold locks that they wait for.
-constexpr Duration kMaxYieldDuration = 50ms;
 
 bool has_expired_parts(KeyReader reader, const SlotKey& key) {
   KeyWatch::count_live_parts(reader, key);
@@ -109,12 +106,18 @@ Admission Executor::admit_listed_keys(const Request& request, const Unit& unit, 
     return admit_key_lock(keyspace_.get_hasher().make_key(scope.sample->get_key()), LockMode::kRead,
                           unit, attempt);
   }
+  std::optional<GlobPattern> pattern;
+  if (request.command->name == "scan") {
+    const Result<ScanOptions> options = parse_scan_options(request.arguments, 2, std::nullopt);
+    pattern = options ? options->filter.pattern : std::nullopt;
+  }
   for (const TransactionTable::Prepare& prepare : transactions_.get_prepares()) {
     for (const SlotKey& key : prepare.keys) {
-      if (key.get_slot() < scope.slots.first || key.get_slot() > scope.slots.last) {
+      if (key.get_slot() < scope.slots.first || key.get_slot() > scope.slots.last ||
+          (pattern && !pattern->matches(key.get_name()))) {
         continue;
       }
-      if (Admission admission = admit_key_lock(key, LockMode::kRead, unit, attempt);
+      if (Admission admission = admit_key_lock(key, LockMode::kRead, unit, attempt, scope.slots);
           !admission.is_granted()) {
         return admission;
       }
@@ -145,7 +148,7 @@ Admission Executor::admit_watched_keys(const Unit& unit, Attempt& attempt) {
 }
 
 Admission Executor::admit_key_lock(const SlotKey& key, LockMode mode, const Unit& unit,
-                                   Attempt& attempt) {
+                                   Attempt& attempt, std::optional<SlotRange> listed_slots) {
   const TransactionPart* part = unit.part;
   const bool takes_lock = part != nullptr && part->header.kind == PartKind::kPrepare;
   if (takes_lock && (transactions_.is_draining(key.get_slot()) ||
@@ -165,7 +168,7 @@ Admission Executor::admit_key_lock(const SlotKey& key, LockMode mode, const Unit
   }
   const std::span<const TransactionTable::LockHolder> holders = transactions_.get_lock_holders(key);
   if (holders.empty()) [[likely]] {
-    return {};
+    return takes_lock ? admit_before_waiters(key, {}, unit, attempt) : Admission{};
   }
 
   // Nothing may observe the expiry of a locked key, because a decider's clock can be behind.
@@ -173,21 +176,12 @@ Admission Executor::admit_key_lock(const SlotKey& key, LockMode mode, const Unit
   const TransactionTable::LockHolder& oldest = holders.front();
   const LockRequest request = make_lock_request(part, mode);
   if (!has_expired && request.is_compatible_with(oldest.mode, oldest.prepare->record)) {
-    const KeyWaitQueues::Queue* queue = transactions_.get_wait_queues().find_queue(key);
-    const LockWait* wait = attempt.session.lock_wait.get();
-    const bool must_yield = takes_lock && queue != nullptr &&
-                            queue->sleepers.size() > queue->observer_count &&
-                            (wait == nullptr || !wait->has_turn);
-    return must_yield
-               ? wait_for_lock(
-                     {.slot = key.get_slot(), .key = &key, .is_yielding = true, .request = request},
-                     unit, attempt)
-               : Admission{};
+    return takes_lock ? admit_before_waiters(key, request, unit, attempt) : Admission{};
   }
   // A read of one key can take effect before every transaction that was prepared after its arrival.
-  // So can a listing, which is no snapshot.
-  if (!has_expired && !unit.requirements.is_transaction && unit.request.keys.size() <= 1 &&
-      std::holds_alternative<ReadHandler>(unit.request.command->handler)) {
+  // So can a listing, which is no snapshot. A read of several keys cannot, because it could see a
+  // write that has followed such a transaction. models/lock_waits.pml checks both.
+  if (!has_expired && is_single_read(unit)) {
     return oldest.prepare->ordinal > get_lock_wait(attempt.session).arrival_ordinal
                ? Admission{}
                : wait_for_lock({.slot = key.get_slot(), .key = &key, .is_observer = true}, unit,
@@ -198,7 +192,50 @@ Admission Executor::admit_key_lock(const SlotKey& key, LockMode mode, const Unit
       })) {
     return {.refusal = make_conflict_error(key.get_slot())};
   }
-  return wait_for_lock({.slot = key.get_slot(), .key = &key, .request = request}, unit, attempt);
+  return wait_for_lock(
+      {.slot = key.get_slot(), .key = &key, .request = request, .listed_slots = listed_slots}, unit,
+      attempt);
+}
+
+Admission Executor::admit_before_waiters(const SlotKey& key, const LockRequest& request,
+                                         const Unit& unit, Attempt& attempt) {
+  const PartHeader& header = unit.part->header;
+  const LockWait* wait = attempt.session.lock_wait.get();
+  if (const LockDrains& drains = transactions_.get_drains();
+      !drains.is_empty() &&
+      drains.must_delay_prepare(
+          key,
+          {wait != nullptr ? &wait->delay : nullptr,
+           header.holds_no_locks ? std::nullopt : std::optional(header.start_time_us)},
+          node_.now.monotonic)) [[unlikely]] {
+    return wait_for_lock({.slot = key.get_slot(), .is_yielding = true, .is_drained = true}, unit,
+                         attempt);
+  }
+  if (transactions_.get_lock_holders(key).empty() || (wait != nullptr && wait->has_turn)) {
+    return {};
+  }
+  const KeyWaitQueues::Queue* queue = transactions_.get_wait_queues().find_queue(key);
+  return queue != nullptr && queue->sleepers.size() > queue->observer_count
+             ? wait_for_lock(
+                   {.slot = key.get_slot(), .key = &key, .is_yielding = true, .request = request},
+                   unit, attempt)
+             : Admission{};
+}
+
+// A proxy adds CLUSTER MYSLOTS to each step of a listing.
+bool Executor::is_single_read(const Unit& unit) const {
+  const auto reads_one_key = [](const Request& request) {
+    return request.keys.size() <= 1 &&
+           std::holds_alternative<ReadHandler>(request.command->handler);
+  };
+  if (!unit.requirements.is_exec) {
+    return reads_one_key(unit.request);
+  }
+  const size_t count = transaction_requests_.size();
+  return !unit.requirements.has_watches && count > 0 &&
+         reads_one_key(transaction_requests_.get_request(0)) &&
+         (count == 1 ||
+          (count == 2 && transaction_requests_.get_request(1).command->name == "cluster|myslots"));
 }
 
 Admission Executor::admit_unnamed_keys(const Request& request, const Unit& unit, Attempt& attempt) {
@@ -217,86 +254,31 @@ Admission Executor::admit_unnamed_keys(const Request& request, const Unit& unit,
       })) {
     return {.refusal = make_conflict_error(slot.value_or(Slot{}))};
   }
-  bool is_free = false;
-  if (writer_ && (slot || command.flags.reads_all_keys || command.is_write() ||
-                  unit.requirements.is_transaction)) {
-    is_free =
-        transactions_.drain_slots({{slot ? SlotRange{*slot, *slot} : kAllSlots}}, shard_time_);
-  } else {
-    // An iteration is no snapshot, and a replica cannot keep new prepares out.
-    const uint64_t arrival_ordinal = get_lock_wait(attempt.session).arrival_ordinal;
-    const UnixTime now = writer_ ? shard_time_ : state_time_;
-    is_free = std::ranges::none_of(transactions_.get_prepares(), [&](const auto& prepare) {
-      return (prepare.ordinal <= arrival_ordinal || prepare.record.earliest_live <= now) &&
-             locks_slot(prepare);
-    });
+  const bool needs_snapshot = slot || command.flags.reads_all_keys || command.is_write() ||
+                              (unit.requirements.is_transaction && !is_single_read(unit));
+  if (writer_ && needs_snapshot) {
+    const SlotRange slots = slot ? SlotRange{*slot, *slot} : kAllSlots;
+    const TransactionTable::Prepare* holder =
+        transactions_.find_oldest_holder({.slots = {{slots}}});
+    if (holder == nullptr) {
+      return {};
+    }
+    const SlotKey& key = *std::ranges::find_if(
+        holder->keys, [&](const SlotKey& other) { return !slot || other.get_slot() == *slot; });
+    return wait_for_lock({.slot = key.get_slot(),
+                          .key = &key,
+                          .request = make_lock_request(unit.part, LockMode::kWrite),
+                          .listed_slots = slots},
+                         unit, attempt);
   }
+  // An iteration is no snapshot, and neither is a count on a replica.
+  const uint64_t arrival_ordinal = get_lock_wait(attempt.session).arrival_ordinal;
+  const UnixTime now = writer_ ? shard_time_ : state_time_;
+  const bool is_free = std::ranges::none_of(transactions_.get_prepares(), [&](const auto& prepare) {
+    return (prepare.ordinal <= arrival_ordinal || prepare.record.earliest_live <= now) &&
+           locks_slot(prepare);
+  });
   return is_free ? Admission{} : wait_for_lock({.slot = slot.value_or(Slot{})}, unit, attempt);
-}
-
-LockWait& Executor::get_lock_wait(Session& session) const {
-  if (session.lock_wait == nullptr) {
-    session.lock_wait = std::make_unique<LockWait>(node_.now.monotonic);
-  }
-  LockWait& wait = *session.lock_wait;
-  if (const uint64_t term = node_.log.get_term().value;
-      wait.term != term || wait.generation != transactions_.get_generation()) {
-    wait.term = term;
-    wait.generation = transactions_.get_generation();
-    wait.arrival_ordinal = transactions_.get_last_ordinal();
-  }
-  return wait;
-}
-
-Admission Executor::wait_for_lock(const LockObstacle& obstacle, const Unit& unit,
-                                  Attempt& attempt) {
-  LockWait& wait = get_lock_wait(attempt.session);
-  const MonotonicTime now = node_.now.monotonic;
-  // A replica cannot keep new holders out, so it leaves a long wait to its primary.
-  const bool can_redirect =
-      !writer_ && admission_state_.remote_primary != nullptr && obstacle.key != nullptr;
-  Duration timeout =
-      can_redirect ? node_.settings.slot_move_timeout : node_.settings.unavailable_timeout;
-  if (unit.part != nullptr) {
-    const PartHeader& header = unit.part->header;
-    timeout = obstacle.is_yielding && !header.holds_no_locks
-                  ? kMaxYieldDuration * (header.timeout / kDefaultPrepareTimeout)
-                  : header.timeout;
-  }
-  if (now >= wait.start_time + timeout) {
-    if (unit.part != nullptr) {
-      return {.refusal = make_conflict_error(obstacle.slot)};
-    }
-    if (can_redirect) {
-      return {.refusal = redirect_to_primary(admission_state_, obstacle.slot)};
-    }
-    return {.refusal = make_error(
-                "LOCKED A cross-shard transaction has locked a key of the request for {} ms",
-                timeout / 1ms)};
-  }
-
-  const std::optional<uint64_t> key_hash = obstacle.key != nullptr && !obstacle.is_observer
-                                               ? std::optional(obstacle.key->get_hash())
-                                               : std::nullopt;
-  if (const std::optional<uint64_t> previous_hash = std::exchange(wait.awaited_key_hash, key_hash);
-      previous_hash && previous_hash != key_hash) {
-    LockClaim& claim = wait.claims.emplace_front();
-    claim.key_hash = *previous_hash;
-    claim.start_time_us = unit.part != nullptr ? unit.part->header.start_time_us : 0;
-    lock_claims_.add_claim(claim);
-  }
-  wait.has_turn = false;
-  wait.request = obstacle.request;
-  wait.retry_time = obstacle.key == nullptr ? now + kPollInterval : wait.start_time + timeout;
-  if (obstacle.key == nullptr) {
-    wait.registration.reset();
-  } else if (!wait.registration || wait.is_observer != obstacle.is_observer ||
-             wait.registration->get_positions().front().queue->name != obstacle.key->get_name()) {
-    wait.is_observer = obstacle.is_observer;
-    wait.registration.emplace(transactions_.get_wait_queues(), attempt.session.id,
-                              std::span(obstacle.key, 1), obstacle.is_observer);
-  }
-  return {WaitReason::kLock};
 }
 
 }  // namespace slotkv

@@ -2,6 +2,7 @@
 
 #include "commands/stream_records.h"
 #include "storage/effects/slot_copier.h"
+#include "storage/transaction_table.h"
 #include "util/sha1.h"
 
 namespace slotkv {
@@ -56,6 +57,13 @@ void KeyspaceStateMachine::confirm_proposal(const LogEntry& entry) {
   tracking_table_.handle_committed_entry(entry);
   replies_.confirm_proposal(entry.get_position().index.value, entry.get_header().shard_time);
   pipeline_.handle_committed_entry(entry.get_position());
+}
+
+void KeyspaceStateMachine::prepare_for_entry() {
+  if (keyspace_.get_transactions().get_wait_queues().has_signals() && unlock_handler_)
+      [[unlikely]] {
+    unlock_handler_();
+  }
 }
 
 Status KeyspaceStateMachine::apply_entry(const LogEntry& entry) {

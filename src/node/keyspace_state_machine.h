@@ -34,6 +34,7 @@ class KeyspaceStateMachine : public StateMachine {
 
   void confirm_proposal(const LogEntry& entry) override;
   Status apply_entry(const LogEntry& entry) override;
+  void prepare_for_entry() override;
   bool requires_sync(const LogEntry& entry) const override;
   void discard_replies() override { pipeline_.handle_skipped_entries(); }
   void roll_back_proposals() override;
@@ -48,6 +49,8 @@ class KeyspaceStateMachine : public StateMachine {
     changes_.reset_to(position);
   }
 
+  // `handler` is called between two entries if the first has released a lock that a request awaits.
+  void set_unlock_handler(std::function<void()> handler) { unlock_handler_ = std::move(handler); }
   FeedHistory& get_history() { return history_; }
   ReplyHistory& get_replies() { return replies_; }
   ChangeHistory& get_changes() { return changes_; }
@@ -68,6 +71,7 @@ class KeyspaceStateMachine : public StateMachine {
   CommitPipeline& pipeline_;
   TrackingTable& tracking_table_;
   std::function<uint64_t()> get_hash_seed_;
+  std::function<void()> unlock_handler_;
   bool has_hash_seed_ = false;
   std::deque<LogPosition> notifying_proposals_;
   FeedHistory history_;

@@ -61,7 +61,8 @@ RequestRunner::RequestRunner(NodeServices& node, ClientTable& clients, WorkSched
       executor_(executor),
       pipeline_(pipeline),
       notifier_(notifier),
-      lock_queues_(node.keyspace.get_transactions().get_wait_queues()) {}
+      lock_queues_(node.keyspace.get_transactions().get_wait_queues()),
+      lock_drains_(node.keyspace.get_transactions().get_drains()) {}
 
 void RequestRunner::run_requests() {
   // Only short iterations confirm the shard time. Parsing a request that will wait for it, or
@@ -74,7 +75,7 @@ void RequestRunner::run_requests() {
   if (!deferred_waiter_ids_.empty()) [[unlikely]] {
     retry_deferred_waiters();
   }
-  if (lock_queues_.has_signals()) {
+  if (lock_queues_.has_signals() || lock_drains_.has_resumable_prepares()) {
     executor_.start_timing();
     serve_lock_waiters();
   }
@@ -255,7 +256,7 @@ size_t RequestRunner::run_turn(const Turn& turn, size_t index, Duration end_time
     if (connection.has_backlog()) [[unlikely]] {
       return index;  // The request waits.
     }
-    if (lock_queues_.has_signals()) [[unlikely]] {
+    if (lock_queues_.has_signals() || lock_drains_.has_resumable_prepares()) [[unlikely]] {
       serve_lock_waiters();
     }
     if (key_queues_.has_signals()) [[unlikely]] {

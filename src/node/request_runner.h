@@ -23,6 +23,9 @@ class RequestRunner {
 
   // Runs requests for a bounded time. Connections with more stay in the scheduler.
   void run_requests();
+  // Runs the requests whose locks have been released, in the order of their arrival, and then the
+  // prepares that they have delayed. A replica also calls it between two log entries.
+  void serve_lock_waiters(bool is_between_entries = false);
   // The running total of the attempted requests of connections that are no import source.
   uint64_t count_client_requests() const { return client_request_count_; }
 
@@ -66,8 +69,7 @@ class RequestRunner {
   // Unless it `honors_reservations`, the waiters of proxies keep no elements from later waiters.
   void serve_waiters(bool honors_reservations = true);
   void serve_queue(KeyWaitQueues::Queue& queue, bool honors_reservations);
-  // Runs the requests whose locks have been released, in the order of their arrival.
-  void serve_lock_waiters();
+  void resume_delayed_prepares();
   void run_waiter(ClientConnection& connection);
   // Must precede the iteration's windows, so that no other request takes their elements.
   void retry_deferred_waiters();
@@ -88,6 +90,7 @@ class RequestRunner {
   const CommandSpec* import_begin_command_ = find_command("import|begin");
   KeyWaitQueues& key_queues_ = node_.keyspace.get_wait_queues();
   KeyWaitQueues& lock_queues_;
+  LockDrains& lock_drains_;
   RequestList waiter_requests_;
   std::vector<std::string_view> shed_arguments_;
   // The waiters that run_waiter has left waiting for something other than a key, in that order.

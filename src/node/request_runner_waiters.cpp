@@ -79,7 +79,7 @@ void RequestRunner::serve_queue(KeyWaitQueues::Queue& queue, bool honors_reserva
 }
 
 // A waiter that stays blocked keeps its position, and is not run again.
-void RequestRunner::serve_lock_waiters() {
+void RequestRunner::serve_lock_waiters(bool is_between_entries) {
   const TransactionTable& table = node_.keyspace.get_transactions();
   lock_queues_.visit_signaled_queues([&](const KeyWaitQueues::Queue& queue) {
     const bool was_free = table.get_lock_holders(queue.key).empty();
@@ -87,7 +87,7 @@ void RequestRunner::serve_lock_waiters() {
       return;
     }
     // The blocked clients go first, as they do after any other write.
-    if (key_queues_.has_signals()) {
+    if (key_queues_.has_signals() && !is_between_entries) {
       serve_waiters();
     }
     const auto run_selected_waiters = [&](auto is_selected) {
@@ -99,7 +99,12 @@ void RequestRunner::serve_lock_waiters() {
         if (LockWait& wait = *connection->session.lock_wait; is_selected(wait)) {
           wait.registration.reset();
           wait.has_turn = true;
-          if (connection->wait.reason == WaitReason::kLock && !connection->session.is_closing) {
+          if (connection->wait.reason != WaitReason::kLock || connection->session.is_closing) {
+            continue;
+          }
+          if (is_between_entries && wait.has_admin_command) {  // It could reenter the log.
+            clients_.wake_connection(*connection);
+          } else {
             run_waiter(*connection);
           }
         }
@@ -114,6 +119,16 @@ void RequestRunner::serve_lock_waiters() {
       });
     }
   });
+  resume_delayed_prepares();
+}
+
+void RequestRunner::resume_delayed_prepares() {
+  for (const ClientId id : lock_drains_.take_resumable_clients()) {
+    ClientConnection& connection = clients_.get_connection(id);
+    if (connection.wait.reason == WaitReason::kLock && !connection.session.is_closing) {
+      run_waiter(connection);
+    }
+  }
 }
 
 void RequestRunner::run_waiter(ClientConnection& connection) {

@@ -25,6 +25,7 @@ ShardReplica::ShardReplica(NodeSettings settings, SharedServices& shared, ClockR
   clients_.get_import_flow().set_max_socket_count(shared.io.clients.get_max_connection_count());
   services_.replies = &state_machine_.get_replies();
   services_.changes = &state_machine_.get_changes();
+  state_machine_.set_unlock_handler([this] { serve_reads_between_entries(); });
   services_.process = shared.io.process_control;
 }
 
@@ -96,6 +97,7 @@ void ShardReplica::handle_disk_completion(const DiskCompletion& completion) {
 
 void ShardReplica::run_batch() {
   ++statistics_.batch_count;
+  has_served_between_entries_ = false;
   statistics_.sample_call_count(services_.now.monotonic);
   advance_log();
   release_replies();
@@ -120,6 +122,17 @@ void ShardReplica::advance_log() {
     notifier_.handle_record_change(name);
   }
   manager_.update_serving_state();
+}
+
+// The next entry may lock their keys again. See ReplicaDrains.
+void ShardReplica::serve_reads_between_entries() {
+  if (log_.get_serving_role() == ServingRole::kReplica &&
+      executor_.get_admission_state().role == ServingRole::kReplica) {
+    has_served_between_entries_ = true;
+    executor_.begin_batch();
+    executor_.start_timing();
+    request_runner_.serve_lock_waiters(/*is_between_entries=*/true);
+  }
 }
 
 // The replies of a deposed primary become redirects, so they need this batch's admission state.
@@ -169,6 +182,7 @@ CommitStepResult ShardReplica::run_commit_step() {
   const bool is_serving = role == ServingRole::kPrimary || role == ServingRole::kReplica;
   // A replica's requests may wait for a barrier, and a message precedes the reply to its publisher.
   if (!is_serving || role != executor_.get_admission_state().role || notifier_.is_flush_due() ||
+      has_served_between_entries_ ||
       (role == ServingRole::kReplica && wait_queue_.count_connections() > 0)) {
     return CommitStepResult::kNeedsBatch;
   }

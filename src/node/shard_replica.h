@@ -76,6 +76,7 @@ class ShardReplica final : public ClientReceiver, private NodeControl {
 
   // The phases of run_batch, in their order.
   void advance_log();
+  void serve_reads_between_entries();
   void release_replies();
   void run_requests();
   void run_transfers();
@@ -134,6 +135,7 @@ class ShardReplica final : public ClientReceiver, private NodeControl {
   ReplicaShutdown shutdown_{log_, shared_.cluster_map, statistics_};
   BackupStreams backup_streams_{services_, keyspace_};
   Term last_primary_term_;
+  bool has_served_between_entries_ = false;  // Since the last batch.
 };
 
 }  // namespace slotkv

@@ -191,6 +191,7 @@ void LocalLog::commit_through(LogIndex index) { abort_unless_applied(try_commit_
 
 Status LocalLog::try_commit_through(LogIndex index) {
   while (commit_.index < index) {
+    state_machine_.prepare_for_entry();
     SLOTKV_RETURN_IF_ERROR(commit_entry(entries_.get_entry(commit_.index + 1)));
   }
   return {};

@@ -33,6 +33,8 @@ class StateMachine {
   // confirm_proposal gets those from propose_effects that roll_back_proposals has not undone.
   virtual void confirm_proposal(const LogEntry& entry) = 0;
   virtual Status apply_entry(const LogEntry& entry) = 0;
+  // Precedes either. The log is then consistent with the state, and may be read but not changed.
+  virtual void prepare_for_entry() {}
 
   // Whether writing `entry` needs WriteLog::requires_sync.
   virtual bool requires_sync(const LogEntry& /*entry*/) const { return false; }

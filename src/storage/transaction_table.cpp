@@ -1,5 +1,7 @@
 #include "storage/transaction_table.h"
 
+#include <ranges>
+
 #include "storage/effects/effect.h"
 #include "storage/effects/undo_log.h"
 #include "util/serialization.h"
@@ -217,19 +219,45 @@ void TransactionTable::clear() {
   wait_queues_.signal_all_keys();
 }
 
+const TransactionTable::Prepare* TransactionTable::find_oldest_holder(
+    const DrainScope& scope) const {
+  const Prepare* oldest = nullptr;
+  if (!scope.slots.is_empty()) {
+    const auto prepare = std::ranges::find_if(ordered_prepares_, [&](const Prepare& candidate) {
+      return std::ranges::any_of(
+          candidate.keys, [&](const SlotKey& key) { return scope.slots.contains(key.get_slot()); });
+    });
+    oldest = prepare == ordered_prepares_.end() ? nullptr : &*prepare;
+  }
+  for (const uint64_t hash : scope.key_hashes) {
+    if (const auto lock = locks_.find(hash);
+        lock != locks_.end() &&
+        (oldest == nullptr || lock->second.front().prepare->ordinal < oldest->ordinal)) {
+      oldest = lock->second.front().prepare;
+    }
+  }
+  return oldest;
+}
+
+uint64_t TransactionTable::estimate_max_start_time_us() const {
+  constexpr size_t kSampleCount = 64;
+  uint64_t max_time_us = 0;
+  for (const Prepare& prepare :
+       ordered_prepares_ | std::views::reverse | std::views::take(kSampleCount)) {
+    max_time_us = std::max(max_time_us, prepare.record.start_time_us);
+  }
+  return max_time_us;
+}
+
 bool TransactionTable::drain_slots(const SlotSet& slots, UnixTime now) {
-  // The first such prepare is the oldest.
-  const auto prepare = std::ranges::find_if(ordered_prepares_, [&](const Prepare& candidate) {
-    return std::ranges::any_of(candidate.keys,
-                               [&](const SlotKey& key) { return slots.contains(key.get_slot()); });
-  });
-  if (prepare == ordered_prepares_.end() || prepare->is_overdue(now)) {
+  const Prepare* prepare = find_oldest_holder({.slots = slots});
+  if (prepare == nullptr || prepare->is_overdue(now)) {
     draining_slots_.erase_set(slots);
   } else {
     draining_slots_.insert_set(slots);
     drain_end_time_ = now + kDrainDuration;
   }
-  return prepare == ordered_prepares_.end();
+  return prepare == nullptr;
 }
 
 }  // namespace slotkv

@@ -8,6 +8,7 @@
 #include <memory>
 
 #include "storage/key_wait_queues.h"
+#include "storage/lock_drains.h"
 #include "storage/transaction_records.h"
 #include "util/byte_buffer.h"
 #include "util/slot_set.h"
@@ -84,6 +85,10 @@ class TransactionTable {
     return lock == locks_.end() ? std::span<const LockHolder>()
                                 : std::span(lock->second.data(), lock->second.size());
   }
+  // Returns the first prepare that has locked a key of `scope`, or null.
+  const Prepare* find_oldest_holder(const DrainScope& scope) const;
+  // Returns the greatest start time among the latest prepares.
+  uint64_t estimate_max_start_time_us() const;
 
   // The prepares themselves, and the memory that their effects will need.
   uint64_t get_reserved_bytes() const { return reserved_bytes_; }
@@ -97,10 +102,12 @@ class TransactionTable {
 
   // The removal of a lock holder signals its key.
   KeyWaitQueues& get_wait_queues() { return wait_queues_; }
+  LockDrains& get_drains() { return drains_; }
   // The participants whose outboxes have grown, with repetitions. The caller clears them.
   std::vector<ShardId>& get_appended_peer_ids() { return appended_peer_ids_; }
-  // Returns whether no key of `slots` is locked. Otherwise the caller must ask again within a few
-  // milliseconds, and meanwhile is_draining holds. A lock that is overdue starts no such delay.
+  // For transfers. Returns whether no key of `slots` is locked. Otherwise the caller must ask again
+  // within a few milliseconds, and meanwhile is_draining holds. A lock that is overdue starts no
+  // such delay.
   bool drain_slots(const SlotSet& slots, UnixTime now);
   // Whether a new prepare in `slot` must wait.
   bool is_draining(Slot slot) const { return has_drain() && draining_slots_.contains(slot); }
@@ -138,6 +145,7 @@ class TransactionTable {
   uint64_t last_ordinal_ = 0;
   uint64_t generation_ = 0;
   KeyWaitQueues wait_queues_;
+  LockDrains drains_;
   std::vector<ShardId> appended_peer_ids_;
   SlotSet draining_slots_;
   UnixTime drain_end_time_;

@@ -6,7 +6,7 @@
 
 namespace slotkv {
 
-// A request waits for one key at a time. It *claims* each key that it has waited for before, so
+// A part waits for one key at a time. It *claims* each key that it has waited for before, so
 // that younger transactions cannot lock its keys alternately and starve it. A claim affects only
 // liveness, so it is local to the primary, and a hash identifies its key.
 struct LockClaim
@@ -17,7 +17,7 @@ struct LockClaim
   }
 
   uint64_t key_hash = 0;
-  uint64_t start_time_us = 0;  // See PartHeader. Zero for a request on one shard.
+  uint64_t start_time_us = 0;  // See PartHeader.
 };
 
 class LockClaims {

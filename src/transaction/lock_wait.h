@@ -5,6 +5,7 @@
 #include <utility>
 
 #include "storage/key_wait_queues.h"
+#include "storage/lock_drains.h"
 #include "storage/transaction_records.h"
 #include "transaction/lock_claims.h"
 #include "util/clock.h"
@@ -37,13 +38,22 @@ struct LockWait {
   uint64_t term = 0;
   uint64_t generation = 0;
   // Absent if it waits only for `retry_time`. An observer waits only for the holders through
-  // `arrival_ordinal`. Any other waiter keeps new holders out, and waits until none is left.
+  // `arrival_ordinal`. Any other waiter waits until no holder is left.
   std::optional<KeyWaitQueues::Registration> registration;
   LockRequest request;  // For the key of `registration`.
   bool is_observer = false;
   bool has_turn = false;  // Its queue has woken it, so it need not yield to other waiters.
   std::optional<uint64_t> awaited_key_hash;  // It outlasts `registration`.
   std::forward_list<LockClaim> claims;
+  uint32_t increment_count = 0;  // How often its claims or its drain have grown.
+  bool has_admin_command = false;
+
+  DrainScope drain_scope;
+  std::optional<LockDrains::Drain> drain;  // On a primary.
+  // On a replica: when it next asks its primary for the drain, and how often it has.
+  MonotonicTime drain_request_time;
+  uint32_t drain_request_count = 0;
+  DelayedPrepare delay;  // Linked from a wait for a drain until a wait for a key.
 };
 
 }  // namespace slotkv

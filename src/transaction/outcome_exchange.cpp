@@ -44,6 +44,7 @@ void OutcomeExchange::begin_batch(const ExchangeEnvironment& environment) {
   if (environment.primary_term == 0) {
     queue_.clear();
     queued_bytes_ = 0;
+    replica_drains_.clear();
   }
   if (environment.primary_term == 0 || !environment.can_propose) {
     return;
@@ -63,6 +64,8 @@ void OutcomeExchange::begin_batch(const ExchangeEnvironment& environment) {
 }
 
 void OutcomeExchange::finish_batch() {
+  request_drains();
+  replica_drains_.end_finished_drains(environment_.now, environment_.shard_time);
   if (started_term_ != environment_.primary_term || started_term_ == 0) {
     return;
   }
@@ -75,7 +78,31 @@ void OutcomeExchange::finish_batch() {
   table_.get_appended_peer_ids().clear();
 }
 
+void OutcomeExchange::request_drains() {
+  std::vector<DrainScope>& scopes = table_.get_drains().get_requested_scopes();
+  if (scopes.empty()) [[likely]] {
+    return;
+  }
+  const ShardId shard_id = environment_.shard_id;
+  const OutcomeMessage message{shard_id, shard_id, /*should_relay=*/false,
+                               DrainRequest{std::exchange(scopes, {})}};
+  if (const ShardRecord* shard = cluster_map_.find_shard(shard_id);
+      shard != nullptr && shard->primary_id != environment_.node_id) {
+    peers_.send_message(shard->get_primary().address.get_peer_endpoint(), PeerChannel::kTransfer,
+                        std::string(kOutcomeMessagePrefix) + encode_value(message));
+  }
+}
+
+void OutcomeExchange::handle_message(ShardId /*shard_id*/, const DrainRequest& request) {
+  for (const DrainScope& scope : request.scopes) {
+    replica_drains_.start_drain(scope, environment_.now, environment_.shard_time);
+  }
+}
+
 MonotonicTime OutcomeExchange::get_next_wakeup() const {
+  if (table_.get_drains().has_resumable_prepares()) {
+    return environment_.now;
+  }
   const bool has_work = table_.has_prepares() || table_.count_outcomes() > 0;
   return has_work && environment_.primary_term != 0 && environment_.can_propose
              ? poll_time_

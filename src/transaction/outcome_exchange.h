@@ -7,6 +7,7 @@
 #include "storage/transaction_table.h"
 #include "topology/cluster_map.h"
 #include "transaction/outcome_messages.h"
+#include "transaction/replica_drains.h"
 #include "util/peer_sender.h"
 
 namespace slotkv {
@@ -42,7 +43,7 @@ class OutcomeExchange {
 
   // Precedes the requests of each batch, so that they find the locks released.
   void begin_batch(const ExchangeEnvironment& environment);
-  // Follows them, and sends the new outcomes.
+  // Follows them, and sends the new outcomes, or a replica's requests for drains.
   void finish_batch();
   MonotonicTime get_next_wakeup() const;
 
@@ -72,6 +73,9 @@ class OutcomeExchange {
   void send_message(ShardId recipient_id, decltype(OutcomeMessage::body) body);
   void use_all_paths(ShardId shard_id);
 
+  void request_drains();
+  void handle_message(ShardId shard_id, const DrainRequest& request);
+
   // The decider's side.
   void handle_message(ShardId participant_id, const InboxStatus& status);
   void abort_undecided_prepares(ShardId participant_id, std::span<const OverduePrepare> prepares);
@@ -98,6 +102,7 @@ class OutcomeExchange {
   PeerSender& confirmed_peers_;
   PeerSender& peers_;
   ExchangeEnvironment environment_;
+  ReplicaDrains replica_drains_{table_};
   uint64_t started_term_ = 0;
   std::vector<OutcomeMessage> queue_;
   size_t queued_bytes_ = 0;

@@ -6,6 +6,7 @@
 #include <variant>
 #include <vector>
 
+#include "storage/lock_drains.h"
 #include "storage/transaction_records.h"
 
 namespace slotkv {
@@ -36,11 +37,16 @@ struct InboxStatus {
   std::vector<OverduePrepare> overdue_prepares;  // It aborts those that have no outcome.
 };
 
+// From a replica to its own primary. See ReplicaDrains and kReplicaDrainsFeature.
+struct DrainRequest {
+  std::vector<DrainScope> scopes;
+};
+
 struct OutcomeMessage {
   ShardId sender_id;
   ShardId recipient_id;
   bool should_relay = false;  // A replica passes it on to its primary.
-  std::variant<OutcomeBatch, InboxStatus> body;
+  std::variant<OutcomeBatch, InboxStatus, DrainRequest> body;
 };
 
 }  // namespace slotkv

@@ -50,6 +50,7 @@ inline constexpr Feature kCrossShardFeature{"cross-shard transactions", kFormatV
 inline constexpr Feature kHotSlotsFeature{"automatic moves of hot slots", kFormatVersion4};
 inline constexpr Feature kStreamsFeature{"streams", kFormatVersion4};
 inline constexpr Feature kContinuousBackupFeature{"continuous backups", kFormatVersion4};
+inline constexpr Feature kReplicaDrainsFeature{"drains of locks for replicas", kFormatVersion5};
 inline constexpr Feature kResumableBackupFeature{"resumable continuous backups", kFormatVersion5};
 inline constexpr Feature kMirrorOwnersFeature{"owned fences of mirrors", kFormatVersion5};
 

@@ -201,6 +201,56 @@ TEST_F(PartLockTest, CountKeepsNewPreparesOutOnlyUntilItHasRun) {
   EXPECT_EQ(receive_part_reply(circuit).text, "[OK]");
 }
 
+TEST_F(PartLockTest, OverduePrepareEndsTheDrainOfOtherKeys) {
+  prepare_timeout = kDefaultPrepareTimeout;
+  drop_outcome_messages();
+  prepare_commands(1, {{"SET", seat, "sold"}});
+  BlockingClient replica_client = cluster.connect_to(*participant_shard.machines[1]);
+  ASSERT_EQ(replica_client.run_command({"READONLY"}), "OK");
+  world.run_for(20ms);
+  client.send_command({"MGET", seat, cart});
+  replica_client.send_command({"MGET", seat, cart});
+  expect_wait(client, kDefaultPrepareTimeout + 50ms);
+  const Duration start_time = world.get_elapsed();
+  prepare_commands(2, {{"SET", cart, "full"}});
+  EXPECT_LT(world.get_elapsed() - start_time, 50ms);
+  EXPECT_THAT(client.receive_text(), StartsWith("-LOCKED"));
+  EXPECT_THAT(replica_client.receive_text(), StartsWith("-LOCKED"));
+}
+
+TEST_F(PartLockTest, BlockedClientHasOnlyItsOwnTimeoutBesideALock) {
+  const std::string urgent_queue = make_key(8000, "urgent");
+  const std::string normal_queue = make_key(8000, "normal");
+  BlockingClient short_waiter = cluster.connect_to(participant);
+  client.send_command({"BLPOP", urgent_queue, normal_queue, "20"});
+  expect_wait(client);
+  short_waiter.send_command({"BLPOP", urgent_queue, normal_queue, "2"});
+  expect_wait(short_waiter);
+  const std::string vote = prepare_commands(1, {{"DEL", urgent_queue}});
+  ASSERT_EQ(run_on_primary(participant_shard, {"RPUSH", normal_queue, "a", "b"}), "2");
+  EXPECT_EQ(short_waiter.receive_text(), "nil");
+  expect_wait(client, 1s);
+  ASSERT_EQ(decide_transaction(1, {vote}), "[]");
+  EXPECT_EQ(client.receive_text(), format_text("[{}, a]", normal_queue));
+}
+
+TEST_F(PartLockTest, WaiterKeepsItsElementWhileItWaitsForALock) {
+  const std::string queue = make_key(8000, "queue");
+  const std::string active_list = make_key(8000, "active");
+  BlockingClient later_waiter = cluster.connect_to(participant);
+  client.send_command({"BLMOVE", queue, active_list, "LEFT", "LEFT", "5"});
+  expect_wait(client);
+  later_waiter.send_command({"BLPOP", queue, "5"});
+  expect_wait(later_waiter);
+  const std::string vote = prepare_commands(1, {{"DEL", active_list}});
+  ASSERT_EQ(run_on_primary(participant_shard, {"RPUSH", queue, "first"}), "1");
+  expect_wait(later_waiter, 300ms);
+  ASSERT_EQ(decide_transaction(1, {vote}), "[]");
+  EXPECT_EQ(client.receive_text(), "first");
+  ASSERT_EQ(run_on_primary(participant_shard, {"RPUSH", queue, "second"}), "1");
+  EXPECT_EQ(later_waiter.receive_text(), format_text("[{}, second]", queue));
+}
+
 TEST_F(PartLockTest, RemovalOfTheDeciderAbortsItsPrepares) {
   prepare_commands(1, {{"SET", seat, "sold"}});
   for (Machine* machine : decider_shard.machines) {

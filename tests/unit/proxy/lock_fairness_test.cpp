@@ -1,0 +1,228 @@
+#include "storage/transaction_table.h"
+#include "unit/proxy/proxy_fixture.h"
+
+namespace slotkv::simulation {
+namespace {
+
+// Clients of a proxy that run transactions without a pause, each with one in flight.
+class TransactionLoad {
+ public:
+  using Generator = std::function<std::vector<Command>(uint64_t number)>;
+
+  TransactionLoad(World& world, ProxyMachine& proxy, size_t client_count, Generator generate)
+      : world_(world), generate_(std::move(generate)) {
+    for (size_t index = 0; index < client_count; ++index) {
+      clients_.push_back({proxy.connect()});
+    }
+  }
+
+  // It starts at most `max_start_count` transactions, which keeps the clients out of lockstep.
+  void advance_clients(size_t max_start_count = 1) {
+    for (Client& client : clients_) {
+      while (client.missing_reply_count > 0 && client.connection.has_reply()) {
+        const std::string reply = client.connection.receive_text();
+        if (--client.missing_reply_count == 0) {
+          EXPECT_THAT(reply, StartsWith("["));
+          max_latency = std::max(max_latency, world_.get_elapsed() - client.send_time);
+          ++commit_count;
+        }
+      }
+      if (client.missing_reply_count == 0 && max_start_count > 0) {
+        --max_start_count;
+        client.send_time = world_.get_elapsed();
+        client.missing_reply_count = send_transaction(client.connection, generate_(++last_number_));
+      }
+    }
+  }
+  // Returns the number of replies.
+  static size_t send_transaction(BlockingClient& client, const std::vector<Command>& commands) {
+    client.send_command({"MULTI"});
+    std::ranges::for_each(commands, [&](const Command& command) { client.send_command(command); });
+    client.send_command({"EXEC"});
+    return commands.size() + 2;
+  }
+
+  uint64_t commit_count = 0;
+  Duration max_latency{};
+
+ private:
+  struct Client {
+    BlockingClient connection;
+    size_t missing_reply_count = 0;
+    Duration send_time{};
+  };
+
+  World& world_;
+  Generator generate_;
+  std::vector<Client> clients_;
+  uint64_t last_number_ = 0;
+};
+
+class LockFairnessTest : public ProxyTest {
+ protected:
+  static constexpr Duration kStepDuration = 100us;
+  static constexpr size_t kSeatCount = 3000;
+
+  // RANDOMKEY makes the other shard decide, so the first shard's counters always have a shared
+  // lock.
+  void start_hot_checkouts() {
+    start_load([this](uint64_t number) -> std::vector<Command> {
+      return {{"INCR", foreign_key},
+              {"INCR", key},
+              {"INCR", other_key},
+              {"SET", make_key(3, std::to_string(number)), "paid"},
+              {"RANDOMKEY"}};
+    });
+  }
+  // No key is hot, but a few seats of the first shard are always locked.
+  void start_seat_checkouts() {
+    start_load([this](uint64_t number) -> std::vector<Command> {
+      return {{"SET", make_key(kForeignSlot, std::to_string(number)), "paid"},
+              {"SET", make_seat_key(number * 7919 % kSeatCount), "sold"}};
+    });
+  }
+  void start_load(TransactionLoad::Generator generate) {
+    load.emplace(world, proxy, 96, std::move(generate));
+    run_load_for(300ms);
+    ASSERT_TRUE(primary.get_services().keyspace.get_transactions().has_prepares());
+    load->max_latency = {};
+  }
+  static std::string make_seat_key(size_t index) {
+    return make_key(index, format_text("seat{}", index));
+  }
+  static Command make_seat_map_read() {
+    Command command = {"MGET"};
+    for (size_t index = 0; index < kSeatCount; ++index) {
+      command.push_back(make_seat_key(index));
+    }
+    return command;
+  }
+
+  void run_load_for(Duration duration) {
+    for (const Duration end_time = world.get_elapsed() + duration; world.get_elapsed() < end_time;
+         world.run_for(kStepDuration)) {
+      load->advance_clients();
+    }
+  }
+  // Returns the last of `reply_count` replies.
+  Reply receive_beside_load(BlockingClient& reader, size_t reply_count) {
+    const Duration end_time = world.get_elapsed() + 6s;
+    for (;; --reply_count) {
+      while (!reader.has_reply() && world.get_elapsed() < end_time) {
+        run_load_for(kStepDuration);
+      }
+      if (Reply reply = reader.receive_reply(); reply_count == 1) {
+        return reply;
+      }
+    }
+  }
+  Reply run_beside_load(BlockingClient& reader, const Command& command) {
+    reader.send_command(command);
+    return receive_beside_load(reader, 1);
+  }
+  Reply run_transaction_beside_load(BlockingClient& reader, const std::vector<Command>& commands) {
+    return receive_beside_load(reader, TransactionLoad::send_transaction(reader, commands));
+  }
+  static void expect_equal_pair(const Reply& reply) {
+    ASSERT_GE(reply.elements.size(), 2) << format_reply(reply);
+    EXPECT_EQ(reply.elements[0].text, reply.elements[1].text);
+  }
+  void read_hot_counters(BlockingClient& reader) {
+    for (int round = 0; round < 5; ++round) {
+      expect_equal_pair(run_beside_load(reader, {"MGET", key, other_key}));
+      expect_equal_pair(run_transaction_beside_load(reader, {{"GET", key}, {"GET", other_key}}));
+      expect_equal_pair(run_transaction_beside_load(
+          reader, {{"GET", key}, {"GET", other_key}, {"SCAN", "0", "COUNT", "100000"}}));
+      expect_equal_pair(run_beside_load(
+          reader, {"EVAL_RO", "return {redis.call('GET', KEYS[1]), redis.call('GET', ARGV[1])}",
+                   "1", key, other_key}));
+      run_load_for(10ms);
+    }
+  }
+
+  std::optional<TransactionLoad> load;
+};
+
+TEST_F(LockFairnessTest, ReplicaAnswersEveryReadBesideHotCheckouts) {
+  start_hot_checkouts();
+  ASSERT_EQ(format_reply(run_beside_load(replica_client, {"READONLY"})), "OK");
+  read_hot_counters(replica_client);
+  EXPECT_EQ(replica.get_services().statistics.redirect_count, 0);
+  EXPECT_LT(load->max_latency, 100ms);
+}
+
+TEST_F(LockFairnessTest, LaggingReplicaAnswersWithoutDelayingTheCheckouts) {
+  start_hot_checkouts();
+  ASSERT_EQ(format_reply(run_beside_load(replica_client, {"READONLY"})), "OK");
+  for (int round = 0; round < 5; ++round) {
+    replica_client.send_command({"MGET", key, other_key});
+    run_load_for(1ms);
+    replica.pause_process(150ms);  // It then applies the entries of that time together.
+    const Duration start_time = world.get_elapsed();
+    expect_equal_pair(receive_beside_load(replica_client, 1));
+    EXPECT_LT(world.get_elapsed() - start_time, 250ms);
+    run_load_for(200ms);
+  }
+  EXPECT_LT(load->max_latency, 100ms);
+}
+
+TEST_F(LockFairnessTest, ContinuousReadsStarveNoCheckout) {
+  start_hot_checkouts();
+  const uint64_t warm_count = load->commit_count;
+  run_load_for(300ms);
+  const uint64_t undisturbed_count = std::exchange(load->commit_count, 0) - warm_count;
+  ASSERT_EQ(format_reply(run_beside_load(replica_client, {"READONLY"})), "OK");
+  load->commit_count = 0;
+  for (const Duration end_time = world.get_elapsed() + 300ms; world.get_elapsed() < end_time;) {
+    client.send_command({"MGET", key, other_key});
+    expect_equal_pair(run_beside_load(replica_client, {"MGET", key, other_key}));
+    expect_equal_pair(receive_beside_load(client, 1));
+  }
+  EXPECT_GT(load->commit_count, undisturbed_count / 2);
+}
+
+TEST_F(LockFairnessTest, PrimaryAndProxyAnswerEveryReadBesideHotCheckouts) {
+  start_hot_checkouts();
+  read_hot_counters(client);
+  read_hot_counters(application);
+  EXPECT_LT(load->max_latency, 100ms);
+}
+
+TEST_F(LockFairnessTest, ListingsAndLargeReadsFinishBesideCheckouts) {
+  start_seat_checkouts();
+  ASSERT_EQ(format_reply(run_beside_load(replica_client, {"READONLY"})), "OK");
+  for (BlockingClient* reader : {&client, &replica_client, &application}) {
+    const Duration start_time = world.get_elapsed();
+    EXPECT_EQ(run_beside_load(*reader, make_seat_map_read()).elements.size(), kSeatCount);
+    EXPECT_EQ(run_beside_load(*reader, {"SCAN", "0", "COUNT", "100000"}).elements.size(), 2);
+    EXPECT_EQ(run_transaction_beside_load(*reader, {{"GET", key}, {"SCAN", "0", "COUNT", "100000"}})
+                  .elements.size(),
+              2);
+    EXPECT_LT(world.get_elapsed() - start_time, 200ms);
+  }
+  Command cross_shard_read = make_seat_map_read();
+  cross_shard_read.insert(cross_shard_read.begin() + 1, foreign_key);
+  const Duration start_time = world.get_elapsed();
+  EXPECT_EQ(run_beside_load(application, cross_shard_read).elements.size(), kSeatCount + 1);
+  EXPECT_LT(world.get_elapsed() - start_time, 200ms);
+  EXPECT_LT(load->max_latency, 100ms);
+}
+
+TEST_F(LockFairnessTest, ReplicaOutwaitsTheLocksOfADeadProxy) {
+  ASSERT_EQ(replica_client.run_command({"READONLY"}), "OK");
+  application.send_command({"MSET", foreign_key, "paid", key, "sold"});
+  const auto has_prepares = [](const Machine& machine) {
+    return machine.get_services().keyspace.get_transactions().has_prepares();
+  };
+  ASSERT_TRUE(world.run_until([&] { return has_prepares(primary); }, 1s));
+  proxy.kill_process();
+  ASSERT_TRUE(world.run_until([&] { return has_prepares(replica); }, 1s));
+  BlockingClient other_reader = cluster.connect_to(replica);
+  ASSERT_EQ(other_reader.run_command({"READONLY"}), "OK");
+  other_reader.send_command({"MGET", key, other_key});
+  EXPECT_EQ(replica_client.run_command({"GET", key}), "nil");
+  EXPECT_EQ(other_reader.receive_text(), "[nil, nil]");
+}
+
+}  // namespace
+}  // namespace slotkv::simulation
