@@ -13,8 +13,10 @@
 namespace slotkv {
 namespace {
 
-// Of all prepares, and of all outboxes. Beyond it, new parts wait.
+// Of all prepares, and of all outboxes. Beyond it, the new parts of a peer wait while that peer has
+// kPeerPendingBytes of them. So a dead peer stops no transaction of the others.
 constexpr uint64_t kMaxPendingBytes = 64 * kMiB;
+constexpr uint64_t kPeerPendingBytes = kMiB;
 // Of one decider whose outcomes are overdue. Both shards search such a backlog linearly.
 constexpr size_t kMaxStalledPrepareCount = 1024;
 
@@ -56,6 +58,25 @@ Status check_part_command(const Request& request, PartKind kind, const Session& 
     return make_forbidden_in_transaction_error(command);
   }
   return {};
+}
+
+template <typename Records, typename Measure>
+bool exceeds_peer_share(const Records& records, Measure measure_bytes) {
+  uint64_t byte_count = 0;
+  return std::ranges::any_of(records, [&](const auto& record) {
+    return (byte_count += measure_bytes(record)) >= kPeerPendingBytes;
+  });
+}
+
+// The commit of `vote` deletes the outcomes that it acknowledges.
+bool is_outbox_full(const TransactionTable& table, const Vote& vote) {
+  if (table.get_outbox_bytes() < kMaxPendingBytes) [[likely]] {
+    return false;
+  }
+  const TransactionTable::Peer& peer = table.get_peer(vote.participant_id);
+  return exceeds_peer_share(
+      std::ranges::subrange(peer.find_outcome_after(vote.acknowledged_sequence), peer.outbox.end()),
+      &TransactionTable::measure_outcome);
 }
 
 }  // namespace
@@ -269,12 +290,11 @@ Admission Executor::admit_part(const Unit& unit, Attempt& attempt) {
     const auto& prepares = transactions_.get_peer(header.decider_id).prepares;
     const bool is_stalled =
         prepares.size() >= kMaxStalledPrepareCount && prepares.front().is_overdue(shard_time_);
-    return transactions_.get_reserved_bytes() < kMaxPendingBytes && !is_stalled
-               ? Admission{}
-               : wait_for_lock(obstacle, unit, attempt);
+    const bool is_full = transactions_.get_reserved_bytes() >= kMaxPendingBytes &&
+                         exceeds_peer_share(prepares, &TransactionTable::measure_prepare);
+    return is_full || is_stalled ? wait_for_lock(obstacle, unit, attempt) : Admission{};
   }
-  bool must_wait =
-      header.kind == PartKind::kDecide && transactions_.get_outbox_bytes() >= kMaxPendingBytes;
+  bool must_wait = false;
   for (const Vote& vote : unit.part->votes) {
     if (vote.decider_id && (vote.decider_id != admission_state_.shard_id ||
                             (unit.requirements.keys.empty() &&
@@ -286,7 +306,8 @@ Admission Executor::admit_part(const Unit& unit, Attempt& attempt) {
         !defect.empty()) {
       return refuse_vote(defect);
     }
-    must_wait |= shard_time_ < vote.dependency.latest_expired;
+    must_wait |= shard_time_ < vote.dependency.latest_expired ||
+                 (header.kind == PartKind::kDecide && is_outbox_full(transactions_, vote));
   }
   if (const std::optional<Milliseconds> spread =
           find_excessive_time_spread(unit.part->votes, shard_time_, header.max_time_spread)) {

@@ -150,6 +150,12 @@ CrossShardPop::ProbeResult CrossShardPop::advance_probes() {
       found_index = std::min(found_index, group.key_indexes.at(get_reply_integer(reply)));
     }
   }
+  if (found_index < unknown_index || unknown_index == SIZE_MAX) {
+    unavailable_since_.reset();
+  } else if (result.unavailable_shard != nullptr) {
+    unavailable_since_ = unavailable_since_.value_or(proxy_.now);
+    result.unavailable_duration = proxy_.now - *unavailable_since_;
+  }
   if (found_index < unknown_index) {
     attempted_key_index_ = found_index;
     return {.has_found_key = true};

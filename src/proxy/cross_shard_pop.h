@@ -20,7 +20,8 @@ class CrossShardPop : public AutoUnlinkHook {
     bool has_found_key = false;  // An attempt has begun.
     bool is_blocked = false;     // All keys are absent.
     ShardLinks* unavailable_shard = nullptr;
-    std::string error;  // Encoded.
+    Duration unavailable_duration{};  // Since the first refusal, with the time of the later probes.
+    std::string error;                // Encoded.
   };
 
   static bool is_supported(const Request& request) {
@@ -71,6 +72,7 @@ class CrossShardPop : public AutoUnlinkHook {
   std::vector<Slot> slots_;  // Of the awaited keys, which exclude the destination of BLMOVE.
   std::optional<size_t> attempted_key_index_ = 0;
   bool needs_assertion_ = false;  // The user has require-transaction-guard.
+  std::optional<MonotonicTime> unavailable_since_;
   std::vector<KeyGroup> groups_;  // In the order of their first keys.
 };
 

@@ -105,6 +105,7 @@ void Proxy::run_iteration() {
   if (links_.take_user_denial()) [[unlikely]] {
     close_denied_subscribers();
   }
+  services_.cross_shard.attempts.run_turns();
   run_ready_clients();
   tracking_relay_.update_if_due();
   feeds_.update_if_due();
@@ -273,7 +274,8 @@ MonotonicTime Proxy::get_next_wakeup() const {
   const auto next_blocked = services_.blocked_clients.upper_bound({now_, ClientId{UINT64_MAX}});
   const MonotonicTime block_deadline =
       next_blocked != services_.blocked_clients.end() ? next_blocked->first : MonotonicTime::max();
-  return links_.has_route_changed() || !services_.advancing_client_ids.empty()
+  return links_.has_route_changed() || !services_.advancing_client_ids.empty() ||
+                 services_.cross_shard.attempts.has_due_turn()
              ? now_
              : std::min({maintenance_time_, block_deadline, connections_.get_next_wakeup(),
                          links_.get_next_flush_time(), feeds_.get_next_wakeup(),

@@ -165,9 +165,11 @@ bool RequestPipeline::advance_cross_shard_request(PendingRequest& request) {
     if (ShardLinks* shard = coordinator.find_unusable_shard()) [[unlikely]] {
       return wait_for_route(request, shard);
     }
-    coordinator.start_attempt();
-    if (coordinator.get_phase() == Phase::kIdle || coordinator.get_phase() == Phase::kVoted) {
-      defer_advance();
+    if (coordinator.admit_attempt()) [[likely]] {
+      coordinator.start_attempt();
+      if (coordinator.get_phase() == Phase::kIdle || coordinator.get_phase() == Phase::kVoted) {
+        defer_advance();
+      }
     }
   }
   if (coordinator.get_phase() == Phase::kFinished) {

@@ -47,6 +47,8 @@ bool RequestPipeline::advance_cross_shard_pop(PendingRequest& request) {
     return dispatch_request(request);
   }
   if (result.unavailable_shard != nullptr) {
+    request.retry.get_mutable().retry_duration =
+        std::max(request.retry->retry_duration, result.unavailable_duration);
     return wait_for_route(request, result.unavailable_shard);
   }
   if (result.is_blocked && !connection_.session.blocked) {

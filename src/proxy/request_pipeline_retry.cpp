@@ -10,14 +10,6 @@
 #include "proxy/request_pipeline.h"
 
 namespace slotkv {
-namespace {
-
-bool concerns_whole_shard(std::string_view refusal) {
-  return refusal.starts_with("-CLUSTERDOWN") && !refusal.starts_with("-CLUSTERDOWN Slot ") &&
-         refusal.find(" slot ") == std::string_view::npos;
-}
-
-}  // namespace
 
 bool RequestPipeline::wait_for_route(PendingRequest& request, ShardLinks* shard) {
   const Duration timeout = proxy_.settings.retry_timeout;
@@ -112,7 +104,8 @@ void RequestPipeline::mark_as_waiting(PendingRequest& request) {
 
 // A refusal that concerns only some slots fails no other client's request.
 void RequestPipeline::record_refusal_timeout(const PendingRequest& request, ShardLinks& shard) {
-  shard.is_down |= concerns_whole_shard(request.retry->last_error);
+  shard.is_down |= !request.retry->last_error.empty() &&
+                   concerns_whole_shard(request.retry->get_last_error_message());
   get_state(shard).timed_out_input_offset = connection_.input_offset + connection_.input.size();
 }
 

@@ -40,4 +40,10 @@ std::vector<std::string_view> split_array_reply(std::string_view reply);
 std::string_view get_bulk_text(std::string_view reply);
 int64_t get_reply_integer(std::string_view reply);
 
+// Whether the `message` of a node's refusal applies to all slots of its shard.
+inline bool concerns_whole_shard(std::string_view message) {
+  return message.starts_with("CLUSTERDOWN") && !message.starts_with("CLUSTERDOWN Slot ") &&
+         message.find(" slot ") == std::string_view::npos;
+}
+
 }  // namespace slotkv

@@ -39,9 +39,8 @@ struct ShardLinks {
   bool is_removed = false;
   ShardRecord record;
 
-  bool has_reachable_primary() const {
-    return primary != nullptr && primary->serves_shard(id) && !primary->denies_primary_role();
-  }
+  bool is_usable() const { return primary != nullptr && primary->serves_shard(id); }
+  bool has_reachable_primary() const { return is_usable() && !primary->denies_primary_role(); }
   bool is_member_up(const NodeLink& link) const {
     return std::ranges::any_of(record.nodes, [&](const NodeRecord& node) {
       return node.is_up() && node.address.get_client_endpoint() == link.get_endpoint();

@@ -13,12 +13,6 @@ constexpr Milliseconds kDrainDuration = 20ms;
 // The first byte of an encoded TransactionChange that holds a PrepareRecord.
 constexpr char kPrepareTag = 0;
 
-uint64_t measure_prepare(const TransactionTable::Prepare& prepare) {
-  constexpr size_t kBytesPerLock = 128;
-  return sizeof(prepare) + prepare.bytes.size() + prepare.keys.size() * kBytesPerLock +
-         prepare.record.growth_bytes;
-}
-
 // Only a rollback inserts elsewhere than at the end, and then near the start.
 template <typename List>
 void insert_in_order(List& list, TransactionTable::Prepare& prepare) {
@@ -29,6 +23,12 @@ void insert_in_order(List& list, TransactionTable::Prepare& prepare) {
 }
 
 }  // namespace
+
+uint64_t TransactionTable::measure_prepare(const Prepare& prepare) {
+  constexpr size_t kBytesPerLock = 128;
+  return sizeof(prepare) + prepare.bytes.size() + prepare.keys.size() * kBytesPerLock +
+         prepare.record.growth_bytes;
+}
 
 TransactionTable::Peer::Outbox::const_iterator TransactionTable::Peer::find_outcome_after(
     OutcomeSequence sequence) const {
@@ -139,7 +139,7 @@ std::shared_ptr<TransactionTable::Prepare> TransactionTable::unlink_prepare(Tran
 
 void TransactionTable::count_outcome(const Outcome& outcome, int change) {
   outcome_count_ += change;
-  outbox_bytes_ += change * (sizeof(Outcome) + outcome.effects.size());
+  outbox_bytes_ += change * measure_outcome(outcome);
 }
 
 bool TransactionTable::apply_record(OutboxAppend append) {

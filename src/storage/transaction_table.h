@@ -90,6 +90,10 @@ class TransactionTable {
   // Returns the greatest start time among the latest prepares.
   uint64_t estimate_max_start_time_us() const;
 
+  static uint64_t measure_prepare(const Prepare& prepare);
+  static uint64_t measure_outcome(const Outcome& outcome) {
+    return sizeof(Outcome) + outcome.effects.size();
+  }
   // The prepares themselves, and the memory that their effects will need.
   uint64_t get_reserved_bytes() const { return reserved_bytes_; }
   uint64_t get_outbox_bytes() const { return outbox_bytes_; }

@@ -1,44 +1,74 @@
 #include "transaction/decider.h"
 
+#include <boost/container/flat_map.hpp>
 #include <boost/container/small_vector.hpp>
 
 #include "storage/key_watch.h"
 #include "storage/transaction_table.h"
 #include "transaction/part_decoder.h"
+#include "transaction/part_protocol.h"
 
 namespace slotkv {
 namespace {
 
-// Returns the first consecutive `effects` that change only the key `name`.
-std::string_view find_key_effects(std::string_view effects, std::string_view name) {
-  size_t begin = 0;
-  size_t end = 0;
+// By the names of keys. A value is empty until an outcome has it.
+using LaterValues = boost::container::flat_map<
+    std::string_view, std::string_view, std::less<>,
+    boost::container::small_vector<std::pair<std::string_view, std::string_view>, 4>>;
+
+// Gives each key of `values` without a value its first consecutive `effects`. Returns their number.
+size_t collect_key_effects(std::string_view effects, LaterValues& values) {
+  size_t found_count = 0;
+  auto open_value = values.end();  // The key of the previous effect, if this outcome has given it.
   Effect effect;
-  for (ByteReader reader(effects); !reader.is_at_end() && decode_effect(reader, effect);) {
-    const bool is_match =
-        effect.has_key() && effect.key == name && effect.kind != EffectKind::kRenameKey;
-    if (!is_match && begin < end) {
+  for (ByteReader reader(effects); !reader.is_at_end();) {
+    const char* begin = reader.get_remaining().data();
+    if (!decode_effect(reader, effect)) {
       break;
     }
-    end = effects.size() - reader.get_remaining().size();
-    begin = is_match ? begin : end;
+    if (!effect.has_key() || effect.kind == EffectKind::kRenameKey) {
+      open_value = values.end();
+    } else if (open_value != values.end() && open_value->first == effect.key) {
+      open_value->second = {open_value->second.data(), reader.get_remaining().data()};
+    } else if (open_value = values.find(effect.key);
+               open_value != values.end() && open_value->second.empty()) {
+      open_value->second = {begin, reader.get_remaining().data()};
+      ++found_count;
+    } else {
+      open_value = values.end();
+    }
   }
-  return effects.substr(begin, end - begin);
+  return found_count;
 }
 
-// Returns the value that the latest outcome after `base` gives to the key `name`, if there is one.
-std::string_view find_later_value(const TransactionTable::Peer& peer, OutcomeSequence base,
-                                  std::string_view name) {
-  for (auto outcome = peer.outbox.rbegin();
-       outcome != peer.outbox.rend() && outcome->sequence > base; ++outcome) {
-    if (outcome->effects.find(name) == std::string::npos) {
-      continue;
-    }
-    if (const std::string_view value = find_key_effects(outcome->effects, name); !value.empty()) {
-      return value;
+// Returns the values that the latest outcomes after the base of `vote` give to its writable
+// exports. It passes over each outcome once.
+LaterValues find_later_values(const TransactionTable& table, const Vote& vote) {
+  constexpr size_t kMaxSearchedNameCount = 4;  // For so few, a search is faster than decoding.
+  const TransactionTable::Peer& peer = table.get_peer(vote.participant_id);
+  LaterValues values;
+  if (!vote.decider_id || vote.exports.empty() || peer.get_last_sequence() <= vote.base) {
+    return values;
+  }
+  LaterValues::sequence_type names;
+  for (const ExportedValue& value : vote.exports) {
+    if (value.is_writable) {
+      names.emplace_back(value.name, std::string_view());
     }
   }
-  return {};
+  values.adopt_sequence(std::move(names));
+  size_t missing_count = values.size();
+  for (auto outcome = peer.outbox.rbegin();
+       outcome != peer.outbox.rend() && outcome->sequence > vote.base && missing_count > 0;
+       ++outcome) {
+    const auto may_be_changed = [&](const auto& value) {
+      return value.second.empty() && outcome->effects.find(value.first) != std::string::npos;
+    };
+    if (values.size() > kMaxSearchedNameCount || std::ranges::any_of(values, may_be_changed)) {
+      missing_count -= collect_key_effects(outcome->effects, values);
+    }
+  }
+  return values;
 }
 
 // Returns whether the outbox holds an outcome of `id` after `base`.
@@ -62,7 +92,7 @@ std::string_view find_vote_defect(const Vote& vote, const Keyspace& keyspace,
                                   const ClusterMap& cluster_map, RecoveryEpoch epoch,
                                   UnixTime now) {
   if (now >= vote.dependency.earliest_live) {
-    return "a key has expired since the vote";
+    return kExpiredVoteRefusal.substr(kStaleVoteCode.size() + 1);
   }
   if (!vote.decider_id) {
     return {};
@@ -121,6 +151,8 @@ void trim_outbox(Keyspace& keyspace, ShardId participant_id,
 
 bool BorrowedKeys::load_keys(UnixTime now) {
   for (const Vote& vote : votes_) {
+    // Other holders of a shared lock may have committed since the participant read the key.
+    const LaterValues later_values = find_later_values(keyspace_.get_transactions(), vote);
     for (const ExportedValue& value : vote.exports) {
       const SlotKey key = keyspace_.get_hasher().make_key(value.name);
       if (keyspace_.get_slot_status(key.get_slot()).state != SlotState::kAbsent) {
@@ -128,12 +160,9 @@ bool BorrowedKeys::load_keys(UnixTime now) {
       }
       keyspace_.set_slot_borrowed(key.get_slot(), true);
       keys_.push_back({&value, key, static_cast<size_t>(&vote - votes_.data())});
-      // Other holders of a shared lock may have committed since the participant read the key.
+      const auto later = later_values.find(value.name);
       const std::string_view later_value =
-          vote.decider_id && value.is_writable
-              ? find_later_value(keyspace_.get_transactions().get_peer(vote.participant_id),
-                                 vote.base, value.name)
-              : std::string_view();
+          later != later_values.end() ? later->second : std::string_view();
       const std::string_view effects = later_value.empty() ? value.effects : later_value;
       if (!load_exported_value(keyspace_, key, effects)) {
         return false;

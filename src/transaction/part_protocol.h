@@ -47,6 +47,7 @@ inline constexpr std::string_view kConflictCode = "TXCONFLICT";
 // A vote is no longer valid: its timeout or a key's deadline has passed, or a shard is unknown or
 // has been recovered. Retry with a longer `timeout`.
 inline constexpr std::string_view kStaleVoteCode = "TXSTALE";
+inline constexpr std::string_view kExpiredVoteRefusal = "TXSTALE a key has expired since the vote";
 // Two causes of kStaleVoteCode that the next attempt must address. The first is followed by pairs
 // of a participant's ID and the PartHeader::allowance_bytes that it needs, and the second by the
 // milliseconds between the parts that have relative deadlines.

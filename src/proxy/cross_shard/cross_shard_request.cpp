@@ -35,7 +35,8 @@ CrossShardRequest::CrossShardRequest(ProxyServices& proxy, RequestPipeline& pipe
       plan_(layout_.create_plan(requests)),
       is_transaction_(std::exchange(request.preceding_reply_count, 0) > 0),
       may_skip_locks_(!request.route.may_write && !layout_.reaches_whole_shard),
-      start_time_us_((proxy.now.time_since_epoch() + proxy.settings.wall_clock_offset) / 1us),
+      start_time_(proxy.now),
+      ticket_(proxy.cross_shard.attempts, pipeline),
       map_version_(proxy.routes.get_version()) {
   for (auto watch = std::move(request.watch); watch != nullptr; watch = watch->next) {
     watches_.push_back(watch);
@@ -90,11 +91,43 @@ bool CrossShardRequest::has_lost_watch(std::optional<ShardIndex> shard_index) co
 ShardLinks* CrossShardRequest::find_unusable_shard() const {
   for (const TransactionPlan::Part& part : plan_.get_parts()) {
     ShardLinks& shard = proxy_.routes.get_shard_at(part.shard_index);
-    if (shard.primary == nullptr || !shard.primary->serves_shard(shard.id)) [[unlikely]] {
+    if (!shard.is_usable()) [[unlikely]] {
       return &shard;
     }
   }
   return nullptr;
+}
+
+// The wait for a turn uses up no timeout. After a shard has refused an attempt, the next one goes
+// first instead, so that an outage fails the request in time.
+bool CrossShardRequest::admit_attempt() {
+  const bool is_refused = first_failure_time_ && !is_contended_;
+  if (!proxy_.cross_shard.attempts.admit_attempt(plan_, ticket_, is_refused)) [[unlikely]] {
+    queue_time_ = queue_time_.value_or(proxy_.now);
+    return false;
+  }
+  if (const auto queue_time = std::exchange(queue_time_, std::nullopt);
+      queue_time && first_failure_time_ && !is_refused) [[unlikely]] {
+    *first_failure_time_ += proxy_.now - *queue_time;
+  }
+  return true;
+}
+
+// A client that reads no replies can delay a decision for any time, so that counts only as long as
+// its prepares should last.
+void CrossShardRequest::update_running_parts() {
+  ticket_.release_parts();
+  if (phase_ == Phase::kVoted || phase_ == Phase::kDeciding) {
+    if (proxy_.now - vote_time_ < kDefaultPrepareTimeout) {
+      ticket_.charge_part(layout_.decider_index);
+    }
+    return;
+  }
+  for (const PartCircuit& part : parts_) {
+    if (part.is_awaiting_reply()) {
+      ticket_.charge_part(part.get_shard().index);
+    }
+  }
 }
 
 void CrossShardRequest::start_attempt() {
@@ -116,6 +149,8 @@ void CrossShardRequest::start_attempt() {
   tolerances_.begin_attempt(proxy_.cross_shard.tolerances, proxy_.now);
   TransactionId& last_id = proxy_.cross_shard.last_id;
   id_ = last_id = {last_id.origin, last_id.sequence + 1};
+  start_time_us_ = proxy_.cross_shard.priority_clock.convert_to_start_time_us(
+      start_time_, proxy_.settings.wall_clock_offset);
   parts_.clear();
   for (const TransactionPlan::Part& part : plan_.get_parts()) {
     parts_.emplace_back(static_cast<PartObserver&>(*this),
@@ -145,6 +180,7 @@ void CrossShardRequest::start_attempt() {
     send_prepares();
   }
   advance_phase();
+  update_running_parts();
 }
 
 void CrossShardRequest::send_prepares() {
@@ -236,6 +272,7 @@ void CrossShardRequest::handle_part_end() {
       pipeline_.defer_advance();
     }
   }
+  update_running_parts();
 }
 
 // Each phase awaits all of its parts, because closing a circuit would end its watches.
@@ -333,6 +370,7 @@ void CrossShardRequest::end_attempt() {
   }
   part_states_.clear();
   unanswered_part_count_ = 0;
+  ticket_.release_parts();
   pipeline_.release_part_replies(std::exchange(reply_bytes_, 0));
   phase_ = Phase::kIdle;
 }
@@ -351,6 +389,8 @@ void CrossShardRequest::run_timers() {
     }
   } else if (phase_ == Phase::kVoted && proxy_.now - vote_time_ >= kMaxVotedDuration) {
     suspend_attempt();
+  } else if (phase_ == Phase::kDeciding) {
+    update_running_parts();
   }
 }
 

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "proxy/cross_shard/attempt_scheduler.h"
 #include "proxy/cross_shard/decision_outcome.h"
 #include "proxy/cross_shard/key_layout.h"
 #include "proxy/cross_shard/part_circuit.h"
@@ -64,7 +65,9 @@ class CrossShardRequest final : public AutoUnlinkHook, private PartObserver {
   void update_plan();
   // Returns a shard of the plan whose primary takes no request, or null.
   ShardLinks* find_unusable_shard() const;
-  // Requires kIdle, and that no shard is unusable.
+  // Both require kIdle, and that no shard is unusable. The first returns false while the attempt
+  // waits for its turn.
+  bool admit_attempt();
   void start_attempt();
   // Gives up the locks of an attempt in kVoted, whose decision has to wait.
   void suspend_attempt();
@@ -91,6 +94,7 @@ class CrossShardRequest final : public AutoUnlinkHook, private PartObserver {
   void send_part(size_t part_index, PartHeader header);
   void send_prepares();
   void advance_phase();
+  void update_running_parts();
   void merge_replies(std::string_view decider_replies);
   // Closes the circuits. If `outcome_` is kAborted, it also releases the participants.
   void end_attempt();
@@ -102,6 +106,7 @@ class CrossShardRequest final : public AutoUnlinkHook, private PartObserver {
   bool check_replies();
   void handle_failed_command(size_t part_index);
   void handle_export_limit(ShardIndex shard_index);
+  void move_decider_to_expiring_copy();
   void schedule_retry(ShardLinks& shard, std::string_view error);
   std::string translate_error(size_t part_index, std::string_view error) const;
   void fail_request(std::string_view reply);
@@ -121,12 +126,15 @@ class CrossShardRequest final : public AutoUnlinkHook, private PartObserver {
   std::vector<std::shared_ptr<WatchState>> watches_;
   const bool is_transaction_;
   const bool may_skip_locks_;
-  const uint64_t start_time_us_;
-  uint64_t map_version_;  // For which `layout_` has the owners.
+  const MonotonicTime start_time_;
+  AttemptScheduler::Ticket ticket_;
+  std::optional<MonotonicTime> queue_time_;  // While it waits for its turn.
+  uint64_t map_version_;                     // For which `layout_` has the owners.
   bool is_plan_outdated_ = false;
   bool is_contended_ = false;
   bool has_moved_decider_ = false;  // Because of kMaxExportBytes.
   uint8_t failed_read_count_ = 0;
+  uint32_t expired_vote_count_ = 0;
   std::optional<ShardIndex> contested_shard_index_;
   std::chrono::milliseconds timeout_ = kDefaultPrepareTimeout;
   std::optional<MonotonicTime> first_failure_time_;
@@ -138,6 +146,7 @@ class CrossShardRequest final : public AutoUnlinkHook, private PartObserver {
   Phase phase_ = Phase::kIdle;
   DecisionOutcome outcome_ = DecisionOutcome::kAborted;
   TransactionId id_;
+  uint64_t start_time_us_ = 0;  // `start_time_` on the PriorityClock.
   MonotonicTime vote_time_;
   // Both are indexed like the parts of `plan_`.
   boost::container::small_vector<PartCircuit, 4> parts_;

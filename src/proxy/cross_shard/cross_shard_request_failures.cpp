@@ -2,6 +2,8 @@
 
 #include "proxy/cross_shard/cross_shard_request.h"
 #include "proxy/request_pipeline.h"
+#include "transaction/vote.h"
+#include "util/serialization.h"
 
 namespace slotkv {
 namespace {
@@ -88,6 +90,10 @@ bool CrossShardRequest::check_replies() {
       }
       state.vote = get_bulk_text(rest);
       parts_[index].get_shard().is_down = false;
+      if (!state.vote.empty()) {
+        proxy_.cross_shard.priority_clock.observe_vote(parts_[index].get_shard().id, state.vote,
+                                                       proxy_.now);
+      }
     }
     vote_bytes += state.vote.size();
   }
@@ -174,6 +180,24 @@ void CrossShardRequest::handle_refused_decision(std::string_view error) {
   phase_ = Phase::kVoted;
 }
 
+// A copy is valid only until the next deadline of any of its fields. If those follow each other
+// within a commit, only their own shard can decide.
+void CrossShardRequest::move_decider_to_expiring_copy() {
+  std::optional<ShardIndex> shard_index;
+  UnixTime first_deadline = kNoDeadline;
+  for (size_t index = kDeciderIndex + 1; index < part_states_.size(); ++index) {
+    if (const std::optional<Vote> vote = decode_value<Vote>(part_states_[index].vote);
+        vote && vote->dependency.earliest_live < first_deadline) {
+      first_deadline = vote->dependency.earliest_live;
+      shard_index = parts_[index].get_shard().index;
+    }
+  }
+  if (shard_index && !has_moved_decider_ && layout_.move_decider(*shard_index)) {
+    is_plan_outdated_ = true;
+    request_.is_exclusive = true;  // Its uses in the KeyOrder are outdated.
+  }
+}
+
 void CrossShardRequest::schedule_retry(ShardLinks& shard, std::string_view error) {
   const Duration timeout = proxy_.settings.retry_timeout;
   first_failure_time_ = first_failure_time_.value_or(proxy_.now);
@@ -184,7 +208,10 @@ void CrossShardRequest::schedule_retry(ShardLinks& shard, std::string_view error
   if (!is_adapted && has_code(error, kMalformedPartError)) {
     return fail_request(error);
   }
-  if (pipeline_.check_attempt_timeout(request_, shard, retry_duration)) {
+  const bool is_outage = !error.empty() && concerns_whole_shard(get_error_message(error));
+  if (pipeline_.check_attempt_timeout(request_, shard, retry_duration) ||
+      (is_outage && shard.is_down)) {
+    shard.is_down |= is_outage && retry_duration >= timeout;
     ++proxy_.statistics.timed_out_request_count;
     const std::string_view cause = error.empty() || has_code(error, "UNKNOWN")
                                        ? "its primary does not answer"
@@ -208,6 +235,9 @@ void CrossShardRequest::schedule_retry(ShardLinks& shard, std::string_view error
     // No other cause may lengthen the time for which a dead proxy's locks last.
     timeout_ = std::min(2 * timeout_, kMaxPrepareTimeout);
   } else if (!is_adapted) {
+    if (has_code(error, kExpiredVoteRefusal) && ++expired_vote_count_ == 2) {
+      move_decider_to_expiring_copy();
+    }
     retry_time_ = proxy_.now + kRefusalRetryDelay;
     if (retry_duration >= std::min(timeout / 2, kMapSourceInterval)) {
       proxy_.links.distrust_subscription(kMapSourceInterval);

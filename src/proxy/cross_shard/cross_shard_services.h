@@ -3,6 +3,7 @@
 #include "commands/request_list.h"
 #include "protocol/request_parser.h"
 #include "proxy/cross_shard/cross_shard_request.h"
+#include "proxy/cross_shard/priority_clock.h"
 #include "proxy/cross_shard/release_sender.h"
 #include "util/auto_unlink_list.h"
 
@@ -15,7 +16,7 @@ inline constexpr std::string_view kUnfinishedUpgradeError =
 // What all cross-shard requests of a proxy share.
 struct CrossShardServices {
   CrossShardServices(const RoutingTable& routes, const MonotonicTime& now)
-      : releases(routes, now) {}
+      : releases(routes, now), attempts(routes) {}
 
   bool has_timers() const { return !running_requests.empty() || !releases.is_idle(); }
   void run_timers();
@@ -24,6 +25,8 @@ struct CrossShardServices {
   HotKeySketch hot_keys;
   ToleranceHistory tolerances;
   ReleaseSender releases;
+  AttemptScheduler attempts;
+  PriorityClock priority_clock;
   AutoUnlinkList<CrossShardRequest> running_requests;  // From their first attempt on.
   // Working memory.
   RequestParser parser;

@@ -251,6 +251,44 @@ TEST_F(PartLockTest, WaiterKeepsItsElementWhileItWaitsForALock) {
   EXPECT_EQ(later_waiter.receive_text(), format_text("[{}, second]", queue));
 }
 
+TEST_F(PartLockTest, PendingBytesOfOnePeerStopNoTransactionOfAnother) {
+  constexpr uint64_t kLargePartCount = 5;
+  drop_outcome_messages();
+  for (uint64_t number = 1; number <= kLargePartCount; ++number) {
+    prepare_commands(number, {{"SET", seat + std::to_string(number), std::string(7 * kMiB, 'x')}});
+  }
+  ASSERT_GE(get_table(participant).get_reserved_bytes(), 64 * kMiB);
+  BlockingClient circuit = open_circuit(participant);
+  PartHeader header = make_header(10);
+  header.decider_id = third_shard.id;
+  header.timeout = kDefaultPrepareTimeout;
+  EXPECT_EQ(run_part(circuit, header, {{"SET", cart, "full"}}).text, "[OK]");
+  header.id.sequence = 11;
+  header.decider_id = decider_shard.id;
+  EXPECT_THAT(run_part(circuit, header, {{"SET", cart + "2", "full"}}).text,
+              StartsWith("-TXCONFLICT"));
+}
+
+TEST_F(PartLockTest, DecisionFindsTheLatestValuesOfManySharedKeys) {
+  constexpr size_t kKeyCount = 20'000;
+  std::vector<std::string> names;
+  std::vector<ExportedKey> exports;
+  std::vector<Command> increments;
+  names.reserve(kKeyCount);
+  for (size_t index = 0; index < kKeyCount; ++index) {
+    exports.push_back({names.emplace_back(make_key(8000, std::to_string(index))), true});
+    increments.push_back({"INCR", names.back()});
+  }
+  const std::vector<std::string> votes = {prepare_commands(1, {}, exports),
+                                          prepare_commands(2, {}, exports),
+                                          prepare_commands(3, {}, exports)};
+  drop_outcome_messages();
+  ASSERT_THAT(decide_transaction(1, {votes[0]}, increments), StartsWith("[1, 1"));
+  ASSERT_EQ(decide_transaction(2, {votes[1]}, {increments.back()}), "[2]");
+  EXPECT_THAT(decide_transaction(3, {votes[2]}, increments),
+              testing::AllOf(StartsWith("[2, 2"), testing::EndsWith("2, 3]")));
+}
+
 TEST_F(PartLockTest, RemovalOfTheDeciderAbortsItsPrepares) {
   prepare_commands(1, {{"SET", seat, "sold"}});
   for (Machine* machine : decider_shard.machines) {

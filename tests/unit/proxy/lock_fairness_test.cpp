@@ -76,7 +76,7 @@ class LockFairnessTest : public ProxyTest {
   }
   // No key is hot, but a few seats of the first shard are always locked.
   void start_seat_checkouts() {
-    start_load([this](uint64_t number) -> std::vector<Command> {
+    start_load([](uint64_t number) -> std::vector<Command> {
       return {{"SET", make_key(kForeignSlot, std::to_string(number)), "paid"},
               {"SET", make_seat_key(number * 7919 % kSeatCount), "sold"}};
     });
@@ -222,6 +222,26 @@ TEST_F(LockFairnessTest, ReplicaOutwaitsTheLocksOfADeadProxy) {
   other_reader.send_command({"MGET", key, other_key});
   EXPECT_EQ(replica_client.run_command({"GET", key}), "nil");
   EXPECT_EQ(other_reader.receive_text(), "[nil, nil]");
+}
+
+TEST_F(LockFairnessTest, WrongClockOfAProxyGivesItsTransactionsNoPriority) {
+  ProxyMachine slow_proxy(cluster, {.wall_clock_offset = -30s});
+  const auto measure_start_time_us = [&](ProxyMachine& machine) {
+    BlockingClient writer = machine.connect();
+    const TransactionTable& table = primary.get_services().keyspace.get_transactions();
+    EXPECT_EQ(writer.run_command({"MSET", foreign_key, "0", key, "0"}), "OK");
+    world.run_for(50ms);
+    writer.send_command({"MSET", foreign_key, "1", key, "1"});
+    EXPECT_TRUE(world.run_until([&] { return table.has_prepares(); }, 1s));
+    const uint64_t start_time_us = table.estimate_max_start_time_us();
+    EXPECT_EQ(writer.receive_text(), "OK");
+    return start_time_us;
+  };
+  world.run_for(100ms);
+  const uint64_t first_time_us = measure_start_time_us(proxy);
+  const uint64_t second_time_us = measure_start_time_us(slow_proxy);
+  EXPECT_GT(second_time_us, first_time_us);
+  EXPECT_GT(measure_start_time_us(proxy), second_time_us);
 }
 
 }  // namespace
