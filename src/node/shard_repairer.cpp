@@ -18,16 +18,41 @@ constexpr Duration kMinSilence = 1s;
 // Bounds on the repair delay as it applies to a claimed spare.
 constexpr Duration kMinLearnerTimeout = 3s;
 constexpr Duration kMaxLearnerTimeout = 30s;
-// Two members in one zone can commit a write that no other zone has, so this repair waits longer.
+// The loss of a zone with two members stops the shard, so this repair waits longer.
 constexpr int kZoneDelayFactor = 3;
 // Present from a repair out of a lost zone until each voter has its own zone.
 constexpr std::string_view kSharedZoneRecordName = "topology/shared-zone";
+// Its value while the shard has no running voter in a second zone. Otherwise it is empty, and the
+// SecondZoneRule applies.
+constexpr std::string_view kSingleZoneValue = "single-zone";
 
 std::string format_node(const NodeRecord& node) {
   return format_endpoint(node.address.get_client_endpoint());
 }
 
+// Whether the voters other than `excluded_id` are in several zones.
+bool spans_zones(const ShardRecord& shard, NodeId excluded_id = {}) {
+  return std::ranges::any_of(shard.nodes, [&](const NodeRecord& node) {
+    return node.is_voter && node.id != excluded_id &&
+           node.get_zone() != shard.get_primary().get_zone();
+  });
+}
+
 }  // namespace
+
+void ShardRepairer::update_zone_rule() {
+  const auto record = keyspace_.get_records().find(kSharedZoneRecordName);
+  const bool is_enforced = record != keyspace_.get_records().end() && record->second.empty();
+  const ShardRecord* shard = is_enforced ? map_.find_shard(log_.get_shard_id()) : nullptr;
+  const NodeRecord* own_node = shard != nullptr ? shard->find_node(log_.get_node_id()) : nullptr;
+  std::vector<NodeId> ids;
+  for (size_t index = 0; own_node != nullptr && index < shard->nodes.size(); ++index) {
+    if (shard->nodes[index].get_zone() != own_node->get_zone()) {
+      ids.push_back(shard->nodes[index].id);
+    }
+  }
+  log_.set_other_zone_members(std::move(ids));
+}
 
 void ShardRepairer::handle_message(const Endpoint& sender, const GossipMessage::Body& body) {
   prober_.handle_answer(sender, log_.get_running_time());
@@ -229,7 +254,9 @@ Status ShardRepairer::replace_voter(const ShardRecord& shard, const NodeRecord& 
     log_warning("repair: replacing {} with the spare {}, because it has been down for {} ms",
                 format_node(voter), format_node(*node), get_down_duration(voter.id) / 1ms);
     if (is_zone_lost) {
-      keyspace_.set_record(kSharedZoneRecordName, "");
+      keyspace_.set_record(kSharedZoneRecordName,
+                           spans_zones(shard, voter.id) ? "" : kSingleZoneValue);
+      update_zone_rule();
     }
   }
   return {};
@@ -244,6 +271,9 @@ void ShardRepairer::leave_shared_zone(const ShardRecord& shard) {
   if (shard.nodes.size() != membership.count_voters() ||
       !std::ranges::all_of(shard.nodes, is_current)) {
     return;
+  }
+  if (spans_zones(shard) && !keyspace_.get_records().find(kSharedZoneRecordName)->second.empty()) {
+    keyspace_.set_record(kSharedZoneRecordName, "");
   }
   const auto voter = std::ranges::find_if(shard.nodes, [&](const NodeRecord& node) {
     return node.id != log_.get_node_id() &&
@@ -311,7 +341,15 @@ void ShardRepairer::run_timers(bool is_confirmed_primary) {
   if (observed_repair_ != log_.get_committed_membership().replacement) [[unlikely]] {
     record_outcome(is_confirmed_primary);
   }
-  if (log_.get_running_time() < next_run_time_) [[likely]] {
+  const bool is_due = log_.get_running_time() >= next_run_time_;
+  if (is_due && is_confirmed_primary && log_.is_second_zone_waived()) {
+    keyspace_.set_record(kSharedZoneRecordName, kSingleZoneValue);
+  }
+  // A node that has just loaded its state can be elected before the next run.
+  if (is_due || log_.get_serving_role() == ServingRole::kUnavailable) {
+    update_zone_rule();
+  }
+  if (!is_due) [[likely]] {
     return;
   }
   next_run_time_ = log_.get_running_time() + kRunInterval;

@@ -66,6 +66,7 @@ class ShardRepairer {
   // Returns the spare with which the replacement has started, or null while it is being claimed.
   Result<const NodeRecord*> start_replacement(const ShardRecord& shard, NodeId old_id,
                                               std::span<const SpareRecord* const> spares);
+  void update_zone_rule();
   void leave_shared_zone(const ShardRecord& shard);
   Status claim_spare(const ShardRecord& shard, std::span<const SpareRecord* const> spares);
   void supervise_replacement(const ShardRecord& shard, const MemberReplacement& replacement,

@@ -24,7 +24,7 @@ Impairment get_space_impairment(bool is_disk_space_critical) {
 RaftLeader::RaftLeader(const ReplicationConfig& config, const ObserverClock& clock, LocalLog& log,
                        ShardMessenger& messenger, ShardClock& shard_clock,
                        DiskHealthMonitor& disk_health, HealthExchange& health, DiskBudget& budget,
-                       QuorumRound last_round)
+                       const SecondZoneRule& zone_rule, QuorumRound last_round)
     : config_(config),
       clock_(clock),
       log_(log),
@@ -32,6 +32,7 @@ RaftLeader::RaftLeader(const ReplicationConfig& config, const ObserverClock& clo
       shard_clock_(shard_clock),
       disk_health_(disk_health),
       health_(health),
+      zone_rule_(zone_rule),
       budget_(budget),
       heartbeat_time_(clock_.get_time() + config_.heartbeat_interval),
       first_index_(log_.get_last().index + 1),
@@ -79,6 +80,9 @@ void RaftLeader::update_replicators() {
 std::string_view RaftLeader::describe_unavailability() const {
   if (status_.is_established) {
     return "transferring leadership";
+  }
+  if (is_waiting_for_zone()) {
+    return kWaitingForZoneReason;
   }
   return is_waiting_for_clocks_ ? "elected, and waiting until the wall clocks of two members agree"
                                 : "elected, and waiting for the first commit of its term";
@@ -277,12 +281,28 @@ void RaftLeader::update_confirmed_round() {
   confirmed_round_ = std::clamp(round, confirmed_round_, status_.last_round);
 }
 
+std::optional<LogIndex> RaftLeader::compute_other_zone_index() const {
+  std::optional<LogIndex> index;
+  for (const NodeId id : zone_rule_.other_zone_ids) {
+    if (!zone_rule_.is_waived && log_.get_committed_membership().has_voter(id)) {
+      index = std::max(index.value_or(LogIndex{}), get_replicator(id).get_match_index());
+    }
+  }
+  return index;
+}
+
+bool RaftLeader::is_waiting_for_zone() const {
+  return !status_.is_established &&
+         compute_other_zone_index().value_or(first_index_) < first_index_;
+}
+
 void RaftLeader::advance_commit() {
   const LogIndex durable_index = log_.get_writer().get_durable_index();
   const LogIndex quorum_index = compute_quorum_value(log_, [&](NodeId id) {
     return id == log_.get_node_id() ? durable_index : get_replicator(id).get_match_index();
   });
-  const LogIndex index = std::min(durable_index, quorum_index);
+  const LogIndex index =
+      std::min({durable_index, quorum_index, compute_other_zone_index().value_or(quorum_index)});
   if (index >= first_index_ && !shard_clock_.is_pause_suspected()) {
     log_.commit_through(index);
   }
@@ -344,7 +364,18 @@ void RaftLeader::record_clock_sample(const ReplicationHeader& header, const Appe
                               .wall_time = reply.wall_time,
                               .report = *reply.clock_report,
                               .request_time = *reply.send_time,
-                              .receive_time = clock_.get_reading().monotonic});
+                              .receive_time = clock_.get_reading().monotonic},
+                             [this](NodeId id) { return is_clock_witness(id); });
+}
+
+// The two members of a replacement can share a host, and must not outvote the others with its
+// clock.
+bool RaftLeader::is_clock_witness(NodeId id) const {
+  const Membership& membership = log_.get_committed_membership();
+  const std::optional<MemberReplacement>& replacement = membership.replacement;
+  const bool replaces_this_node =
+      replacement && replacement->old_id == log_.get_node_id() && replacement->new_id == id;
+  return membership.count_voters() < 3 || (membership.has_voter(id) && !replaces_this_node);
 }
 
 // The sender and this node were both in this term after the barrier was requested. If they are a
@@ -668,7 +699,8 @@ void RaftLeader::update_trim_index() {
 // not needed unless one of those keeps this node waiting for coalescing_interval.
 void RaftLeader::flush_replicators() {
   const Membership& membership = log_.get_committed_membership();
-  const bool needs_every_member = !is_serving() || log_.has_pending_membership();
+  const bool needs_every_member =
+      !is_serving() || log_.has_pending_membership() || !zone_rule_.other_zone_ids.empty();
   size_t missing_count = membership.count_voters() / 2;
   MonotonicTime hedge_time = MonotonicTime::max();
   for (Replicator& replicator : replicators_) {

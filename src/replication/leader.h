@@ -19,6 +19,12 @@
 
 namespace slotkv {
 
+// After a repair has put two voters into one zone, a leader commits only what two zones hold.
+struct SecondZoneRule {
+  std::vector<NodeId> other_zone_ids;  // The members outside this node's zone. Otherwise empty.
+  bool is_waived = false;              // By a forced recovery, until `other_zone_ids` is empty.
+};
+
 // One term of leadership: commits entries, confirms rounds, steers the shard clock, changes the
 // membership and transfers leadership to a successor.
 class RaftLeader {
@@ -26,7 +32,8 @@ class RaftLeader {
   // Appends the first entry of the term. Its rounds follow `last_round`.
   RaftLeader(const ReplicationConfig& config, const ObserverClock& clock, LocalLog& log,
              ShardMessenger& messenger, ShardClock& shard_clock, DiskHealthMonitor& disk_health,
-             HealthExchange& health, DiskBudget& budget, QuorumRound last_round);
+             HealthExchange& health, DiskBudget& budget, const SecondZoneRule& zone_rule,
+             QuorumRound last_round);
   RaftLeader(const RaftLeader&) = delete;
   ~RaftLeader() { shard_clock_.end_leading(); }
 
@@ -35,6 +42,7 @@ class RaftLeader {
   bool is_established() const { return status_.is_established; }
   bool is_serving() const { return status_.is_established && !leadership_transfer_; }
   std::string_view describe_unavailability() const;
+  bool is_waiting_for_zone() const;
   bool is_heartbeat_due() const { return clock_.get_time() >= heartbeat_time_; }
   // The node must step down if either of these fails, which lets it answer its clients. The first
   // is false if the members that answer cannot commit, or cannot confirm the time.
@@ -114,6 +122,9 @@ class RaftLeader {
   std::vector<SuccessorCandidate> list_successor_candidates() const;
   // Returns the last index that is durable on a majority without this node.
   LogIndex compute_remote_quorum_index() const;
+  // Returns the last index that is durable on a voter of the SecondZoneRule, if it has any.
+  std::optional<LogIndex> compute_other_zone_index() const;
+  bool is_clock_witness(NodeId id) const;
   void record_log_progress();
   bool has_failed_disk() const;
   bool is_disk_space_critical() const;
@@ -136,6 +147,7 @@ class RaftLeader {
   ShardClock& shard_clock_;
   DiskHealthMonitor& disk_health_;
   HealthExchange& health_;
+  const SecondZoneRule& zone_rule_;
   DiskBudget& budget_;
   // One for each other member, and for those just removed. The fastest come first.
   std::list<Replicator> replicators_;

@@ -166,6 +166,11 @@ Status RaftNode::request_leadership_transfer(NodeId successor_id) {
 }
 
 Status RaftNode::request_forced_recovery(ForcedRecovery request) {
+  if (leader_ && leader_->is_waiting_for_zone()) {
+    log_warning("recovery was forced: one zone acknowledges writes until the repair has ended");
+    zone_rule_.is_waived = true;
+    return {};
+  }
   if (!is_configured_ && !recovery_) {
     return make_error("ERR this node does not belong to a shard");
   }
@@ -416,7 +421,7 @@ void RaftNode::run_timers() {
       fetch_responder_.cancel_snapshots();
       discard_outdated_entries();
       leader_.emplace(config_, clock_, log_, messenger_, shard_clock_, disk_health_, health_,
-                      disk_budget_, last_round_);
+                      disk_budget_, zone_rule_, last_round_);
     }
   }
   if (health_.is_sample_due() && !is_discarded()) {

@@ -80,6 +80,7 @@ class RaftNode {
   HealthExchange& get_health() { return health_; }
   LocalLog& get_log() { return log_; }
   ShardClock& get_shard_clock() { return shard_clock_; }
+  SecondZoneRule& get_zone_rule() { return zone_rule_; }
   MemberResources& get_resources() { return resources_; }
   // Null unless this node leads.
   RaftLeader* find_leader() { return leader_ ? &*leader_ : nullptr; }
@@ -157,6 +158,7 @@ class RaftNode {
   Random random_;
   ObserverClock clock_;
   MemberResources resources_;
+  SecondZoneRule zone_rule_;
   DiskHealthMonitor disk_health_;
   ObservedDiskQueue disk_;
   LocalLog log_;

@@ -352,6 +352,14 @@ void ReplicatedLog::set_profile(const NodeProfile& profile) {
   node_->get_resources().profile = profile;
 }
 
+void ReplicatedLog::set_other_zone_members(std::vector<NodeId> ids) {
+  SecondZoneRule& rule = node_->get_zone_rule();
+  rule.is_waived &= !ids.empty();
+  rule.other_zone_ids = std::move(ids);
+}
+
+bool ReplicatedLog::is_second_zone_waived() const { return node_->get_zone_rule().is_waived; }
+
 void ReplicatedLog::set_memory_limits(const MemoryLimits& limits, bool are_cluster_wide) {
   are_memory_limits_cluster_wide_ = are_cluster_wide;
   node_->get_resources().memory_limits = limits;

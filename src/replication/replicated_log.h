@@ -176,6 +176,9 @@ class ReplicatedLog : public StoredStateLoader {
   bool is_disk_space_low() const;
   // Sets the profile that this node reports to its primary.
   void set_profile(const NodeProfile& profile);
+  // See SecondZoneRule.
+  void set_other_zone_members(std::vector<NodeId> ids);
+  bool is_second_zone_waived() const;
 
   // See ReplicationConfig::learner_snapshot_bytes_per_second.
   void set_learner_snapshot_rate(uint64_t bytes_per_second);

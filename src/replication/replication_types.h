@@ -82,4 +82,7 @@ struct ClockHealth {
   bool is_faulty() const { return is_wall_faulty || is_monotonic_faulty; }
 };
 
+inline constexpr std::string_view kWaitingForZoneReason =
+    "elected, and waiting for the member in another zone, because a repair has put two into one";
+
 }  // namespace slotkv

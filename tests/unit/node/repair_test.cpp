@@ -396,6 +396,31 @@ TEST_F(ZoneRepairTest, ShardsLeaveALostZoneAndReturnToItsSpares) {
   EXPECT_EQ(cluster.connect_to(*Cluster::find_primary(shard)).run_command({"GET", key}), "value");
 }
 
+TEST_F(ZoneRepairTest, OneZoneAcknowledgesNoWriteAlone) {
+  for (const Shard* repaired : {&shard, &foreign_shard}) {
+    repaired->machines[2]->lose_power();
+  }
+  ASSERT_TRUE(wait_until_zones(shard, "001", 25s));
+  Machine& outside_member = *shard.machines[1];
+  outside_member.lose_power();
+
+  // The primary of this term, and those of later ones, lack the second zone.
+  for (int attempt = 0; attempt < 3; ++attempt) {
+    for (Machine& machine : cluster.get_machines()) {
+      if (machine.is_running()) {
+        EXPECT_NE(cluster.connect_to(machine).run_command({"SET", key, "value"}), "OK");
+      }
+    }
+    world.run_for(2s);
+  }
+
+  outside_member.start_process();
+  world.run_for(3s);
+  EXPECT_EQ(
+      cluster.connect_to(*cluster.find_owner(compute_slot(key))).run_command({"SET", key, "v"}),
+      "OK");
+}
+
 TEST_F(ZoneRepairTest, ShardStaysInAZoneThatHasARunningHost) {
   shard.machines[2]->lose_power();
   EXPECT_FALSE(wait_until_zones(shard, "001", 30s));

@@ -33,6 +33,32 @@ TEST_F(ShardClockTest, StoppedShardReportsNoWrongClock) {
   }
 }
 
+TEST(ReplacementClockTest, BothMembersOnAHostWithAWrongClockCountOnce) {
+  for (uint64_t seed = 1; seed <= 20; ++seed) {
+    TestShard shard({.node_count = 4, .random_seed = seed});
+    shard.bootstrap_shard();
+    TestNode& old_node = shard.get_node(0);
+    TestNode& new_node = shard.get_node(3);
+    old_node.set_wall_clock_offset(1h);
+    new_node.set_wall_clock_offset(1h);
+    shard.run_for(1s);
+    // Its late replies leave the two wrong clocks with one correct one.
+    shard.get_node(2).pause_process(400ms);
+    ASSERT_EQ(old_node.run_request([&](ReplicatedLog& log) {
+      return log.replace_member(old_node.get_id(), new_node.get_id(), new_node.get_address());
+    }),
+              "OK");
+
+    shard.run_for(5s);
+
+    TestNode* primary = shard.find_primary();
+    ASSERT_NE(primary, nullptr);
+    ASSERT_TRUE(primary->get_log().get_committed_membership().has_voter(new_node.get_id()));
+    EXPECT_LT(std::chrono::abs(primary->get_log().get_shard_time() - shard.get_wall_time()), 1s)
+        << "seed=" << seed;
+  }
+}
+
 TEST_F(ShardClockTest, DelayedRepliesCauseNoCorrection) {
   shard.get_options().network_delay = 100ms;
   for (const Milliseconds offset : {0h, -1h, 1h}) {

@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "cli/retry.h"
+#include "replication/replication_types.h"
 #include "util/features.h"
 
 namespace slotkv::cli {
@@ -78,8 +79,16 @@ Status force_quorum(ClusterClient& cluster, ShardState& shard, NodeId survivor_i
     const NodeState survivor = *std::ranges::find(members, survivor_id, &NodeState::id);
     // The request does not outlast the survivor's process.
     is_requested &= std::exchange(server_id, survivor.server_id) == survivor.server_id;
+    // A leader that waits only for a second zone takes the command as the permission to go on.
+    const auto zone_waiter = std::ranges::find(members, kWaitingForZoneReason, &NodeState::reason);
+    if (zone_waiter != members.end()) {
+      std::ignore = cluster.get_connections().run_command(
+          zone_waiter->address.get_client_endpoint(),
+          make_recover_command(shard, *zone_waiter, is_fenced));
+    }
     // A survivor that has a primary takes the command as the confirmation of its membership.
-    if (survivor.has_primary ? !survivor.is_serving() : !is_requested) {
+    if (zone_waiter == members.end() &&
+        (survivor.has_primary ? !survivor.is_serving() : !is_requested)) {
       const Result<client::Reply> reply = cluster.get_connections().run_command(
           survivor.address.get_client_endpoint(), make_recover_command(shard, survivor, is_fenced));
       is_requested = reply && (is_requested || !survivor.has_primary);
