@@ -17,6 +17,7 @@ prove a cut only while no write commits between them, and a follower must not de
 
 **Limit.** The conversion errs by up to half a round trip for each shard, and by a millisecond for entries that are read after a failover. It reorders
 two writes only if that exceeds a commit plus the client's round trip. Streams of 0.4.0 have no commit times.
+`ClockMappingTest.OneWayDelayToAShardKeepsTheOrderOfWrites` shows the first as an expected failure.
 
 **Cost.** About 10 bytes for each entry, and two requests for each chunk. A shard whose clock is behind ends earlier, by the offset.
 

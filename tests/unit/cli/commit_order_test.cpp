@@ -1,5 +1,6 @@
 #include "cli/backup/commit_order.h"
 
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "cli/backup/clock_mapping.h"
@@ -188,6 +189,17 @@ TEST(CommitOrderTest, CopyAfterAnOmittedWriteIsRefused) {
       {{kFirstShardId, {.next_time = make_instant(10)}},
        {kSecondShardId, {.initial_time = make_instant(20), .has_recent_copy = true}}},
       make_unix_time(1)));
+}
+
+// An expected failure: no round trip shows how its delay is divided. See docs/known-issues.md.
+TEST(ClockMappingTest, OneWayDelayToAShardKeepsTheOrderOfWrites) {
+  ClockMapping distant_shard;
+  ClockMapping near_shard;
+  distant_shard.add_sample(make_instant(0), make_instant(0), make_instant(10'000));
+  near_shard.add_sample(make_instant(0), make_instant(0), make_instant(0));
+  const bool is_ordered =
+      distant_shard.convert_time(make_instant(0)) < near_shard.convert_time(make_instant(1000));
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_ordered), "is_ordered");
 }
 
 TEST(ClockMappingTest, DelayedSampleKeepsThePrecisionOfAnEarlierOne) {

@@ -80,6 +80,22 @@ TEST_F(ChangeStreamTest, PositionOutsideTheHistoryIsRefused) {
   EXPECT_EQ(resume_stream(client), "nil");
 }
 
+TEST_F(ChangeStreamTest, MembersStopRetainingAnHourAfterTheLastStream) {
+  const auto is_retaining = [&] {
+    return replica.get_services().keyspace.get_records().contains(kRetainedChangesRecordName);
+  };
+  primary.kill_process();  // Ends the stream.
+  Machine& new_primary = wait_for_new_primary();
+  world.run_for(std::chrono::minutes(59));
+  EXPECT_TRUE(is_retaining());
+
+  world.run_for(std::chrono::minutes(2));
+
+  EXPECT_FALSE(is_retaining());
+  BlockingClient reader = cluster.connect_to(new_primary);
+  EXPECT_EQ(resume_stream(reader), "nil");
+}
+
 TEST_F(ChangeStreamTest, PositionPassesEntriesWithoutChanges) {
   BlockingClient reader = cluster.connect_to(primary);
   ASSERT_NE(resume_stream(reader), "nil");
