@@ -32,6 +32,16 @@ ReadPosition to_read_position(FeedCursor cursor) {
   return make_read_position(cursor.epoch, cursor.index.value);
 }
 
+// Returns a lower bound on the consumer's clock, with a margin for the rates of the two clocks.
+MonotonicTime bound_proposal_time(const FeedResponse& response, const FeedBatch& batch) {
+  constexpr int kMarginDivisor = 8;
+  if (!batch.proposal_age) {
+    return {};
+  }
+  const Duration margin = (response.hold_duration + *batch.proposal_age) / kMarginDivisor;
+  return response.header.send_time + response.hold_duration - *batch.proposal_age - margin;
+}
+
 MessagePredecessors list_predecessors(std::string_view effects) {
   MessagePredecessors predecessors;
   visit_notifications(effects, [&](const Effect& effect, std::string_view /*encoded*/) {
@@ -105,10 +115,12 @@ void FeedConsumer::handle_response(FeedResponse response) {
     for (const MessagePredecessor& predecessor : predecessors) {
       ensure_feed(predecessor.shard_id);
     }
-    feed.deliveries.push_back({.cursor = {response.cursor.epoch, batch.index},
-                               .effects = std::move(batch.effects),
-                               .required_time = context_.confirmed_time,
-                               .predecessors = std::move(predecessors)});
+    feed.deliveries.push_back(
+        {.cursor = {response.cursor.epoch, batch.index},
+         .effects = std::move(batch.effects),
+         .start_time = std::min(feed.preceding_time, bound_proposal_time(response, batch)),
+         .required_time = context_.confirmed_time,
+         .predecessors = std::move(predecessors)});
   }
   feed.has_ended = response.status == FeedStatus::kEnded;
   if (feed.deliveries.empty() || !feed.deliveries.back().effects.empty() ||
@@ -239,8 +251,13 @@ void FeedConsumer::add_feed(FeedSource source) {
   const FeedKey key{source.shard_id, source.scope};
   const MonotonicTime time =
       source.scope == FeedScope::kClusterMessages ? *cluster_open_time_ : *open_time_;
-  feeds_.emplace(
-      key, Feed{.reader = {context_, std::move(source), time}, .progress_time = context_.now});
+  MonotonicTime barrier_time;
+  for (const auto& [other_key, other] : feeds_) {
+    barrier_time = std::max(barrier_time, other.reader.get_barrier_time());
+  }
+  feeds_.emplace(key, Feed{.reader = {context_, std::move(source), time},
+                           .preceding_time = std::min(barrier_time, context_.confirmed_time),
+                           .progress_time = context_.now});
 }
 
 void FeedConsumer::ensure_feed(ShardId shard_id) {
@@ -306,6 +323,7 @@ void FeedConsumer::deliver_messages(Feed& feed, const Delivery& delivery) {
   if (delivery.is_skip) {
     close_subscribers(feed, required_time, "has evicted unread messages, or was recovered");
   } else if (!delivery.effects.empty()) {
+    feed.start_time = std::max(feed.start_time, delivery.start_time);
     const bool is_reordered = delivery.cursor <= feed.reordered_cursor ||
                               to_read_position(delivery.cursor) <= feed.reordered_position;
     const MessageAudience audience{is_reordered ? MonotonicTime{} : feed.start_time, required_time};

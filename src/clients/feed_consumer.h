@@ -16,6 +16,8 @@ namespace slotkv {
 // A subscription *starts* in a feed at a barrier, which follows every write that was acknowledged
 // before it. It is confirmed once it has a barrier in each feed that responds. In any other feed, a
 // message before the barrier may be older or newer than the subscription, and so closes it.
+// Only in an added shard can it start earlier: if it had a barrier in another shard before the
+// consumer learned of that one, and the message's age also shows that the message is later.
 //
 // Every shard that the map or a dependency names has a feed until that has ended, even if the
 // consumer has missed its record and so knows none of its members.
@@ -54,6 +56,7 @@ class FeedConsumer {
   struct Delivery {
     FeedCursor cursor;
     std::string effects;
+    MonotonicTime start_time;     // The subscriptions through it have preceded the messages.
     MonotonicTime required_time;  // The subscriptions through it may have preceded the messages.
     MonotonicTime barrier_time;
     bool is_skip = false;              // The messages before `cursor` are missing.
@@ -61,6 +64,8 @@ class FeedConsumer {
   };
   struct Feed {
     FeedReader reader;
+    MonotonicTime
+        preceding_time;    // The subscriptions through it had a barrier before the feed began.
     LogIndex first_index;  // The entries through it have preceded every confirmation.
     std::deque<Delivery> deliveries;
     size_t queued_bytes = 0;

@@ -134,7 +134,8 @@ void MessageDispatcher::write_push(ClientConnection& connection, std::string_vie
   clients_.finish_push(connection);
 }
 
-void MessageDispatcher::end_slot_subscriptions(Slot slot, const std::function<bool(ClientConnection&)>& needs_push) {
+void MessageDispatcher::end_slot_subscriptions(
+    Slot slot, const std::function<bool(ClientConnection&)>& needs_push) {
   const auto& shard_channels = clients_.get_subscriptions().get_shard_channels();
   while (shard_channels.contains(slot)) {
     const Topic& topic = shard_channels.at(slot).front();

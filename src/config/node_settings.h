@@ -42,7 +42,7 @@ struct ClientLimits {
 };
 
 struct ScriptLimits {
-  Duration timeout = 100ms;             // For all scripts of one request together.
+  Duration timeout = 5s;                // For all scripts of one request together.
   size_t max_memory_bytes = 32 * kMiB;  // That one script adds to the Lua heap.
   size_t max_cache_bytes = 8 * kMiB;
 };

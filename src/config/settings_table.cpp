@@ -369,7 +369,7 @@ std::vector<SettingSpec> build_settings_table() {
       define_setting<DurationCodec>("execution-timeout-ms", kRuntime, FIELD(execution_timeout),
           "A transaction, pattern search or set operation is rolled back after running this long"),
       define_setting<DurationCodec>("script-timeout-ms", kRuntime, FIELD(scripts.timeout),
-          "A script rolls back after this time; over 150 needs thrice that as election-timeout-ms"),
+          "A script rolls back after this time, or after execution-timeout-ms if that is less"),
       define_setting<SizeCodec<kMiB, 256 * kMiB>>("max-script-memory", kRuntime,
           FIELD(scripts.max_memory_bytes), "A script rolls back if it allocates more than this"),
       define_setting<SizeCodec<>>("script-cache-size", kRuntime, FIELD(scripts.max_cache_bytes),

@@ -18,8 +18,10 @@ MonotonicTime LostSlotMonitor::end_lost_subscriptions(bool has_map_changed) {
     entry = end_slot_subscriptions(entry->first, entry->second) ? lost_slots_.erase(entry)
                                                                 : std::next(entry);
   }
-  std::erase_if(close_deadlines_, [this](const auto& entry) { return close_when_idle(entry.first, entry.second); });
-  return lost_slots_.empty() && close_deadlines_.empty() ? MonotonicTime::max() : node_.now.monotonic + kCheckInterval;
+  std::erase_if(close_deadlines_,
+                [this](const auto& entry) { return close_when_idle(entry.first, entry.second); });
+  return lost_slots_.empty() && close_deadlines_.empty() ? MonotonicTime::max()
+                                                         : node_.now.monotonic + kCheckInterval;
 }
 
 void LostSlotMonitor::find_lost_slots(bool has_map_changed) {

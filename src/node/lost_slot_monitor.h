@@ -19,7 +19,7 @@ class LostSlotMonitor {
                   FeedConsumer& consumer, MessageDispatcher& dispatcher)
       : node_(node),
         clients_(clients),
- subscriptions_(clients.get_subscriptions()),
+        subscriptions_(clients.get_subscriptions()),
         history_(history),
         consumer_(consumer),
         dispatcher_(dispatcher) {}

@@ -39,6 +39,9 @@ void Notifier::log_notifications(std::string_view effects, ClientConnection& con
 
 void Notifier::handle_record_change(std::string_view name) {
   feeds_.handle_record_change(name);
+  if (name == kImportTimesRecordName) {
+    keyspace_.load_import_times();
+  }
   if (name != kEventClassesRecordName) {
     return;
   }

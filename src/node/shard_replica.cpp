@@ -271,6 +271,9 @@ void ShardReplica::begin_batch() {
 }
 
 void ShardReplica::reclaim_expired_keys() {
+  const ExpiryCounts forced = keyspace_.take_forced_expiry_counts();
+  statistics_.expired_key_count += forced.key_count;
+  statistics_.expired_field_count += forced.field_count;
   if (can_propose()) {
     statistics_.expired_key_count += reclaimer_.reclaim_keys(
         services_.now.monotonic, log_.get_shard_time(), notifier_.are_expiry_subscribers_behind());

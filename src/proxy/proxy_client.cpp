@@ -246,6 +246,7 @@ bool ProxyClient::run_command(const Request& request, size_t request_bytes, Repl
     case CommandPolicy::kMulti:
       transaction.open_transaction();
       has_queued_wait_ = false;
+      queued_channels_.clear();
       transaction_ = create_request(request, request_bytes);
       transaction_->preceding_reply_count = 1;
       attach_watch(*transaction_);
@@ -379,6 +380,9 @@ void ProxyClient::queue_command(const Request& request, size_t request_bytes, Re
     add_command(request, *transaction_);
     ++transaction_->preceding_reply_count;
     connection_.session.transaction.count_forwarded_request(request_bytes);
+    if (command.is_publication() && !request.keys.empty()) [[unlikely]] {
+      queued_channels_.try_emplace(request.keys.front().get_slot(), request.arguments[1]);
+    }
     has_queued_wait_ |= command.name.starts_with("wait");
   }
   reply.write_simple_string("QUEUED");
@@ -407,7 +411,30 @@ void ProxyClient::run_exec(size_t request_bytes, ReplyWriter& reply) {
   transaction_->input_bytes = parse_offset_ + request_bytes - transaction_->input_offset;
   transaction_->ends_watch = true;
   watch_.reset();
+  const RequestRoute& route = transaction_->route;
+  if (!queued_channels_.empty() && !route.has_slot_that([&](Slot slot) {
+        return proxy_.routes.find_owner(slot) != proxy_.routes.find_owner(*route.slot);
+      })) {
+    queued_channels_.clear();
+  }
+  submit_channel_reads();
   forward_request(std::move(transaction_));
+  submit_channel_reads();
+}
+
+// A participant logs its messages with the outcome, whose position no reply has. These reads are
+// ordered like messages, and those behind the transaction await its locks on the channels' names.
+void ProxyClient::submit_channel_reads() {
+  std::set<const ShardLinks*> shards;
+  for (const auto& [slot, channel] : queued_channels_) {
+    if (shards.insert(proxy_.routes.find_owner(slot)).second) {
+      auto pending = std::make_unique<PendingRequest>();
+      pending->generated_bytes.get_mutable() = encode_command({"EXISTS", channel});
+      pending->discards_reply = true;
+      pending->route = {.slot = slot, .may_write = true, .may_publish = true, .reads_keys = true};
+      pipeline_.submit_request(std::move(pending));
+    }
+  }
 }
 
 bool ProxyClient::route_to_written_shard(RequestRoute& route) const {

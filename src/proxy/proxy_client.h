@@ -45,6 +45,7 @@ class ProxyClient {
   void reject_command(const Request& request, const Error& error, ReplyWriter& reply);
   void queue_command(const Request& request, size_t request_bytes, ReplyWriter& reply);
   void run_exec(size_t request_bytes, ReplyWriter& reply);
+  void submit_channel_reads();
   // Returns whether one shard has both `route` and the earlier writes, and if so routes there.
   bool route_to_written_shard(RequestRoute& route) const;
   // Leaves MULTI, and makes the node forget the watched keys.
@@ -64,6 +65,7 @@ class ProxyClient {
   uint64_t key_count_round_ = 0;         // That the present INFO awaits, or zero.
   bool has_ended_input_ = false;
   bool has_queued_wait_ = false;                 // The last transaction has WAIT or WAITAOF.
+  std::map<Slot, std::string> queued_channels_;  // Of its SPUBLISH commands, one for each slot.
   std::unique_ptr<PendingRequest> transaction_;  // From MULTI on, unless it has failed.
   std::shared_ptr<WatchState> watch_;            // The first of a list.
   KeyHashes key_hashes_;                         // Of the last result of create_request.

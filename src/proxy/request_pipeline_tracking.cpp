@@ -38,7 +38,8 @@ void RequestPipeline::send_adoption(const PendingRequest& request, NodeLink& lin
 void RequestPipeline::record_tracked_request(PendingRequest& request) {
   request.tracking.get_mutable().has_several_slots = !request.route.other_slots.empty();
   if (!cache_summary_) {
-    cache_summary_ = std::make_unique<CacheSummary>(CacheSummary{count_route_changes(proxy_.routes)});
+    cache_summary_ =
+        std::make_unique<CacheSummary>(CacheSummary{count_route_changes(proxy_.routes)});
   }
   const KeyHashSet& keys = request.tracking->read_keys;
   cache_summary_->has_replica_reads |= request.tracks_reads && request.route.allows_replica;

@@ -14,7 +14,8 @@ void FeedHistory::append_entry(const LogEntry& entry, bool has_notifications) {
     return;
   }
   evict_entries(max_bytes_);
-  Entry& added = entries_.emplace_back(Entry{.index = position.index, .offset = end_offset_});
+  Entry& added = entries_.emplace_back(Entry{
+      .index = position.index, .shard_time = entry.get_header().shard_time, .offset = end_offset_});
   visit_notifications(entry.get_payload(), [&](const Effect& /*effect*/, std::string_view encoded) {
     added.effects += encoded;
   });

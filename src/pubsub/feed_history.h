@@ -13,6 +13,7 @@ class FeedHistory {
  public:
   struct Entry {
     LogIndex index;
+    UnixTime shard_time;
     KeyEventFlags event_flags = 0;  // The member's setting when it applied the entry.
     uint64_t offset = 0;            // The bytes of all earlier entries.
     std::string effects;

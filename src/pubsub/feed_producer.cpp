@@ -249,12 +249,20 @@ void FeedProducer::scan_entries(Session& session) {
     effects.append(order_effects);
     if (!effects.empty()) {
       response.batches.push_back(
-          {.index = entry->index, .effects = std::string(effects.get_view())});
+          {entry->index, bound_proposal_age(*entry), std::string(effects.get_view())});
     }
     response.cursor.index = entry->index;
     session.scanned_bytes += sizeof(FeedHistory::Entry) + entry->effects.size();
   }
   response.cursor = std::max(response.cursor, end_cursor);
+}
+
+std::optional<Duration> FeedProducer::bound_proposal_age(const FeedHistory::Entry& entry) const {
+  const std::optional<UnixTime> max_time =
+      log_.get_serving_role() != ServingRole::kPrimary ? log_.compute_max_primary_time()
+      : log_.is_time_confirmed()                       ? std::optional(log_.get_shard_time())
+                                                       : std::nullopt;
+  return max_time ? std::optional<Duration>(*max_time - entry.shard_time) : std::nullopt;
 }
 
 void FeedProducer::advance_barriers(Session& session, const FeedEnvironment& environment) {

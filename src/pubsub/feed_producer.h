@@ -88,6 +88,7 @@ class FeedProducer {
   bool advance_response(Session& session, const FeedEnvironment& environment);
   void position_cursor(Session& session);
   void scan_entries(Session& session);
+  std::optional<Duration> bound_proposal_age(const FeedHistory::Entry& entry) const;
   void advance_barriers(Session& session, const FeedEnvironment& environment);
 
   FeedHistory& history_;

@@ -76,7 +76,8 @@ struct FeedRequest {
 // The matching messages of one entry.
 struct FeedBatch {
   LogIndex index;
-  std::optional<Duration> proposal_age;  // Only a member of 0.4.0 sets it, and it is ignored.
+  // An upper bound as of the response, if the member knows the shard's time.
+  std::optional<Duration> proposal_age;
   std::string effects;
 };
 

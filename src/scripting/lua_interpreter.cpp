@@ -121,11 +121,6 @@ int run_task(lua_State* lua) {
   return 0;
 }
 
-// The rest of the election timeout is left for the instruction that overruns, and the rollback.
-Duration get_timeout(const NodeSettings& settings) {
-  return std::min(settings.scripts.timeout, settings.replication.get_response_timeout() / 3);
-}
-
 }  // namespace
 
 LuaInterpreter::LuaInterpreter() : lua_(runtime_.create_state()) {
@@ -165,7 +160,7 @@ Status LuaInterpreter::run_protected(const Script& script, ScriptContext& contex
                                      const ScriptCall* call, ReplyWriter* reply,
                                      std::vector<FunctionSpec>* functions) {
   const NodeServices& node = context.node;
-  const Duration timeout = get_timeout(node.settings);
+  const Duration timeout = std::min(node.settings.scripts.timeout, node.settings.execution_timeout);
   const size_t max_bytes = node.settings.scripts.max_memory_bytes;
   Task task{script, call, reply, functions};
   runtime_.context = &context;
@@ -177,8 +172,8 @@ Status LuaInterpreter::run_protected(const Script& script, ScriptContext& contex
   if (abort_reason == AbortReason::kTimeout) {
     runtime_.must_discard_state = true;
     task.status = make_error(
-        "ERR Script rolled back: it exceeded the time limit of {} ms (script-timeout-ms)",
-        timeout / 1ms);
+        "ERR Script rolled back: it exceeded the time limit of {} ms ({})", timeout / 1ms,
+        timeout < node.settings.scripts.timeout ? "execution-timeout-ms" : "script-timeout-ms");
   } else if (abort_reason == AbortReason::kMemory) {
     runtime_.must_discard_state = true;
     task.status = make_error(

@@ -81,6 +81,13 @@ class KeyWriter : public KeyReader {
     }
   }
 
+  // Follows the deletion of keys or fields that have got a deadline in the past.
+  void count_forced_expiries(ExpiryCounts counts) {
+    if (!get_staging_id()) {
+      keyspace_.count_forced_expiries(counts);
+    }
+  }
+
   // No event is recorded during its lifetime.
   class EventSuppression {
    public:

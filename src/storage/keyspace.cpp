@@ -216,7 +216,7 @@ bool Keyspace::has_expiry_event_backlog(const SlotSet& slots, UnixTime now) cons
           }));
 }
 
-void Keyspace::suppress_staged_expiries(const SlotSet& slots, UnixTime now) {
+void Keyspace::suppress_staged_expiries(const SlotSet& slots, UnixTime now, bool stores_times) {
   if (!records_events(kExpiredEvents)) {
     return;
   }
@@ -231,6 +231,25 @@ void Keyspace::suppress_staged_expiries(const SlotSet& slots, UnixTime now) {
   for (const Slot slot : slots.list_slots()) {
     import_times_[slot] = now;
   }
+  if (stores_times) {
+    set_record(kImportTimesRecordName, encode_import_times(import_times_));
+  }
+}
+
+void Keyspace::load_import_times() {
+  const auto record = get_records().find(kImportTimesRecordName);
+  import_times_ =
+      record != get_records().end() ? decode_import_times(record->second) : ImportTimes();
+}
+
+ExpiryCounts Keyspace::take_forced_expiry_counts() {
+  ExpiryCounts total;
+  for (const auto& [offset, counts] : forced_expiries_) {
+    total.key_count += counts.key_count;
+    total.field_count += counts.field_count;
+  }
+  forced_expiries_.clear();
+  return total;
 }
 
 bool Keyspace::isolate_expiry_backlog(StagingId staging_id, const SlotSet& slots, UnixTime now) {
@@ -372,6 +391,9 @@ void Keyspace::roll_back_to(const Savepoint& savepoint) {
   SLOTKV_CHECK(savepoint.effect_bytes <= open_effects_.size());
   state_.undo_log.roll_back_open_batch(savepoint.undo_count);
   open_effects_.truncate_to(savepoint.effect_bytes);
+  while (!forced_expiries_.empty() && forced_expiries_.back().first > savepoint.effect_bytes) {
+    forced_expiries_.pop_back();
+  }
   copiers_.truncate_open_batch(savepoint.effect_bytes);
 }
 
@@ -380,6 +402,7 @@ void Keyspace::seal_batch() {
   copiers_.forward_open_effects(get_open_effects(), get_hasher());
   copiers_.close_open_batch();
   open_effects_.clear();
+  forced_expiries_.clear();
   if (open_effects_.capacity() > kMaxIdleCapacity) {
     open_effects_.shrink_to_fit();
   }

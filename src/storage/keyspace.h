@@ -8,6 +8,7 @@
 
 #include "storage/effects/copier_registry.h"
 #include "storage/effects/effect.h"
+#include "storage/expiry/import_times.h"
 #include "storage/key_event.h"
 #include "storage/keyspace_state.h"
 #include "storage/merge_conflicts.h"
@@ -36,6 +37,11 @@ struct MemoryUsage {
     return served_bytes + retained_bytes + staged_bytes + dropped_staged_bytes +
            dropped_served_bytes;
   }
+};
+
+struct ExpiryCounts {
+  uint64_t key_count = 0;
+  uint64_t field_count = 0;
 };
 
 // A position in the open batch.
@@ -141,6 +147,12 @@ class Keyspace {
   uint64_t get_recent_write_count() const { return recent_write_count_; }
   // The hash fields that reclaim_expired_keys has deleted since the last call.
   uint64_t take_reclaimed_field_count() { return std::exchange(reclaimed_field_count_, 0); }
+  // Counts what the open batch's last effects have deleted by setting a deadline in the past.
+  void count_forced_expiries(ExpiryCounts counts) {
+    forced_expiries_.emplace_back(open_effects_.size(), counts);
+  }
+  // Returns the sum of those that were not rolled back. It must precede seal_batch.
+  ExpiryCounts take_forced_expiry_counts();
   // Returns whether a served key or field that is not known to be expired may be expired at `time`.
   bool may_expire_keys_by(UnixTime time) const {
     return is_bound_due(state_.tables.get_summary_tree().get_total().deadline_bound, time);
@@ -185,7 +197,10 @@ class Keyspace {
   // Precedes the publication of an import into `slots`. Its keys that are expired at `now` were
   // never visible, so their deletion is not announced. That of the served keys is announced first.
   // If those do not fit in the open batch, nothing is suppressed.
-  void suppress_staged_expiries(const SlotSet& slots, UnixTime now);
+  // With `stores_times`, it also writes the record kImportTimesRecordName.
+  void suppress_staged_expiries(const SlotSet& slots, UnixTime now, bool stores_times);
+  // Must follow each change of that record.
+  void load_import_times();
   // Replaces that call, and leaves a backlog to the reclaimer: it deletes the expired staged keys,
   // and announces only the expired keys that staged ones replace. Changes nothing and returns false
   // if those are too many, or if expired fields are involved.
@@ -338,12 +353,13 @@ class Keyspace {
   ByteBuffer encoded_change_;  // Kept for its capacity.
   KeyEventFlags event_classes_ = 0;
   CopierRegistry copiers_;
-  std::map<Slot, UnixTime> import_times_;        // See suppress_staged_expiries.
+  ImportTimes import_times_;                     // See suppress_staged_expiries.
   std::vector<const Entry*> reclaimed_entries_;  // Kept for its capacity.
   uint64_t recent_write_count_ = 0;
   uint64_t padding_bytes_ = 0;
   size_t new_field_deadline_count_ = 0;  // Since the last reclaim_expired_keys.
   uint64_t reclaimed_field_count_ = 0;
+  std::vector<std::pair<size_t, ExpiryCounts>> forced_expiries_;  // With their effects' end offset.
 };
 
 }  // namespace slotkv

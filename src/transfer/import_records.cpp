@@ -82,7 +82,8 @@ void publish_import(TransferContext& context, const ImportJob& job) {
   if (const UnixTime now = context.environment.shard_time;
       !keyspace.has_expiry_event_backlog(job.slots, now) ||
       !keyspace.isolate_expiry_backlog(staging_id, job.slots, now)) {
-    keyspace.suppress_staged_expiries(job.slots, now);
+    keyspace.suppress_staged_expiries(
+        job.slots, now, kImportTimesFeature.is_enabled(context.environment.format_version));
   }
   finish_slot_runs(keyspace, job);
   MergeConflicts conflicts;

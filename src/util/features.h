@@ -36,6 +36,7 @@ inline constexpr Feature kTopologyChangesFeature{"new and removed shards", kForm
 inline constexpr Feature kRecoveryPlansFeature{"recovery plans", kFormatVersion4};
 inline constexpr Feature kRetainedSlotsFeature{"retained slots", kFormatVersion4};
 inline constexpr Feature kCommittedFeedFeature{"resumable feeds", kFormatVersion4};
+inline constexpr Feature kImportTimesFeature{"stored times of imports", kFormatVersion5};
 inline constexpr Feature kMessageOrderFeature{"ordered messages of several shards",
                                               kFormatVersion5};
 inline constexpr Feature kSortStoreFeature{"stored results of SORT", kFormatVersion4};

@@ -87,6 +87,17 @@ def test_rq_runs_jobs_from_queues_on_several_shards(proxy):
     }
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="see docs/known-issues.md")
+def test_rq_empties_a_queue_across_shards(proxy):
+    assert run_application("rq_queue_removal.py", proxy.port, "empty") == {"queued": 0, "stored": 0}
+
+
+def test_rq_deletes_a_queue_job_by_job(proxy):
+    report = run_application("rq_queue_removal.py", proxy.port, "delete-jobs")
+
+    assert report == {"queued": 0, "stored": 0}
+
+
 def test_sidekiq_runs_jobs_from_queues_on_several_shards(proxy):
     report = run_application("sidekiq_application.rb", proxy.port)
 

@@ -248,11 +248,26 @@ def test_known_memory_errors_of_lua_are_unreachable(shard):
             assert client.execute("EVAL", code, 0) == expected, code
 
 
+def test_script_runs_until_the_execution_timeout_without_an_election(start_cluster):
+    [shard] = start_cluster(1, {"script-timeout-ms": 5000, "execution-timeout-ms": 3000}).shards
+    primary = shard.wait_for_primary()
+    term = primary.get_info("replication")["term"]
+
+    with primary.connect() as client:
+        [reply] = client.execute_pipeline(
+            [["EVAL", INCREMENT_KEYS + "while true do end", 1, FIRST_KEY]]
+        )
+
+    assert str(reply).endswith("exceeded the time limit of 3000 ms (execution-timeout-ms)")
+    assert_shard_contents(shard, {})
+    assert primary.get_info("replication")["term"] == term
+
+
 def test_scripts_of_a_transaction_share_one_time_limit(shard):
     script = "local start = os.clock() while os.clock() < start + 0.05 do end"
 
     with shard.wait_for_primary().connect() as client:
-        client.execute("CONFIG", "SET", "script-timeout-ms", 60_000)
+        client.execute("CONFIG", "SET", "script-timeout-ms", 666)
         reply = client.execute_transaction(*[["EVAL", script, 0]] * 100)
 
     assert reply.code == "EXECABORT"

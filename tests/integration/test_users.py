@@ -99,7 +99,7 @@ def test_each_role_is_denied_exactly_its_commands(primary, connect_as):
 
     assert denied["ops"] == list_denied_commands(connect_as("default"), commands) == set()
     assert denied["shop"] == select_by_flag("admin") | {"flushall", "flushdb", "cluster|emptyslots"}
-    changing = {"publish", "spublish", "function|load", "function|delete"}
+    changing = {"publish", "spublish", "pubsub|follow", "function|load", "function|delete"}
     assert denied["reports"] == denied["shop"] | select_by_flag("write") | changing
     assert denied["exporter"] == (denied["shop"] | keyed) - INSPECTING_COMMANDS
     unauthenticated = list_denied_commands(connect_as(), commands, "NOAUTH")

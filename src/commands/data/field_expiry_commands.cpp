@@ -44,6 +44,7 @@ class DeadlineUpdate {
     has_changes_ = true;
     if (has_passed_) {
       writer_.delete_hash_field(key_, name);
+      writer_.count_forced_expiries({.field_count = 1});
       return kDeletedField;
     }
     writer_.set_field_deadline(key_, name, deadline_);
@@ -258,6 +259,7 @@ void execute_hsetex(WriteContext& context, ReplyWriter& reply) {
     writer.record_event(KeyEvent::kHexpire, key);
   }
   if (has_passed) {
+    writer.count_forced_expiries({.field_count = request.fields.size() / 2});
     writer.record_removal_event(KeyEvent::kHexpiredByCommand, key);
   }
   reply.write_integer(1);

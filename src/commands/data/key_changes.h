@@ -13,6 +13,9 @@ inline bool delete_key_with_event(KeyWriter& writer, const SlotKey& key,
   if (was_live) {
     writer.record_event(event, key);
   }
+  if (was_live && event == KeyEvent::kExpired) {
+    writer.count_forced_expiries({.key_count = 1});
+  }
   return was_live;
 }
 

@@ -74,6 +74,7 @@ TEST_F(FairnessTest, PingOvertakesRequestsForTheSlotMap) {
 
 // Each local request takes longer than the shard clock may go without a sample.
 TEST_F(FairnessTest, WriteRunsBetweenLocalRequestsThatInterruptTheShardClock) {
+  ASSERT_EQ(client.run_command({"CONFIG", "SET", "script-timeout-ms", "100"}), "OK");
   primary.set_request_duration(50ms);
   start_clients(1, "SCRIPT LOAD " + std::string(2000, 'x'), 100);
   world.run_for(1s);

@@ -460,6 +460,39 @@ TEST_F(PubSubTest, ShardSubscriberIsUnsubscribedIfTheSlotHasLeftAndReturned) {
   EXPECT_THAT(new_subscriber.take_texts(2s), IsEmpty());
 }
 
+TEST_F(PubSubTest, DeadlineInThePastCountsAsAnExpiryUnlessItIsRolledBack) {
+  client.run_command({"SET", key, "a"});
+  client.run_command({"HSET", other_key, "first", "1", "second", "2"});
+  client.run_transaction({{"PEXPIREAT", key, "1"}, {"INCR", other_key}});
+  EXPECT_EQ(primary.get_services().statistics.expired_key_count, 0);
+  client.run_command({"PEXPIREAT", key, "1"});
+  client.run_command({"HPEXPIREAT", other_key, "1", "FIELDS", "1", "first"});
+  EXPECT_EQ(primary.get_services().statistics.expired_key_count, 1);
+  EXPECT_EQ(primary.get_services().statistics.expired_field_count, 1);
+}
+
+TEST_F(PubSubTest, NextPrimaryAnnouncesNoKeyThatHasExpiredWhileStaged) {
+  constexpr int kKeyCount = 50'000;
+  RecordingSubscriber subscriber = subscribe_to_expiries(replica);
+  ASSERT_THAT(client.run_command({"IMPORT", "BEGIN", "job", "SLOTSRANGE", "1", "1"}),
+              testing::Not(StartsWith("-")));
+  for (int number = 1; number <= kKeyCount; ++number) {
+    const std::string text = std::to_string(number);
+    client.send_command(
+        {"IMPORT", "APPLY", "job", "loader", text, "SET", key + text, "1", "PXAT", "1"});
+  }
+  for (int count = 0; count < kKeyCount; ++count) {
+    client.receive_text();
+  }
+  ASSERT_THAT(client.run_command({"IMPORT", "COMMIT", "job", std::to_string(kKeyCount)}),
+              testing::Not(StartsWith("-")));
+  primary.kill_process();
+  const Machine& successor = wait_for_new_primary();
+  EXPECT_EQ(subscriber.take_texts(3s).size(), 0);
+  EXPECT_GT(successor.get_services().statistics.expired_key_count, 0);
+  EXPECT_TRUE(subscriber.get_socket().is_open());
+}
+
 TEST_F(PubSubTest, WriteWithAPastDeadlineAnnouncesTheExpiryOfTheOldKeyFirst) {
   ASSERT_EQ(client.run_command({"CONFIG", "SET", "notify-keyspace-events", "Exh"}), "OK");
   RecordingSubscriber subscriber(world, primary, "PSUBSCRIBE *");

@@ -1,5 +1,7 @@
 // The order of one connection's messages on several shards.
 
+#include <gtest/gtest-spi.h>
+
 #include "simulation/recording_subscriber.h"
 #include "unit/proxy/proxy_fixture.h"
 
@@ -68,6 +70,35 @@ TEST_F(MessageOrderTest, CrossShardTransactionsKeepTheirOrder) {
                                  {"SET", first_key == key ? foreign_key : key, payload},
                                  {"PUBLISH", "seats", payload}});
   });
+}
+
+TEST_F(MessageOrderTest, ShardMessagesOfParticipantsKeepTheirOrder) {
+  subscriber.send_request(format_text("SSUBSCRIBE {} {}", key, foreign_key));
+  subscriber.take_texts();
+  for (const std::string& written_key : {key, foreign_key}) {
+    expect_ordered_messages([&](const std::string& channel, const std::string& payload) {
+      application.run_transaction({{"SET", written_key, payload}, {"SPUBLISH", channel, payload}});
+    });
+  }
+}
+
+// The proxy does not know that a script has published on another shard than its decider.
+TEST_F(MessageOrderTest, ShardMessagesThatScriptsReturnToParticipantsAreUnordered) {
+  subscriber.send_request(format_text("SSUBSCRIBE {} {}", key, foreign_key));
+  subscriber.take_texts();
+  int unordered_count = 0;
+  for (const Shard& late_shard : cluster.get_shards()) {
+    set_feed_reading(late_shard, false);
+    for (const std::string& channel : {key, foreign_key, key, foreign_key}) {
+      application.run_command(
+          {"EVAL", "return redis.call('SPUBLISH', ARGV[1], 1)", "2", key, foreign_key, channel});
+    }
+    set_feed_reading(late_shard, true);
+    const std::vector<std::string> texts = subscriber.take_texts(500ms);
+    ASSERT_EQ(texts.size(), 4);
+    unordered_count += std::ranges::adjacent_find(texts) != texts.end() ? 1 : 0;
+  }
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(unordered_count, 0), "unordered_count");  // A known issue.
 }
 
 TEST_F(MessageOrderTest, UnreachableShardClosesOnlyTheSubscribersOfOvertakenMessages) {

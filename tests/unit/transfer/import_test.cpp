@@ -252,7 +252,7 @@ TEST_F(ImportTest, PublicationSuppressesNoExpiryOfABacklogThatExceedsItsEntry) {
   }
   keyspace.seal_batch();
 
-  keyspace.suppress_staged_expiries(make_slots(0, 0), make_unix_time(3));
+  keyspace.suppress_staged_expiries(make_slots(0, 0), make_unix_time(3), /*stores_times=*/true);
   while (keyspace.reclaim_expired_keys(make_unix_time(3), kKeyCount)) {
   }
 
