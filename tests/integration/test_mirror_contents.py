@@ -175,6 +175,21 @@ def test_standby_shows_no_half_of_a_transaction(start_cluster, start_mirror):
     assert {len(state) for state in states} == {1}
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="see docs/known-issues.md")
+def test_standby_shows_no_half_of_a_transaction_across_its_shards(start_cluster, start_mirror):
+    source, target = start_cluster(1), start_cluster(2)
+    mirror = start_mirror(source, target)
+    mirror.wait_until_current()
+    keys = [make_key(0), make_key(16383)]
+    for node in target.shards[1].nodes:
+        node.execute("CLIENT", "PAUSE", 600_000, "WRITE")
+
+    source.execute("MSET", keys[0], 1, keys[1], 1)
+
+    wait_until(lambda: "timed out" in mirror.read_output(), "the paused shard times out")
+    assert target.execute("GET", keys[0]) == target.execute("GET", keys[1])
+
+
 def test_recreated_source_shard_leaves_its_keys_on_the_target(start_cluster, start_mirror):
     source, target = start_cluster(2, host_count=0), start_cluster(1)
     source.execute("SET", make_key(16383), 1)
