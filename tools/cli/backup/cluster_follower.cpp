@@ -59,6 +59,7 @@ class ClusterFollower {
         connection_options_(std::move(connection_options)),
         index_(std::move(index)),
         ranges_(list_restorable_ranges(index_)),
+        reported_ranges_(ranges_),
         clock_offset_(compute_clock_offset(index_)) {}
 
   Status follow_shards(const MapPoller& poller) {
@@ -131,14 +132,18 @@ class ClusterFollower {
       require_shard(range.owner);
     }
     release_removed_shards(map);
-    const std::vector<TimeRange> old_ranges =
-        std::exchange(ranges_, list_restorable_ranges(index_));
+    ranges_ = list_restorable_ranges(index_);
     drop_expired_streams(obsolete_names);
     SLOTKV_RETURN_IF_ERROR(write_archive_index(directory_, index_));
     for (const std::string& name : obsolete_names) {
       SLOTKV_RETURN_IF_ERROR(directory_.remove_file(name));
     }
-    report_new_range(old_ranges);
+    // A stream that is behind the one that replaces it may still close a gap.
+    if (std::ranges::none_of(list_open_streams(index_), [&](const auto& shard) {
+          return shard.second.size() > 1 && map.find_shard(shard.first) != nullptr;
+        })) {
+      report_new_range(std::exchange(reported_ranges_, ranges_));
+    }
     return {};
   }
 
@@ -328,6 +333,7 @@ class ClusterFollower {
   const client::ConnectionOptions connection_options_;
   ArchiveIndex index_;
   std::vector<TimeRange> ranges_;
+  std::vector<TimeRange> reported_ranges_;
   const Duration clock_offset_;  // Of the archive's clock from the local monotonic one.
   std::map<ShardId, FollowedShard> shards_;
   std::list<StreamRecorder> released_recorders_;        // Until their threads end.
