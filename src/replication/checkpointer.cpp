@@ -24,6 +24,7 @@ bool Checkpointer::try_cancel() {
 void Checkpointer::close_checkpoint() {
   output_.close_file();
   reader_.reset();
+  budget_.publish_closed_file();
 }
 
 bool Checkpointer::poll_start() {

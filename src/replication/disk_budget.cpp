@@ -13,7 +13,7 @@ constexpr Duration kTightSampleInterval = 20ms;
 // long at all.
 constexpr Duration kAwaitedProgressTimeout = 1s;
 constexpr Duration kProgressTimeout = 10s;
-constexpr Duration kFileRemovalTime = 2s;
+constexpr Duration kPotentialPeriod = 1s;
 
 // An entry takes its size in the log, and again in a checkpoint.
 constexpr uint64_t kChargeFactor = 2;
@@ -38,7 +38,7 @@ uint64_t DiskBudget::get_log_offset() const {
 }
 
 bool DiskBudget::is_sample_due() const {
-  return is_sample_outdated_ || was_file_open_ != is_file_open() ||
+  return is_sample_outdated_ ||
          clock_.get_time() - sample_time_ >= (is_tight_ ? kTightSampleInterval : kSampleInterval) ||
          (space_ &&
           get_log_offset() >
@@ -72,6 +72,14 @@ uint64_t DiskBudget::estimate_checkpoint_bytes() const {
                       subtract_saturating(state_bytes, output_.get_active_state_bytes()));
 }
 
+// Deletions, and the writes that it has forwarded, make a checkpoint larger than its successor.
+uint64_t DiskBudget::count_releasable_bytes() const {
+  const uint64_t state_bytes = log_.get_state_bytes();
+  const uint64_t surplus_bytes =
+      subtract_saturating(output_.get_active_bytes(), state_bytes + state_bytes / 8);
+  return output_.count_log_bytes() + (log_.has_state() && !is_file_open() ? surplus_bytes : 0);
+}
+
 DiskDemand DiskBudget::measure_demand() const {
   // A node that awaits a snapshot has no state, but will get one.
   const uint64_t state_bytes = log_.has_state() ? log_.get_state_bytes()
@@ -80,7 +88,7 @@ DiskDemand DiskBudget::measure_demand() const {
   DiskDemand demand{
       .node_count = 1,
       .state_bytes = state_bytes,
-      .log_bytes = output_.count_log_bytes(),
+      .log_bytes = count_releasable_bytes(),
       .max_checkpoint_bytes = state_bytes,
       .pending_bytes = count_remaining_file_bytes() +
                        log_.get_entries().count_bytes(log_.get_writer().get_durable_index(),
@@ -103,7 +111,6 @@ void DiskBudget::record_free_bytes(uint64_t free_bytes, uint64_t min_free_bytes)
   sample_log_offset_ = get_log_offset();
   sample_file_bytes_ = is_file_open() ? output_.get_written_bytes() : 0;
   is_sample_outdated_ = false;
-  was_file_open_ = is_file_open();
   own_ = measure_demand();
   const DiskDemand old_total = std::exchange(total_, disk_.exchange_demand(own_));
   if (own_.reserved_bytes > 0 &&
@@ -115,20 +122,29 @@ void DiskBudget::record_free_bytes(uint64_t free_bytes, uint64_t min_free_bytes)
   update_allowance();
 }
 
+// Otherwise other nodes would count a superseded checkpoint both as free and as still to be freed.
+void DiskBudget::publish_closed_file() {
+  const uint64_t reserved_bytes = own_.reserved_bytes;
+  own_ = measure_demand();
+  own_.reserved_bytes = reserved_bytes;
+  disk_.exchange_demand(own_);
+  is_sample_outdated_ = true;
+}
+
 void DiskBudget::update_progress(const DiskDemand& old_total) {
   const MonotonicTime now = clock_.get_time();
   if (!is_scarce_ || total_.copied_bytes != old_total.copied_bytes ||
       total_.log_bytes < old_total.log_bytes) {
     progress_time_ = now;
   }
-  const int64_t potential_bytes =
-      to_signed(free_bytes_) + to_signed(total_.log_bytes) - to_signed(total_.compute_reserve());
-  if (total_.log_bytes >= potential_log_bytes_ || now >= potential_expiry_time_) {
-    potential_bytes_ = potential_bytes;
-    potential_log_bytes_ = total_.log_bytes;
-    potential_expiry_time_ = now + kFileRemovalTime;
+  if (now >= period_end_time_) {
+    period_end_time_ = now + kPotentialPeriod;
+    previous_potential_ = std::exchange(potential_, {});
   }
-  potential_bytes_ = std::max(potential_bytes_, potential_bytes);
+  potential_.log_bytes = std::max(potential_.log_bytes, total_.log_bytes);
+  potential_.spare_bytes =
+      std::max(potential_.spare_bytes, to_signed(free_bytes_) + to_signed(total_.log_bytes) -
+                                           to_signed(total_.compute_reserve()));
 }
 
 // The headroom is what writes that add data may take. Other entries may also take the part of
@@ -137,9 +153,11 @@ void DiskBudget::update_allowance() {
   const uint64_t margin_bytes = get_margin_bytes();
   const int64_t min_headroom = to_signed(std::max<uint64_t>(margin_bytes / 512, kKiB));
   const uint64_t min_log_bytes = std::max<uint64_t>(margin_bytes / 32, 4 * kKiB);
+  const int64_t potential_bytes = std::max(potential_.spare_bytes, previous_potential_.spare_bytes);
+  const uint64_t peak_log_bytes = std::max(potential_.log_bytes, previous_potential_.log_bytes);
   const int64_t spare_bytes = to_signed(free_bytes_) - to_signed(total_.compute_reserve());
   const int64_t headroom = spare_bytes - to_signed(min_free_bytes_);
-  const int64_t potential_headroom = potential_bytes_ - to_signed(min_free_bytes_);
+  const int64_t potential_headroom = potential_bytes - to_signed(min_free_bytes_);
   const int64_t unreserved_headroom = headroom - to_signed(total_.reserved_bytes);
   const int64_t catch_up_headroom = spare_bytes - to_signed(margin_bytes + total_.reserved_bytes);
   const bool is_request_granted = own_.reserved_bytes > 0 && unreserved_headroom >= 0;
@@ -160,11 +178,11 @@ void DiskBudget::update_allowance() {
 
   const Duration stall = clock_.get_time() - progress_time_;
   const bool can_regain_headroom = stall < kProgressTimeout && potential_headroom >= min_headroom &&
-                                   potential_log_bytes_ >= worthwhile_bytes;
-  const bool is_releasing = is_scarce_ || (potential_log_bytes_ >= min_round_bytes &&
-                                           to_signed(potential_log_bytes_) > headroom);
+                                   peak_log_bytes >= worthwhile_bytes;
+  const bool is_releasing =
+      is_scarce_ || (peak_log_bytes >= min_round_bytes && to_signed(peak_log_bytes) > headroom);
   is_low_ = headroom < min_headroom && !can_regain_headroom;
-  is_critical_ = spare_bytes - to_signed(margin_bytes) < min_headroom;
+  is_margin_reached_ = spare_bytes - to_signed(margin_bytes) < min_headroom;
 
   const auto compute_share = [&](int64_t byte_count) {
     return byte_count < min_headroom
@@ -185,7 +203,7 @@ void DiskBudget::update_allowance() {
       .available_bytes = get_available_bytes(),
       .state_bytes = own_.state_bytes,
       .is_reclaiming = is_releasing && stall < kProgressTimeout &&
-                       potential_bytes_ >= to_signed(margin_bytes) + min_headroom,
+                       potential_bytes >= to_signed(margin_bytes) + min_headroom,
       .is_worth_awaiting =
           is_releasing && can_regain_headroom && stall < kAwaitedProgressTimeout &&
           potential_headroom >= to_signed(total_.state_bytes / kAwaitedRoundDivisor)};
@@ -209,20 +227,31 @@ std::optional<LogSpace> DiskBudget::get_log_space() const {
   return space;
 }
 
+// A leader of format version 4 ignores the LogSpace, so only a pause protects the margin.
+bool DiskBudget::is_critical() const {
+  return is_margin_reached_ && !(space_ && space_->is_reclaiming &&
+                                 log_.get_committed_membership().format_version >= kFormatVersion5);
+}
+
 bool DiskBudget::is_checkpoint_due() const {
-  return is_scarce_ && output_.count_log_bytes() > min_due_log_bytes_;
+  return is_scarce_ && count_releasable_bytes() > min_due_log_bytes_;
 }
 
 bool DiskBudget::has_room_for_checkpoint() const {
   return estimate_checkpoint_bytes() <= get_available_bytes();
 }
 
+// The next checkpoint must fit too, once this file has replaced its predecessor and the log.
 bool DiskBudget::has_room_for_chunk(uint64_t byte_count) const {
   const uint64_t file_bytes = output_.get_appended_bytes() + byte_count;
-  const uint64_t unsampled_bytes = subtract_saturating(file_bytes, sample_file_bytes_);
-  return file_bytes <= file_state_bytes_ + get_margin_bytes() / 4 ||
-         unsampled_bytes + get_margin_bytes() / 2 + total_.pending_bytes <=
-             to_unsigned(to_signed(free_bytes_)) + own_.pending_bytes;
+  if (file_bytes <= file_state_bytes_ + get_margin_bytes() / 4) {
+    return true;
+  }
+  const uint64_t successor_bytes =
+      subtract_saturating(total_.max_checkpoint_bytes, output_.get_active_bytes() + own_.log_bytes);
+  return subtract_saturating(file_bytes, sample_file_bytes_) + successor_bytes +
+             get_margin_bytes() / 2 + total_.pending_bytes <=
+         to_unsigned(to_signed(free_bytes_)) + own_.pending_bytes;
 }
 
 // The claim is published before it is checked, so that two servers never take the same space.
@@ -242,6 +271,8 @@ bool DiskBudget::try_reserve_file(uint64_t state_bytes, uint64_t required_bytes)
     return false;
   }
   file_state_bytes_ = state_bytes;
+  sample_file_bytes_ = 0;
+  is_sample_outdated_ = true;
   file_log_offset_ = get_log_offset();
   return true;
 }

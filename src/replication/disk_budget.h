@@ -29,6 +29,7 @@ class DiskBudget {
   // A snapshot replaces the open file. Its `state_bytes` is zero if the sender does not state it.
   bool try_reserve_checkpoint(bool is_forced);
   bool try_reserve_snapshot(uint64_t state_bytes);
+  void publish_closed_file();
   // Whether a checkpoint fitted at the last sample.
   bool has_room_for_checkpoint() const;
   // False if the open file has outgrown its estimate, and is about to fill the disk.
@@ -36,8 +37,11 @@ class DiskBudget {
 
   // Absent while the space is ample.
   std::optional<LogSpace> get_log_space() const;
+  // Whether the space is below min-free-disk-space, or below the margin, and checkpoints cannot
+  // change that.
   bool is_low() const { return is_low_; }
-  bool is_critical() const { return is_critical_; }
+  bool is_critical() const;
+  bool is_margin_reached() const { return is_margin_reached_; }
   // Whether no file should be kept for reuse.
   bool is_tight() const { return is_tight_; }
   // Whether the nodes must release their logs, and whether this one's checkpoint is worth it.
@@ -48,6 +52,7 @@ class DiskBudget {
   uint64_t get_log_offset() const;
   bool is_file_open() const { return output_.get_phase() != CheckpointOutput::Phase::kClosed; }
   uint64_t count_remaining_file_bytes() const;
+  uint64_t count_releasable_bytes() const;
   uint64_t estimate_checkpoint_bytes() const;
   uint64_t get_margin_bytes() const;
   uint64_t get_available_bytes() const;
@@ -75,20 +80,22 @@ class DiskBudget {
   uint64_t sample_file_bytes_ = 0;
   uint64_t min_due_log_bytes_ = 0;
   bool is_low_ = false;
-  bool is_critical_ = false;
+  bool is_margin_reached_ = false;
   bool is_tight_ = false;
   bool is_scarce_ = false;
   bool is_sample_outdated_ = true;
-  bool was_file_open_ = false;
   MonotonicTime sample_time_;
 
   // The last time at which checkpoints advanced, or none was due.
   MonotonicTime progress_time_ = clock_.get_time();
-  // The recent peak of the free space that checkpoints can reach, because the logs shrink before
-  // their files are removed.
-  int64_t potential_bytes_ = 0;
-  uint64_t potential_log_bytes_ = 0;
-  MonotonicTime potential_expiry_time_ = MonotonicTime::min();
+  // Logs shrink before their files are removed, so the peaks of two periods count.
+  struct Potential {
+    int64_t spare_bytes = INT64_MIN;  // Beyond the reserve, after a checkpoint of each node.
+    uint64_t log_bytes = 0;
+  };
+  Potential potential_;
+  Potential previous_potential_;
+  MonotonicTime period_end_time_ = MonotonicTime::min();
 };
 
 }  // namespace slotkv

@@ -172,18 +172,17 @@ bool RaftLeader::needs_low_disk() const {
   });
 }
 
-// Handing over leadership takes longer than a checkpoint that is under way.
+// The shard must not write at the pace of this node's checkpoints while the others have space.
 bool RaftLeader::is_disk_space_critical() const {
-  return budget_.is_critical() && !budget_.get_log_space().value_or(LogSpace{}).is_worth_awaiting;
+  return budget_.is_critical() ||
+         (budget_.is_margin_reached() && budget_.is_low() && !needs_low_disk());
 }
 
 void RaftLeader::update_disk_space() {
   status_.requested_log_bytes = space_arbiter_.get_requested_bytes();
   budget_.request_log_bytes(status_.requested_log_bytes);
   for (Replicator& replicator : replicators_) {
-    replicator.set_paused(replicator.is_disk_space_critical() &&
-                          !replicator.get_log_space().is_worth_awaiting &&
-                          can_pause_member(replicator));
+    replicator.set_paused(replicator.is_disk_space_critical() && can_pause_member(replicator));
     replicator.set_throttled(
         replicator.lacks_space() &&
         (replicator.get_log_space().is_reclaiming || can_pause_member(replicator)));
@@ -193,7 +192,9 @@ void RaftLeader::update_disk_space() {
 // If the others lack space too, writes that add data are refused, and a member in sync gets few
 // entries. The backlog of one that is behind would still fill its disk.
 bool RaftLeader::can_pause_member(const Replicator& member) const {
-  const bool is_behind = member.is_paused() || !member.is_serving();
+  const bool is_behind =
+      member.is_paused() || !member.is_serving() ||
+      (member.lacks_space() && member.get_sent_index() < log_.get_commit().index);
   return has_quorum(log_, [&](NodeId id) {
     if (id == log_.get_node_id()) {
       return is_behind || !budget_.is_critical();

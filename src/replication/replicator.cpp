@@ -246,7 +246,14 @@ bool Replicator::can_send_entries() const {
   const auto* state = std::get_if<ReplicateState>(&progress_);
   return state != nullptr && state->sent_index < entries.get_last().index && is_responsive() &&
          !is_paused_ && !is_throttled_ && state->window_index >= entries.get_base().index &&
-         entries.count_bytes(state->window_index, state->sent_index) < config_.max_inflight_bytes;
+         entries.count_bytes(state->window_index, state->sent_index) < get_max_inflight_bytes();
+}
+
+// A member that is needed beyond its LogSpace must be able to report that it has begun to reclaim.
+size_t Replicator::get_max_inflight_bytes() const {
+  constexpr size_t kExcessWindowDivisor = 64;
+  return lacks_space() ? std::max<size_t>(config_.max_inflight_bytes / kExcessWindowDivisor, 1)
+                       : config_.max_inflight_bytes;
 }
 
 bool Replicator::needs_round() const {
@@ -334,7 +341,7 @@ void Replicator::send_request(bool should_campaign) {
   if (has_entries) {
     auto& state = std::get<ReplicateState>(progress_);
     const size_t window_bytes =
-        config_.max_inflight_bytes - entries.count_bytes(state.window_index, previous);
+        get_max_inflight_bytes() - entries.count_bytes(state.window_index, previous);
     const uint64_t space_bytes =
         lacks_space() ? UINT64_MAX : get_log_space_after(previous).catch_up_bytes;
     state.sent_index = entries.find_batch_end(

@@ -32,6 +32,8 @@ class Replicator {
 
   const ShardPeer& get_peer() const { return peer_; }
   LogIndex get_match_index() const { return match_index_; }
+  // The end of the entries in flight, or the match index if the state allows none.
+  LogIndex get_sent_index() const;
   QuorumRound get_acknowledged_round() const { return acknowledged_round_; }
   // The latest reply of the member's present incarnation.
   const std::optional<AppendReply>& get_last_reply() const { return last_reply_; }
@@ -92,8 +94,6 @@ class Replicator {
   MonotonicTime get_next_wakeup() const;
 
  private:
-  // The end of the entries in flight, or the match index if the state allows none.
-  LogIndex get_sent_index() const;
   SnapshotSender* find_snapshot_sender() const;
   LogSpace get_log_space_after(LogIndex index) const;
   // Returns the size of the next entry if the member has no space for it, or else zero.
@@ -104,6 +104,7 @@ class Replicator {
   void rewind_replicator(const AppendReply& reply);
   void advance_snapshot(SnapshotSender& sender);
   bool can_send_entries() const;
+  size_t get_max_inflight_bytes() const;
   MonotonicTime schedule_commit_notification();
   MonotonicTime compute_paced_send_time() const;
   MonotonicTime compute_send_time();

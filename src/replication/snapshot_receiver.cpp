@@ -110,6 +110,7 @@ Status SnapshotReceiver::consume_chunk(BufferedChunk chunk) {
 
 void SnapshotReceiver::end_transfer(SnapshotOutcome outcome) {
   output_.close_file();
+  budget_.publish_closed_file();
   transfer_.outcome = outcome;
   transfer_.buffered_chunks.clear();
   transfer_.needs_reply = true;

@@ -346,6 +346,12 @@ Status CommonLog::close_gap() {
   return {};
 }
 
+bool CommonLog::finish_oversized_segment() {
+  const uint64_t max_bytes = pool_->compute_oversize_bytes();
+  const std::scoped_lock lock(writer_mutex_);
+  return writer_->finish_oversized_segment(max_bytes);
+}
+
 Status CommonLog::maintain_files(bool should_recycle) {
   const std::scoped_lock lock(maintenance_mutex_);
   Status truncation;
@@ -360,7 +366,12 @@ Status CommonLog::maintain_files(bool should_recycle) {
       truncation = write_state(state_store_.get_state());
     }
   }
+  // The last segment is never released, and a server that lacks space may get no further entries.
+  const bool is_last_segment_oversized = !should_recycle && finish_oversized_segment();
   SLOTKV_RETURN_IF_ERROR(pool_->maintain_segments(should_recycle));
+  if (is_last_segment_oversized) {
+    SLOTKV_RETURN_IF_ERROR(append_batch({}, /*requires_sync=*/false));
+  }
   return truncation;
 }
 

@@ -111,6 +111,7 @@ class CommonLog {
   Status begin_run(IndexedLog log);
   // Requires `state_mutex_`. Starts the log after its gap, once no partition has a record.
   Status close_gap();
+  bool finish_oversized_segment();
   // Requires `state_mutex_`. Stores the partitions, and drops the segments that they do not need.
   Status write_state(CommonLogState state);
   // Requires `index_mutex_`.

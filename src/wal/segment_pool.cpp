@@ -97,7 +97,6 @@ Status SegmentPool::remove_oversized_segment(uint64_t max_bytes) {
 }
 
 Status SegmentPool::maintain_segments(bool should_recycle) {
-  constexpr uint64_t kOversizeFactor = 2;  // Keeps a small change from replacing a segment.
   const uint64_t max_bytes = compute_max_segment_bytes();
   should_recycle = should_recycle && max_bytes == options_.max_segment_bytes;
   SLOTKV_ASSIGN_OR_RETURN(const std::optional<std::string> recycled_name,

@@ -51,6 +51,8 @@ class SegmentPool {
   // Reports the used part of the last segment's capacity, which paces the prewriting of the next.
   void set_used_fraction(double fraction) { used_fraction_ = fraction; }
   bool is_prewrite_due() const { return used_fraction_ >= due_fraction_; }
+  // The size beyond which a segment takes too much of the free space.
+  uint64_t compute_oversize_bytes() const { return kOversizeFactor * compute_max_segment_bytes(); }
 
   // One thread at a time. Removes released segments, and starts to prepare the spare one.
   Status maintain_segments(bool should_recycle);
@@ -65,6 +67,8 @@ class SegmentPool {
     OpenSegment segment;
     SegmentPrewriter prewriter;
   };
+  // Keeps a small change from replacing a segment.
+  static constexpr uint64_t kOversizeFactor = 2;
   static constexpr double kNeverDue = std::numeric_limits<double>::infinity();
 
   bool is_prewriting() const { return options_.durability == Durability::kFsync; }

@@ -81,6 +81,15 @@ Result<LogCursor> SegmentWriter::append_batch(std::span<const std::string_view> 
   return start;
 }
 
+bool SegmentWriter::finish_oversized_segment(uint64_t max_bytes) {
+  if (std::max(segment_.capacity_bytes, end_.offset) > max_bytes) {
+    segment_.capacity_bytes = end_.offset;
+    is_segment_oversized_ = true;
+    report_used_fraction();
+  }
+  return is_segment_oversized_;
+}
+
 Status SegmentWriter::sync_batches() {
   SLOTKV_RETURN_IF_ERROR(rewrite_unsynced_batches());
   return sync_segments();
@@ -181,6 +190,7 @@ void SegmentWriter::switch_to_spare_segment() {
       unsynced_segments_.push_back({std::move(segment_), synced_end_, end_.offset});
     }
     segment_ = *std::move(spare);
+    is_segment_oversized_ = false;
     segment_start_ = synced_end_ = end_ = end_.move_to_segment(segment_.number);
     maintenance_offset_ = get_first_maintenance_offset();
     report_used_fraction();

@@ -27,6 +27,9 @@ class SegmentWriter {
   // Makes all batches durable, or fails.
   Status sync_batches();
 
+  // If the last segment exceeds `max_bytes`, makes the next batch leave it and returns true.
+  bool finish_oversized_segment(uint64_t max_bytes);
+
   bool has_gap() const { return has_gap_; }
   // Returns a durable location at which the log can start without any of its present batches.
   Result<LogCursor> prepare_empty_log();
@@ -71,6 +74,7 @@ class SegmentWriter {
   bool must_overwrite_tail_ = true;
   bool must_rewrite_batches_ = false;
   bool has_gap_ = false;
+  bool is_segment_oversized_ = false;
 
   BatchMeter meter_;
   ByteBuffer header_buffer_;

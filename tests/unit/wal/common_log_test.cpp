@@ -90,6 +90,20 @@ TEST_F(CommonLogTest, ScarceSpaceRemovesTheSegmentsThatAnotherNodeWouldReuse) {
   EXPECT_EQ(count_segments(), 2);
 }
 
+TEST_F(CommonLogTest, ScarceSpaceReleasesALastSegmentThatALargeWriteHasExtended) {
+  ASSERT_TRUE(server_->run_request(kFirst, make_write(3, {std::string(64 * kKiB, 'v')})));
+  activate_checkpoint(kFirst, 3);
+  activate_checkpoint(kSecond, 2);
+  for (int count = 0; count < 3; ++count) {
+    ASSERT_TRUE(server_->run_request(
+        kFirst, MaintainFiles{.removes_unused_files = true, .is_space_scarce = true}));
+  }
+  expect_short_log();
+  write_entries(kFirst, 4, 4);
+  restart_server();
+  EXPECT_EQ(load_node(kFirst).contents, (LogContents{.checkpoint_index = 3, .payloads = {"4"}}));
+}
+
 TEST_F(CommonLogTest, LittleFreeSpaceReplacesTheSpareSegmentWithASmallerOne) {
   const auto free_bytes = std::make_shared<uint64_t>(UINT64_MAX);
   options.max_segment_bytes = 8 * options.min_segment_bytes;
