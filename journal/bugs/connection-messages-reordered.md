@@ -13,7 +13,7 @@ enclosing every publishing script in reads of all its shards would triple a chec
 have to name those shards.
 
 **Cost.** A connection's first publishing script may be rolled back and repeated. Every consumer reads these entries, and a late
-shard can delay another's messages by 10 s. The enclosing reads can emit `keymiss`.
+shard can delay another's messages by 10 s.
 
 **Tests.** `tests/unit/proxy/message_order_test.cpp`, where `ShardMessagesThatScriptsReturnToParticipantsAreUnordered` is an
 expected failure.

@@ -429,7 +429,7 @@ void ProxyClient::submit_channel_reads() {
   for (const auto& [slot, channel] : queued_channels_) {
     if (shards.insert(proxy_.routes.find_owner(slot)).second) {
       auto pending = std::make_unique<PendingRequest>();
-      pending->generated_bytes.get_mutable() = encode_command({"EXISTS", channel});
+      pending->generated_bytes.get_mutable() = encode_command({"ASSERT", channel, "ANY"});
       pending->discards_reply = true;
       pending->route = {.slot = slot, .may_write = true, .may_publish = true, .reads_keys = true};
       pipeline_.submit_request(std::move(pending));
