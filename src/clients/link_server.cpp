@@ -344,6 +344,13 @@ void LinkServer::schedule_flush(Link& link) {
 }
 
 std::vector<ClientId> LinkServer::flush_connections(const LinkedNodeState& state) {
+  if (announced_flush_sequence_ != statistics_.script_flush_sequence) [[unlikely]] {
+    announced_flush_sequence_ = statistics_.script_flush_sequence;
+    for (const auto& [socket_id, link] : links_by_socket_) {
+      link->needs_log_announcement |= link->logs_replies;
+      schedule_flush(*link);
+    }
+  }
   state_ = state;
   has_resumed_circuits_ = false;
   if (pushed_map_version_ != map_.get_version() || pushed_shard_id_ != state.shard_id ||
@@ -369,7 +376,8 @@ void LinkServer::flush_link(Link& link) {
     }
     if (state_.can_log_replies && std::exchange(link.needs_log_announcement, false)) [[unlikely]] {
       link.logs_replies = true;
-      send_frame(link, {.kind = FrameKind::kLogReplies, .value = state_.position.value});
+      send_frame(link, {.kind = FrameKind::kLogReplies, .value = state_.position.value},
+ encode_value(announced_flush_sequence_));
     }
     if (std::exchange(link.needs_departures, false)) [[unlikely]] {
       push_departures(link);

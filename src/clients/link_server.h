@@ -139,6 +139,7 @@ class LinkServer final : public ClientIo {
   const ClusterMap& map_;
   ClientIo& sockets_;
   LinkedNodeState state_;
+  uint64_t announced_flush_sequence_ = 0;
   uint64_t opened_circuit_count_ = 0;
   bool has_resumed_circuits_ = false;
 

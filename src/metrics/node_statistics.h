@@ -80,6 +80,7 @@ struct RepairStatistics {
 struct NodeStatistics {
   MonotonicTime start_time;
   uint64_t run_id = 0;
+  uint64_t script_flush_sequence = 0;  // Of the last SCRIPT FLUSH. Proxies receive it.
   uint64_t accepted_connection_count = 0;
   uint64_t rejected_connection_count = 0;
   uint64_t evicted_connection_count = 0;  // Closed at a buffer limit or for not authenticating.

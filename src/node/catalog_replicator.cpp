@@ -43,6 +43,7 @@ void CatalogReplicator::handle_record_change(std::string_view name) {
                                      ? decode_value<CatalogEntry>(record->second)
                                      : std::nullopt);
     next_repair_time_ = std::min(next_repair_time_, node_.now.monotonic + kAnnouncementInterval);
+    node_.statistics.script_flush_sequence = catalog_.get_flush_version(kScriptKeyPrefix).sequence;
     has_setting_change_ |= name.substr(kCatalogRecordPrefix.size()).starts_with(kSettingKeyPrefix);
   } else if (name == kIncompleteCatalogRecordName) {
     next_repair_time_ = node_.now.monotonic;

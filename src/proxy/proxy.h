@@ -103,7 +103,7 @@ class Proxy final : public ClientReceiver, private ClientIo, private ClientDirec
   NodeStatistics client_statistics_;
   ProxyStatistics statistics_;
   LinkTable links_;
-  ScriptRegistry scripts_{settings_.common.scripts};
+  ScriptRegistry scripts_{settings_.common.scripts, links_};
   ScheduleList blocked_connections_;
   ClientTable connections_{settings_.common, client_statistics_, *this};
   ProxyServices services_;

@@ -6,6 +6,7 @@
 namespace slotkv {
 
 void ScriptRegistry::record_request(const Request& request, std::vector<std::string>& digests) {
+  apply_reported_flush();
   const auto add_digest = [&](std::string_view digest) {
     const Script* script = cache_.find_by_digest(digest);
     if (script != nullptr && std::ranges::find(digests, script->digest) == digests.end()) {
@@ -28,6 +29,12 @@ void ScriptRegistry::record_request(const Request& request, std::vector<std::str
   }
 }
 
+void ScriptRegistry::apply_reported_flush() {
+  if (links_.take_script_flush()) {
+    flush_scripts();
+  }
+}
+
 const Script* ScriptRegistry::add_script(std::string_view source) {
   if (const Script* script = cache_.find_by_source(source)) {
     return script;
@@ -38,12 +45,17 @@ const Script* ScriptRegistry::add_script(std::string_view source) {
 
 std::vector<std::string> ScriptRegistry::encode_missing_scripts(
     std::span<const std::string> digests, NodeLink& link, bool sends_all) {
+  apply_reported_flush();
+  // With it, a node ignores the script if its report of a later flush is still in transit.
+  const std::string flush_sequence = std::to_string(links_.get_script_flush_sequence().value_or(0));
   std::vector<std::string> requests;
   for (const std::string& digest : digests) {
     const Script* script = cache_.find_by_digest(digest);
     if (script != nullptr && (sends_all || !link.get_loaded_scripts().contains(script->id))) {
       requests.push_back(
-          encode_command({"SCRIPT", link.is_legacy_node() ? "LOAD" : "CACHE", script->source}));
+          link.get_script_flush_sequence()
+              ? encode_command({"SCRIPT", "CACHE", script->source, flush_sequence})
+              : encode_command({"SCRIPT", link.is_legacy_node() ? "LOAD" : "CACHE", script->source}));
     }
   }
   return requests;

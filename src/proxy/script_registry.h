@@ -7,10 +7,10 @@
 namespace slotkv {
 
 // Remembers the scripts that pass through a proxy, so that EVALSHA works on every node after
-// an EVAL on one.
+// an EVAL on one. It forgets them when a node reports a SCRIPT FLUSH.
 class ScriptRegistry {
  public:
-  explicit ScriptRegistry(const ScriptLimits& limits) : limits_(limits) {}
+  ScriptRegistry(const ScriptLimits& limits, LinkTable& links) : limits_(limits), links_(links) {}
 
   // Takes a request of the group "scripting". Appends the digests that it names to `digests`.
   void record_request(const Request& request, std::vector<std::string>& digests);
@@ -24,9 +24,11 @@ class ScriptRegistry {
   void flush_scripts() { cache_ = {}; }
 
  private:
+  void apply_reported_flush();
   const Script* add_script(std::string_view source);
 
   const ScriptLimits& limits_;
+  LinkTable& links_;
   ScriptCache cache_;
   uint64_t last_script_id_ = 0;
 };

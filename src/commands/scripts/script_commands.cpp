@@ -50,7 +50,7 @@ Status execute_script_cache(ScriptContext& context, ReplyWriter& reply) {
       return make_arity_error("script|cache");
     }
     SLOTKV_ASSIGN_OR_RETURN(const int64_t sequence, parse_integer(context.arguments[3]));
-    if (std::cmp_less(sequence, context.node.scripts.get_flush_sequence())) {
+    if (std::cmp_less(sequence, context.node.statistics.script_flush_sequence)) {
       reply.write_null();  // The script was flushed.
       return {};
     }

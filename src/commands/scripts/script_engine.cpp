@@ -48,9 +48,6 @@ const Script* ScriptEngine::find_script(std::string_view digest, size_t max_cach
 }
 
 void ScriptEngine::update_catalog(std::string_view key, std::optional<CatalogEntry> entry) {
-  if (key == kScriptKeyPrefix) {
-    flush_sequence_ = entry ? entry->version.sequence : 0;
-  }
   if (!entry) {
     return catalog_.erase_entry(key);
   }

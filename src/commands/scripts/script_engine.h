@@ -47,8 +47,6 @@ class ScriptEngine {
   const Script* find_script(std::string_view digest, size_t max_cache_bytes);
   // Empties the cache, and not the catalog.
   void flush_scripts();
-  // Of the last SCRIPT FLUSH in the catalog, or zero.
-  uint64_t get_flush_sequence() const { return flush_sequence_; }
   // Mirrors the record of `key`, which has `entry` or was deleted.
   void update_catalog(std::string_view key, std::optional<CatalogEntry> entry);
 
@@ -73,7 +71,6 @@ class ScriptEngine {
   std::vector<std::shared_ptr<CatalogChange>> submitted_changes_;
   std::unique_ptr<ScriptInterpreter> interpreter_;
   uint64_t next_script_id_ = 1;
-  uint64_t flush_sequence_ = 0;
 };
 
 }  // namespace slotkv

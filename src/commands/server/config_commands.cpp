@@ -113,6 +113,7 @@ void execute_resetstat(ServerContext& context, ReplyWriter& reply) {
   cleared.commands.resize(statistics.commands.size());
   cleared.call_count_samples.fill({context.node.now.monotonic});
   // A copy, not a move, so that references to this command's own counters stay valid.
+  cleared.script_flush_sequence = statistics.script_flush_sequence;
   statistics = cleared;
   context.node.load_profile->clear_slot_costs();
   reply.write_ok();

@@ -108,9 +108,8 @@ TEST_F(ProxyTransactionTest, EvalshaRunsOnEveryShard) {
 }
 
 TEST_F(ProxyTransactionTest, RefusedScriptFlushKeepsTheScripts) {
-  const std::string digest = application.run_command({"SCRIPT", "LOAD", "return 1"});
-  world.run_for(10ms);
-  ASSERT_EQ(cluster.connect_to(foreign_primary).run_command({"SCRIPT", "FLUSH"}), "OK");
+  const std::string digest = client.run_command({"SCRIPT", "CACHE", "return 1"});
+  ASSERT_EQ(application.run_command({"EVAL", "return 1", "1", key}), "1");
 
   EXPECT_THAT(application.run_command({"SCRIPT", "FLUSH", "BAD"}), StartsWith("-ERR"));
   EXPECT_THAT(application.run_command({"SCRIPT", "FLUSH", "SYNC", "SYNC"}), StartsWith("-ERR"));
@@ -118,6 +117,34 @@ TEST_F(ProxyTransactionTest, RefusedScriptFlushKeepsTheScripts) {
 
   EXPECT_EQ(application.run_command({"SCRIPT", "FLUSH", "async"}), "OK");
   EXPECT_THAT(application.run_command({"EVALSHA", digest, "1", key}), StartsWith("-NOSCRIPT"));
+}
+
+TEST_F(ProxyTransactionTest, FlushOnANodeRemovesOnlyTheEarlierScriptsOfAProxy) {
+  const std::string digest = application.run_command({"SCRIPT", "LOAD", "return 1"});
+  ASSERT_EQ(application.run_command({"EVALSHA", digest, "1", key}), "1");
+  ASSERT_EQ(client.run_command({"SCRIPT", "FLUSH"}), "OK");
+  for (const std::string& name : {key, foreign_key}) {
+    EXPECT_THAT(application.run_command({"EVALSHA", digest, "1", name}), StartsWith("-NOSCRIPT"));
+  }
+  ASSERT_EQ(application.run_command({"EVAL", "return 1", "1", key}), "1");
+  EXPECT_EQ(application.run_command({"EVALSHA", digest, "1", foreign_key}), "1");
+}
+
+TEST_F(ProxyTransactionTest, ProxyThatHasNotHeardOfAFlushCannotCacheItsScript) {
+  const std::string digest = application.run_command({"SCRIPT", "LOAD", "return 1"});
+  const auto set_links_reading = [&](bool is_enabled) {
+    for (const Machine& machine : cluster.get_machines()) {
+      if (machine.is_running()) {
+        proxy.set_link_reading(machine, is_enabled);
+      }
+    }
+  };
+  set_links_reading(false);
+  ASSERT_EQ(client.run_command({"SCRIPT", "FLUSH"}), "OK");
+  application.send_command({"EVALSHA", digest, "1", foreign_key});
+  world.run_for(5ms);
+  set_links_reading(true);
+  EXPECT_THAT(application.receive_text(), StartsWith("-NOSCRIPT"));
 }
 
 TEST_F(ProxyTransactionTest, RepeatedScriptLoadReachesEveryShard) {
