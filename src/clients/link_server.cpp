@@ -377,7 +377,7 @@ void LinkServer::flush_link(Link& link) {
     if (state_.can_log_replies && std::exchange(link.needs_log_announcement, false)) [[unlikely]] {
       link.logs_replies = true;
       send_frame(link, {.kind = FrameKind::kLogReplies, .value = state_.position.value},
- encode_value(announced_flush_sequence_));
+                 encode_value(announced_flush_sequence_));
     }
     if (std::exchange(link.needs_departures, false)) [[unlikely]] {
       push_departures(link);

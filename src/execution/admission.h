@@ -80,6 +80,7 @@ struct AdmissionState {
   bool has_proposal_capacity = false;
   bool has_waiter_capacity = false;  // See ReplicatedLog::get_max_proposal_capacity.
   bool has_single_voter = false;
+  bool is_catalog_complete = true;           // See NodeServices.
   bool needs_low_disk = false;               // See ReplicatedLog::needs_low_disk.
   uint64_t write_credit_bytes = UINT64_MAX;  // See ReplicatedLog::get_write_credit.
   MemoryBudget memory{keyspace, {}, 0};

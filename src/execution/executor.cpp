@@ -93,6 +93,7 @@ void Executor::begin_batch() {
   admission_state_.serving_state = node_.serving_state;
   admission_state_.in_doubt_slots = &node_.in_doubt_slots;
   admission_state_.recovery_state = &node_.recovery_state;
+  admission_state_.is_catalog_complete = node_.is_catalog_complete;
   admission_state_.remote_primary = is_remote ? &primary->address : nullptr;
   admission_state_.is_drained =
       is_remote && node_.cluster_map.is_member_drained(log.get_shard_id(), log.get_node_id());

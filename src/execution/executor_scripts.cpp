@@ -72,7 +72,7 @@ class Executor::ScriptCommandRunner final : public ScriptHost {
   bool admit_catalog_read(bool allows_stale_state) {
     const AdmissionState& state = executor_.admission_state_;
     unit_.reads_replicated_state = true;
-    if (is_serving_state(state.serving_state) && !executor_.node_.is_catalog_complete) {
+    if (is_serving_state(state.serving_state) && !state.is_catalog_complete) {
       unit_.outcome = await_complete_catalog(state, attempt_.progress);
     } else if (state.serving_state == ServingState::kReplica) {
       Admission admission = admit_after_barrier(BarrierKind::kReadIndex, state, unit_.requirements,

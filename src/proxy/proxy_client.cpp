@@ -15,6 +15,11 @@ Error make_unsupported_error(const CommandSpec& command) {
                     command.name);
 }
 
+bool has_legacy_node(LinkTable& links) {
+  return std::ranges::any_of(links.get_links(),
+                             [](const auto& entry) { return entry.second.is_legacy_node(); });
+}
+
 }  // namespace
 
 bool ProxyClient::run_requests(RequestList& requests, ByteBuffer& scratch) {
@@ -206,9 +211,7 @@ bool ProxyClient::run_command(const Request& request, size_t request_bytes, Repl
         return true;
       }
       // No node can flush the scripts of the others before the upgrade has ended.
-      if (broadcast_ || std::ranges::any_of(proxy_.links.get_links(), [](const auto& entry) {
-            return entry.second.is_legacy_node();
-          })) {
+      if (broadcast_ || has_legacy_node(proxy_.links)) {
         return run_broadcast(request, reply);
       }
     }
@@ -310,9 +313,9 @@ bool ProxyClient::await_key_counts(const Request& request) {
 
 bool ProxyClient::run_broadcast(const Request& request, ReplyWriter& reply) {
   const bool is_script_flush = request.command->name == "script|flush";
-  if (request.command->name == "config|set" &&
-      (request.arguments.size() != 4 ||
-       !equals_ignoring_case(request.arguments[2], "notify-keyspace-events"))) {
+  const bool is_config_set = request.command->name == "config|set";
+  if (is_config_set && (request.arguments.size() != 4 ||
+                        !equals_ignoring_case(request.arguments[2], "notify-keyspace-events"))) {
     reply.write_error(make_unsupported_error(*request.command));
     return true;
   }
@@ -328,6 +331,8 @@ bool ProxyClient::run_broadcast(const Request& request, ReplyWriter& reply) {
     if (is_script_flush && node_reply->starts_with('-') && !node_reply->starts_with("-UNKNOWN")) {
       reply.write_error(make_error("UNKNOWN Only the proxy has flushed its scripts: {}",
                                    node_reply->substr(1, node_reply->find('\r') - 1)));
+    } else if (is_config_set && !node_reply->starts_with('-') && !has_legacy_node(proxy_.links)) {
+      store_cluster_setting(request.arguments[2], request.arguments[3]);
     } else {
       reply.write_encoded(*node_reply);
     }
@@ -335,6 +340,14 @@ bool ProxyClient::run_broadcast(const Request& request, ReplyWriter& reply) {
     pipeline_.release_operation_bytes();
   }
   return node_reply.has_value();
+}
+
+// A client cannot repeat its CONFIG SET for a restarted node, because the proxy hides the restart.
+void ProxyClient::store_cluster_setting(std::string_view name, std::string_view value) {
+  auto pending = std::make_unique<PendingRequest>();
+  pending->generated_bytes.get_mutable() = encode_command({"CLUSTER", "SETCONFIG", name, value});
+  pending->route.may_write = pending->route.changes_catalog = true;
+  forward_request(std::move(pending));
 }
 
 void ProxyClient::run_local_command(const Request& request, ReplyWriter& reply) {

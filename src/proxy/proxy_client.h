@@ -41,6 +41,7 @@ class ProxyClient {
   bool run_broadcast(const Request& request, ReplyWriter& reply);
 
   bool should_shed(const Request& request, size_t request_bytes);
+  void store_cluster_setting(std::string_view name, std::string_view value);
   void run_local_command(const Request& request, ReplyWriter& reply);
   void reject_command(const Request& request, const Error& error, ReplyWriter& reply);
   void queue_command(const Request& request, size_t request_bytes, ReplyWriter& reply);

@@ -52,10 +52,10 @@ std::vector<std::string> ScriptRegistry::encode_missing_scripts(
   for (const std::string& digest : digests) {
     const Script* script = cache_.find_by_digest(digest);
     if (script != nullptr && (sends_all || !link.get_loaded_scripts().contains(script->id))) {
-      requests.push_back(
-          link.get_script_flush_sequence()
-              ? encode_command({"SCRIPT", "CACHE", script->source, flush_sequence})
-              : encode_command({"SCRIPT", link.is_legacy_node() ? "LOAD" : "CACHE", script->source}));
+      requests.push_back(link.get_script_flush_sequence()
+                             ? encode_command({"SCRIPT", "CACHE", script->source, flush_sequence})
+                             : encode_command({"SCRIPT", link.is_legacy_node() ? "LOAD" : "CACHE",
+                                               script->source}));
     }
   }
   return requests;

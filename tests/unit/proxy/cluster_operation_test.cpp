@@ -36,6 +36,15 @@ TEST_F(ProxyOperationTest, ConfigSetWaitsForPausedAndUnlinkedMembers) {
   expect_setting("xK");
 }
 
+TEST_F(ProxyOperationTest, ConfigSetReachesAStoppedMemberAndSurvivesItsRestart) {
+  replica.kill_process();
+  ASSERT_EQ(application.run_command({"CONFIG", "SET", "notify-keyspace-events", "Ex"}), "OK");
+  replica.start_process();
+  world.run_for(3s);
+  EXPECT_EQ(cluster.connect_to(replica).run_command({"CONFIG", "GET", "notify-keyspace-events"}),
+            "[notify-keyspace-events, xE]");
+}
+
 TEST_F(ProxyOperationTest, BroadcastOmitsOnlyMembersThatAPrimaryReportsAsDown) {
   const std::vector<Command> commands = {{"CONFIG", "SET", "notify-keyspace-events", "Ex"},
                                          {"SCRIPT", "FLUSH"}};

@@ -1,5 +1,6 @@
 #include <gtest/gtest-spi.h>
 
+#include "commands/scripts/script_engine.h"
 #include "unit/proxy/proxy_fixture.h"
 
 namespace slotkv::simulation {
@@ -96,7 +97,7 @@ TEST_F(ProxyTransactionTest, EvalshaRunsOnEveryShard) {
   ASSERT_EQ(application.run_command({"EVAL", source, "1", key}), "1");
   const std::string digest = client.run_command({"SCRIPT", "LOAD", source});
   EXPECT_EQ(application.run_transaction({{"EVALSHA", digest, "1", foreign_key}}), "[1]");
-  ASSERT_EQ(cluster.connect_to(foreign_primary).run_command({"SCRIPT", "FLUSH"}), "OK");
+  foreign_primary.get_services().scripts.flush_scripts();  // Only its cache.
   EXPECT_EQ(application.run_command({"EVALSHA", digest, "1", foreign_key}), "2");
 
   EXPECT_EQ(application.run_command({"SCRIPT", "FLUSH"}), "OK");
@@ -274,11 +275,14 @@ TEST_F(ProxyTransactionTest, RefusedWatchAffectsNoLaterTransaction) {
 }
 
 TEST_F(ProxyTransactionTest, PipelinedEvalshaRunsInOrderAfterTheNodeHasLostTheScript) {
+  const auto clear_node_cache = [&] { primary.get_services().scripts.flush_scripts(); };
   const std::string digest =
-      application.run_command({"SCRIPT", "LOAD", "return redis.call('INCR', KEYS[1])"});
+      client.run_command({"SCRIPT", "CACHE", "return redis.call('INCR', KEYS[1])"});
+  ASSERT_EQ(application.run_command({"EVAL", "return redis.call('INCR', KEYS[1])", "1", other_key}),
+            "1");
   const Command increment = {"EVALSHA", digest, "1", key};
   ASSERT_EQ(application.run_command(increment), "1");
-  ASSERT_EQ(client.run_command({"SCRIPT", "FLUSH"}), "OK");
+  clear_node_cache();
   for (const Command& command : {increment, Command{"INCR", key},
                                  Command{"EVALSHA", std::string(40, '0'), "1", key}, increment}) {
     application.send_command(command);
@@ -286,9 +290,9 @@ TEST_F(ProxyTransactionTest, PipelinedEvalshaRunsInOrderAfterTheNodeHasLostTheSc
   for (const char* expected : {"2", "3", "-NOSCRIPT", "4"}) {
     EXPECT_THAT(application.receive_text(), StartsWith(expected));
   }
-  ASSERT_EQ(client.run_command({"SCRIPT", "FLUSH"}), "OK");
+  clear_node_cache();
   EXPECT_EQ(application.run_transaction({{"INCR", key}, increment}), "[5, 6]");
-  ASSERT_EQ(client.run_command({"SCRIPT", "FLUSH"}), "OK");
+  clear_node_cache();
   ASSERT_EQ(application.run_command({"WATCH", key}), "OK");
   EXPECT_EQ(application.run_transaction({increment}), "[7]");
 }
