@@ -228,6 +228,22 @@ bool needs_throttled_slot(const AdmissionState& state, const AdmissionRequiremen
                              [&](const SlotKey& key) { return slots.contains(key.get_slot()); });
 }
 
+// See TransferManager::get_publishing_slots.
+Admission admit_write_beside_publication(const AdmissionState& state,
+                                         const AdmissionRequirements& requirements,
+                                         const RequestProgress& progress) {
+  const auto key = std::ranges::find_if(requirements.keys, [&](const SlotKey& candidate) {
+    return state.transfers.get_publishing_slots().contains(candidate.get_slot());
+  });
+  if (key == requirements.keys.end()) {
+    return {};
+  }
+  return progress.waited < state.settings.unavailable_timeout
+             ? Admission{WaitReason::kRouting}
+             : refuse_routing(format_text("CLUSTERDOWN Slot {} awaits the commit of an import",
+                                          key->get_slot().value));
+}
+
 Admission admit_write(const AdmissionState& state, const AdmissionRequirements& requirements) {
   if (state.settings.is_read_only != requirements.is_from_mirror && requirements.changes_keys)
       [[unlikely]] {
@@ -322,6 +338,12 @@ Admission admit_request(const AdmissionState& state, const AdmissionRequirements
   if (requirements.is_write && needs_throttled_slot(state, requirements) &&
       progress.waited < state.settings.slot_move_timeout) [[unlikely]] {
     return {WaitReason::kRouting};
+  }
+  if (requirements.is_write && !state.transfers.get_publishing_slots().is_empty()) [[unlikely]] {
+    if (Admission admission = admit_write_beside_publication(state, requirements, progress);
+        !admission.is_granted()) {
+      return admission;
+    }
   }
   if (migrating_slot && (requirements.is_write || requirements.is_transaction)) [[unlikely]] {
     return route_migrating_slot(state, *migrating_slot, progress);

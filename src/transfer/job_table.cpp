@@ -101,4 +101,14 @@ uint64_t read_counter_record(const Keyspace& keyspace, std::string_view name) {
   return position == records.end() ? 0 : decode_value<uint64_t>(position->second).value_or(0);
 }
 
+SlotSet JobTable::list_unpulled_conflict_slots(const IncomingMigration& pull) const {
+  const ImportJob* job = pull.import_number ? imports.find_by_number(*pull.import_number) : nullptr;
+  if (job == nullptr || !job->refuses_conflicts) {
+    return {};
+  }
+  SlotSet slots = job->slots;
+  slots.erase_set(pull.slots);
+  return slots;
+}
+
 }  // namespace slotkv

@@ -35,6 +35,8 @@ class JobTable {
   // Each returns a job that includes one of `slots`. A decided outgoing migration includes none.
   const OutgoingMigration* find_outgoing(const SlotSet& slots) const;
   const IncomingMigration* find_incoming(const SlotSet& slots) const;
+  // If `pull` belongs to a NOCONFLICT import, returns the slots of that which it does not pull.
+  SlotSet list_unpulled_conflict_slots(const IncomingMigration& pull) const;
   const ImportJob* find_import(const SlotSet& slots) const;
 
   RecordTable<OutgoingMigration> outgoing;

@@ -347,6 +347,13 @@ Result<MigrationTarget::ChunkOutcome> MigrationTarget::stage_chunk(const Incomin
   if (stager_.is_at_undo_limit()) {
     return ChunkOutcome::kAwaitsCommit;
   }
+  // The outcome of a lock could create a key after the check for conflicts.
+  if (chunk.seal) {
+    if (const SlotSet slots = context_.jobs.list_unpulled_conflict_slots(job);
+        !slots.is_empty() && !context_.drain_locks(slots)) {
+      return ChunkOutcome::kAwaitsCommit;
+    }
+  }
   Keyspace& keyspace = context_.keyspace;
   SLOTKV_ASSIGN_OR_RETURN(const bool has_log_space,
                           context_.environment.request_log_space(

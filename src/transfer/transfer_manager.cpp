@@ -30,6 +30,16 @@ void visit_moves(const JobTable& jobs, Visitor visitor) {
   }
 }
 
+SlotSet list_publishing_slots(const JobTable& jobs) {
+  SlotSet slots;
+  for (const IncomingMigration& pull : jobs.incoming.get_records()) {
+    if (pull.state == TargetState::kPrepared) {
+      slots.insert_set(jobs.list_unpulled_conflict_slots(pull));
+    }
+  }
+  return slots;
+}
+
 bool has_work(const TransferContext& context) {
   return context.jobs.has_running_jobs() || context.messenger.has_queued_messages();
 }
@@ -94,6 +104,7 @@ void TransferManager::begin_batch(const TransferEnvironment& environment) {
   context.environment = environment;
   target.trim_deferred_chunks();
   throttled_slots_ = source.list_throttled_slots();
+  publishing_slots_ = list_publishing_slots(context.jobs);
   context.pacer.measure_load(environment.now, environment.client_request_count,
                              environment.scheduler);
   context.budget.recompute_reservations();
@@ -118,6 +129,7 @@ void TransferManager::run_jobs(uint64_t next_log_index) {
   }
   if (has_work(context)) {
     advance_jobs();
+    publishing_slots_ = list_publishing_slots(context.jobs);
     record_owner_term(context);
   }
   context.request_wakeup(context.messenger.send_due_probes());

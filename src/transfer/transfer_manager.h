@@ -84,6 +84,9 @@ class TransferManager {
   std::optional<SlotMove> find_move(Slot slot) const;
   // The slots whose writes wait, because they outrun an outgoing migration. See BacklogMonitor.
   const SlotSet& get_throttled_slots() const { return throttled_slots_; }
+  // The owned slots of the NOCONFLICT imports whose pulls are prepared. Such an import has checked
+  // its conflicts and can no longer roll back, so their writes wait for its publication.
+  const SlotSet& get_publishing_slots() const { return publishing_slots_; }
   bool is_import_source(ClientId client_id) const;
   // The share of the import budget for the buffered input of all sources.
   uint64_t get_max_source_buffer_bytes() const;
@@ -125,6 +128,7 @@ class TransferManager {
 
   std::unique_ptr<Components> components_;
   SlotSet throttled_slots_;
+  SlotSet publishing_slots_;
   uint64_t restored_term_ = 0;  // The last in which the listed fingerprints were restored.
 };
 

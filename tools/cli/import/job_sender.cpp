@@ -106,10 +106,6 @@ Status JobSender::commit_job(const client::Command& run_arguments) {
   if (!context_.options.replaces_keys) {
     context_.conflicts.add_job(summary);
   }
-  // A job that pulls only some of its slots checks the others shortly before it publishes them.
-  if (!context_.options.merges_imports && summary.get_field("conflict_count").integer > 0) {
-    return Error{"clients have created some of its keys during its commit"};
-  }
   return {};
 }
 
