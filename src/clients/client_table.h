@@ -9,6 +9,7 @@
 #include "clients/load_shedder.h"
 #include "commands/command_table.h"
 #include "commands/server_context.h"
+#include "config/secret_stretching.h"
 #include "pubsub/tracking_table.h"
 #include "util/client_io.h"
 
@@ -57,6 +58,10 @@ class ClientTable final : private ConnectionControl {
   // Discards the connection's unexecuted requests and unsent replies, and closes it at the next
   // flush.
   void abort_connection(ClientId id);
+  // Closes a connection whose replies cannot wait within max-output-memory.
+  void evict_receiver(ClientConnection& connection) {
+    evict_connection(connection, "output", "ERR buffered replies exceed max-output-memory");
+  }
   // See ClientDirectory::unblock_client.
   bool unblock_connection(ClientId id, UnblockReason reason);
 
@@ -177,8 +182,9 @@ class ClientTable final : private ConnectionControl {
   LoadShedder load_shedder_{settings_.clients, *this};
   AuthenticationDeadlines unauthenticated_{settings_.clients};
   SubscriptionTable subscriptions_{
-      KeyHasher(statistics_.run_id).hash_bytes(settings_.cluster_secret)};
-  TrackingTable tracking_table_{KeyHasher(statistics_.run_id).hash_bytes(settings_.cluster_secret)};
+      KeyHasher(statistics_.run_id).hash_bytes(stretch_secret(settings_.cluster_secret))};
+  TrackingTable tracking_table_{
+      KeyHasher(statistics_.run_id).hash_bytes(stretch_secret(settings_.cluster_secret))};
   ClientConnectionMap connections_;  // Their charges refer to the members above.
 };
 

@@ -1,1 +1,1 @@
-slotkv_add_library(config slotkv_pubsub slotkv_replication slotkv_transfer)
+slotkv_add_library(config slotkv_pubsub slotkv_replication slotkv_transfer openssl_archives)

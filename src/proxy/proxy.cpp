@@ -105,6 +105,7 @@ void Proxy::run_iteration() {
   if (links_.take_user_denial()) [[unlikely]] {
     close_denied_subscribers();
   }
+  services_.reply_budget.run_turns();
   services_.cross_shard.attempts.run_turns();
   run_ready_clients();
   tracking_relay_.update_if_due();

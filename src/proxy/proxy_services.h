@@ -51,6 +51,7 @@ struct ProxyServices {
   std::vector<ShardSize> shard_sizes;
   MonotonicTime shard_sizes_expiry;
   KeyCounter key_counter{routes, clients, now};
+  ReplyBudget reply_budget{settings.common.clients, clients};
   CrossShardServices cross_shard{routes, now};
 
   void wake_collecting_client() const {

@@ -163,7 +163,14 @@ void RequestPipeline::advance_pipeline(bool needs_dispatch) {
   } else if (waiting_count_ > 0 && needs_dispatch) {
     dispatch_waiting_requests();
   }
+  const size_t old_request_count = request_count_;
   output_replies();
+  if (dispatch_window_) [[unlikely]] {
+    widen_dispatch_window(old_request_count - request_count_);
+  }
+  if (connection_.forwarded_bytes >= kSmallBufferBytes) [[unlikely]] {
+    limit_stored_replies();
+  }
   if (has_paused_circuit_) [[unlikely]] {
     resume_circuits();
   }

@@ -178,6 +178,14 @@ class RequestPipeline {
                       RequestList& requests) const;
   std::string describe_split_keys(const PendingRequest& request) const;
 
+  // request_pipeline_memory.cpp
+  // Discards the stored replies behind the first request if the proxy is under output pressure.
+  void limit_stored_replies();
+  // Returns the bytes of the stored replies that remain.
+  size_t discard_later_reads();
+  bool is_in_dispatch_window(const PendingRequest& request);
+  void widen_dispatch_window(size_t answered_count);
+
   // request_pipeline_sharing.cpp
   bool is_shareable(const PendingRequest& request) const;
   void record_large_reply(const PendingRequest& request, size_t reply_bytes);
@@ -257,6 +265,8 @@ class RequestPipeline {
   static bool can_repeat_later_reads(const PendingRequest& request);
   // Discards their replies and circuits. Requires that `request` is the first unanswered one.
   void repeat_later_reads(const PendingRequest& request);
+  // Closes the circuit of `request`, so all other requests of that must be repeated too.
+  void repeat_read(PendingRequest& request);
   bool is_first_unanswered(const PendingRequest& request) const {
     return request.number == dispatch_cache_.get_first_unanswered_number();
   }
@@ -322,6 +332,9 @@ class RequestPipeline {
   uint32_t waiting_count_ = 0;
   uint32_t doubt_count_ = 0;
   uint32_t shared_read_count_ = 0;
+  // From a discard of replies on: how many requests may be sent, counted from the first unanswered.
+  std::optional<uint32_t> dispatch_window_;
+  size_t retained_reply_bytes_ = 0;  // That limit_stored_replies could not discard.
   bool may_have_watch_circuit_ = false;
   uint32_t message_shard_count_ = 0;  // Of the shards with a `message_position`.
   uint64_t last_request_number_ = 0;

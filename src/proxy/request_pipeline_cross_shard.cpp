@@ -182,8 +182,11 @@ bool RequestPipeline::advance_cross_shard_request(PendingRequest& request) {
 bool RequestPipeline::must_delay_attempt(const PendingRequest& request) {
   const CrossShardRequest& coordinator = *request.cross_shard;
   const bool is_first = &request == first_request_.get();
+  const size_t max_output_bytes = proxy_.clients.get_memory_limiter().has_output_pressure()
+                                      ? kSmallBufferBytes
+                                      : kMaxOutputBytes;
   if (proxy_.now < coordinator.get_retry_time() ||
-      connection_.output.size() + (is_first ? 0 : connection_.forwarded_bytes) >= kMaxOutputBytes)
+      connection_.output.size() + (is_first ? 0 : connection_.forwarded_bytes) >= max_output_bytes)
       [[unlikely]] {
     register_as_waiting();
     return true;

@@ -32,6 +32,9 @@ bool RequestPipeline::dispatch_request(PendingRequest& request) {
     register_as_waiting();
     return false;
   }
+  if (dispatch_window_ && !is_in_dispatch_window(request)) [[unlikely]] {
+    return false;
+  }
   if (request.cross_shard_pop && !request.cross_shard_pop->has_attempt()) [[unlikely]] {
     return advance_cross_shard_pop(request);
   }

@@ -66,19 +66,22 @@ bool RequestPipeline::can_repeat_later_reads(const PendingRequest& request) {
 
 void RequestPipeline::repeat_later_reads(const PendingRequest& request) {
   for (PendingRequest* later = request.next.get(); later != nullptr; later = later->next.get()) {
-    if (later->shard == nullptr) {
-      continue;
+    if (later->shard != nullptr) {
+      repeat_read(*later);
     }
-    if (later->state == State::kSent) {
-      get_state(*later->shard).get_circuit(/*is_internal=*/false).reset();
-    }
-    if (later->shared_read) {
-      discard_shared_read(*later);
-    }
-    take_reply(*later);
-    mark_as_waiting(*later);
-    ++proxy_.statistics.retried_request_count;
   }
+}
+
+void RequestPipeline::repeat_read(PendingRequest& request) {
+  if (request.state == State::kSent) {
+    get_state(*request.shard).get_circuit(/*is_internal=*/false).reset();
+  }
+  if (request.shared_read) {
+    discard_shared_read(request);
+  }
+  take_reply(request);
+  mark_as_waiting(request);
+  ++proxy_.statistics.retried_request_count;
 }
 
 void RequestPipeline::clear_reservations() {

@@ -37,6 +37,7 @@ CrossShardRequest::CrossShardRequest(ProxyServices& proxy, RequestPipeline& pipe
       may_skip_locks_(!request.route.may_write && !layout_.reaches_whole_shard),
       start_time_(proxy.now),
       ticket_(proxy.cross_shard.attempts, pipeline),
+      reservation_(proxy.reply_budget, pipeline),
       map_version_(proxy.routes.get_version()) {
   for (auto watch = std::move(request.watch); watch != nullptr; watch = watch->next) {
     watches_.push_back(watch);
@@ -102,7 +103,8 @@ ShardLinks* CrossShardRequest::find_unusable_shard() const {
 // first instead, so that an outage fails the request in time.
 bool CrossShardRequest::admit_attempt() {
   const bool is_refused = first_failure_time_ && !is_contended_;
-  if (!proxy_.cross_shard.attempts.admit_attempt(plan_, ticket_, is_refused)) [[unlikely]] {
+  if (!reservation_.admit_attempt() ||
+      !proxy_.cross_shard.attempts.admit_attempt(plan_, ticket_, is_refused)) [[unlikely]] {
     queue_time_ = queue_time_.value_or(proxy_.now);
     return false;
   }
@@ -261,6 +263,9 @@ void CrossShardRequest::send_part(size_t part_index, PartHeader header) {
 bool CrossShardRequest::admit_reply_bytes(size_t byte_count) {
   reply_bytes_ += byte_count;
   has_dropped_reply_ |= !pipeline_.charge_part_reply(request_, byte_count, reply_bytes_);
+  if (reply_bytes_ >= kSmallBufferBytes && !has_dropped_reply_) [[unlikely]] {
+    has_dropped_reply_ = !reservation_.extend_to(reply_bytes_, parts_.size());
+  }
   return !has_dropped_reply_;
 }
 
@@ -371,6 +376,7 @@ void CrossShardRequest::end_attempt() {
   part_states_.clear();
   unanswered_part_count_ = 0;
   ticket_.release_parts();
+  reservation_.release_bytes();
   pipeline_.release_part_replies(std::exchange(reply_bytes_, 0));
   phase_ = Phase::kIdle;
 }
@@ -391,6 +397,8 @@ void CrossShardRequest::run_timers() {
     suspend_attempt();
   } else if (phase_ == Phase::kDeciding) {
     update_running_parts();
+  } else if (phase_ == Phase::kIdle && !ticket_.is_linked()) {
+    reservation_.release_bytes();  // Its pipeline may delay the attempt for any time.
   }
 }
 

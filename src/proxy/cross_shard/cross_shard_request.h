@@ -5,6 +5,7 @@
 #include "proxy/cross_shard/key_layout.h"
 #include "proxy/cross_shard/part_circuit.h"
 #include "proxy/cross_shard/part_tolerances.h"
+#include "proxy/cross_shard/reply_budget.h"
 #include "transaction/part_protocol.h"
 #include "util/auto_unlink_list.h"
 
@@ -128,6 +129,7 @@ class CrossShardRequest final : public AutoUnlinkHook, private PartObserver {
   const bool may_skip_locks_;
   const MonotonicTime start_time_;
   AttemptScheduler::Ticket ticket_;
+  ReplyBudget::Reservation reservation_;
   std::optional<MonotonicTime> queue_time_;  // While it waits for its turn.
   uint64_t map_version_;                     // For which `layout_` has the owners.
   bool is_plan_outdated_ = false;

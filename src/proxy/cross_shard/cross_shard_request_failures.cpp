@@ -66,6 +66,7 @@ bool CrossShardRequest::check_replies() {
       fail_request(encode_error(error->message));
     } else {  // The memory is free once the earlier replies have left.
       end_attempt();
+      std::ranges::for_each(parts_, &PartCircuit::release_reply);
       request_.predecessors.prefix_end = request_.number - 1;
     }
     return false;
@@ -243,7 +244,12 @@ void CrossShardRequest::schedule_retry(ShardLinks& shard, std::string_view error
       proxy_.links.distrust_subscription(kMapSourceInterval);
     }
   }
+  const bool has_large_replies = reply_bytes_ >= kSmallBufferBytes;
   end_attempt();
+  if (has_large_replies) {  // No budget covers them while the request waits.
+    std::ranges::for_each(parts_, &PartCircuit::release_reply);
+    reply_ = {};
+  }
   ++proxy_.statistics.cross_shard_retry_count;
 }
 

@@ -41,6 +41,7 @@ class PartCircuit final : public CircuitReceiver {
   // The observer gets no call for an unanswered request.
   void close_circuit();
   void clear_reply() { reply_.clear(); }
+  void release_reply() { reply_ = {}; }
   // Ends an unanswered request as lost if its node is no longer the primary.
   void check_primary();
   // For how long the node of an unanswered request has been silent.

@@ -46,25 +46,49 @@ std::string_view remove_aggregate_header(std::string_view reply) {
   return reply.substr(reply.find('\n') + 1);
 }
 
-// Each piece has read one stream. Its reply is null, or an array or map with one element.
-void merge_stream_replies(std::span<const uint16_t> piece_parts,
+bool has_repeated_key(const Request& request) {
+  std::vector<std::string_view> names;
+  std::ranges::transform(request.keys, std::back_inserter(names), &SlotKey::get_name);
+  std::ranges::sort(names);
+  return std::ranges::adjacent_find(names) != names.end();
+}
+
+// The reply of a piece is null, or lists those of its streams that have entries, in their order: as
+// an array of pairs or as a map. `names` and `name_parts` describe all streams of the command.
+void merge_stream_replies(std::span<const uint16_t> piece_parts, std::span<const std::string> names,
+                          std::span<const uint16_t> name_parts,
                           std::span<std::string_view> part_replies, ByteBuffer& output) {
-  std::vector<std::string_view> replies;
+  std::vector<std::string_view> part_elements(part_replies.size());
   std::string_view null_reply;
+  char aggregate_type = '*';
   for (const uint16_t part_index : piece_parts) {
     const std::string_view reply = take_reply(part_replies[part_index]);
-    if (reply.starts_with("*1") || reply.starts_with("%1")) {
-      replies.push_back(reply);
-    } else {
+    part_elements[part_index] = remove_aggregate_header(reply);
+    if (part_elements[part_index].empty()) {
       null_reply = reply;
+    } else {
+      aggregate_type = reply.front();
     }
   }
-  if (replies.empty()) {
+  std::vector<std::string_view> streams;
+  for (size_t index = 0; index < names.size(); ++index) {
+    std::string_view& elements = part_elements[name_parts[index]];
+    if (elements.empty()) {
+      continue;
+    }
+    std::string_view rest = aggregate_type == '*' ? remove_aggregate_header(elements) : elements;
+    if (get_bulk_text(take_reply(rest)) == names[index]) {
+      take_reply(rest);
+      streams.push_back(elements.substr(0, elements.size() - rest.size()));
+      elements = rest;
+    }
+  }
+  if (streams.empty()) {
     return output.append(null_reply);
   }
-  output.append(format_text("{}{}\r\n", replies.front().front(), replies.size()));
-  for (const std::string_view reply : replies) {
-    output.append(remove_aggregate_header(reply));
+  output.append(format_text("{}{}\r\n", aggregate_type, streams.size()));
+  for (const std::string_view stream : streams) {
+    output.append(stream);
   }
 }
 
@@ -107,7 +131,10 @@ TransactionPlan::SplitKind TransactionPlan::select_split_kind(const Request& req
   if (name == "mset" && request.arguments.size() % 2 == 1) {
     return SplitKind::kPairs;
   }
-  return request.command->keys.follows_streams_option ? SplitKind::kStreams : SplitKind::kWhole;
+  // A reply does not show to which occurrence of a repeated stream its entries belong.
+  return request.command->keys.follows_streams_option && !has_repeated_key(request)
+             ? SplitKind::kStreams
+             : SplitKind::kWhole;
 }
 
 size_t TransactionPlan::add_part(ShardIndex shard_index) {
@@ -169,8 +196,6 @@ void TransactionPlan::add_command(const Request& request, std::span<const ShardI
     const size_t part_index = key_shards.empty() ? kDeciderIndex : add_part(key_shards.front());
     add_piece(part_index, request.arguments);
     parts_[part_index].may_set_relative_deadline |= may_set_relative_deadline(request);
-  } else if (split_kind == SplitKind::kStreams) {
-    add_stream_reads(request, key_shards);
   } else {
     add_key_groups(request, key_shards, split_kind);
   }
@@ -185,11 +210,14 @@ void TransactionPlan::add_key_groups(const Request& request, std::span<const Sha
   parts_and_keys.reserve(key_shards.size());
   for (const ShardIndex shard_index : key_shards) {
     parts_and_keys.emplace_back(add_part(shard_index), parts_and_keys.size());
-    if (split_kind == SplitKind::kValues) {
+    if (split_kind == SplitKind::kValues || split_kind == SplitKind::kStreams) {
       value_parts_.push_back(parts_and_keys.back().first);
     }
   }
   std::ranges::sort(parts_and_keys);
+  if (split_kind == SplitKind::kStreams) {
+    return add_stream_reads(request, parts_and_keys);
+  }
   const size_t step = request.command->keys.step;
   boost::container::small_vector<std::string_view, 16> arguments{request.arguments.front()};
   for (size_t index = 0; index < parts_and_keys.size(); ++index) {
@@ -203,18 +231,25 @@ void TransactionPlan::add_key_groups(const Request& request, std::span<const Sha
   }
 }
 
-// XREAD and XREADGROUP end with their keys and as many IDs. Each stream becomes one piece.
-void TransactionPlan::add_stream_reads(const Request& request,
-                                       std::span<const ShardIndex> key_shards) {
-  const size_t key_count = key_shards.size();
-  const size_t option_end = request.arguments.size() - 2 * key_count;
-  const Arguments options = request.arguments.first(option_end);
+// XREAD and XREADGROUP end with their keys and as many IDs.
+void TransactionPlan::add_stream_reads(
+    const Request& request, std::span<const std::pair<uint16_t, uint32_t>> parts_and_keys) {
+  const size_t key_count = parts_and_keys.size();
+  const Arguments options = request.arguments.first(request.arguments.size() - 2 * key_count);
+  const Arguments keys = request.arguments.subspan(options.size(), key_count);
+  stream_names_.insert(stream_names_.end(), keys.begin(), keys.end());
   std::vector<std::string_view> arguments(options.begin(), options.end());
+  std::vector<std::string_view> ids;
   for (size_t index = 0; index < key_count; ++index) {
-    arguments.resize(option_end);
-    arguments.push_back(request.arguments[option_end + index]);
-    arguments.push_back(request.arguments[option_end + key_count + index]);
-    add_piece(add_part(key_shards[index]), arguments);
+    const auto [part_index, key_index] = parts_and_keys[index];
+    arguments.push_back(keys[key_index]);
+    ids.push_back(request.arguments.last(key_count)[key_index]);
+    if (index + 1 == key_count || parts_and_keys[index + 1].first != part_index) {
+      arguments.insert(arguments.end(), ids.begin(), ids.end());
+      add_piece(part_index, arguments);
+      arguments.resize(options.size());
+      ids.clear();
+    }
   }
 }
 
@@ -244,6 +279,7 @@ void TransactionPlan::merge_replies(std::span<std::string_view> part_replies,
                                     ByteBuffer& output) const {
   ReplyWriter writer(output, RespVersion::kResp2);
   Command previous;
+  std::span<const std::string> stream_names = stream_names_;
   for (const Command& command : commands_) {
     const std::span pieces = get_piece_parts().first(command.piece_end).subspan(previous.piece_end);
     if (command.split_kind == SplitKind::kValues) {
@@ -255,7 +291,11 @@ void TransactionPlan::merge_replies(std::span<std::string_view> part_replies,
         output.append(take_reply(part_replies[value_parts_[index]]));
       }
     } else if (command.split_kind == SplitKind::kStreams) {
-      merge_stream_replies(pieces, part_replies, output);
+      const size_t stream_count = command.value_end - previous.value_end;
+      merge_stream_replies(pieces, stream_names.first(stream_count),
+                           std::span(value_parts_).subspan(previous.value_end, stream_count),
+                           part_replies, output);
+      stream_names = stream_names.subspan(stream_count);
     } else if (command.split_kind == SplitKind::kCount) {
       int64_t count = 0;
       for (const uint16_t part_index : pieces) {

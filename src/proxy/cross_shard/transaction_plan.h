@@ -74,7 +74,8 @@ class TransactionPlan {
   void add_command(const Request& request, std::span<const ShardIndex> key_shards);
   void add_key_groups(const Request& request, std::span<const ShardIndex> key_shards,
                       SplitKind split_kind);
-  void add_stream_reads(const Request& request, std::span<const ShardIndex> key_shards);
+  void add_stream_reads(const Request& request,
+                        std::span<const std::pair<uint16_t, uint32_t>> parts_and_keys);
   void add_piece(size_t part_index, Arguments arguments);
   std::span<const uint16_t> get_piece_parts() const {
     return {piece_parts_.data(), piece_parts_.size()};
@@ -84,7 +85,8 @@ class TransactionPlan {
   boost::container::small_vector<Command, 16> commands_;
   // A *piece* is a command of a part. These are the parts of the pieces of each command.
   boost::container::small_vector<uint16_t, 16> piece_parts_;
-  std::vector<uint16_t> value_parts_;  // For each key of a kValues command.
+  std::vector<uint16_t> value_parts_;      // For each key of a kValues or kStreams command.
+  std::vector<std::string> stream_names_;  // The keys of all kStreams commands.
   bool has_exports_ = false;
 };
 

@@ -16,6 +16,15 @@ class ProxyMemoryTest : public ProxyTest {
     return settings;
   }
 
+  size_t measure_peak_bytes() {
+    size_t peak_bytes = 0;
+    for (int step = 0; step < 5000; ++step) {
+      world.run_for(100us);
+      peak_bytes = std::max(peak_bytes, proxy.get_services().clients.get_totals().buffer_bytes);
+    }
+    return peak_bytes;
+  }
+
   std::vector<BlockingClient> applications;
 };
 
@@ -128,6 +137,48 @@ TEST_F(ProxyTest, ClientThatDoesNotReadItsListingsBlocksNoOther) {
   for (int index = 0; index < 20; ++index) {
     ASSERT_EQ(application.receive_reply().elements.size(), 1000);
   }
+}
+
+TEST_F(ProxyMemoryTest, LargeCrossShardReadsWaitInTurn) {
+  const std::string value(500 * kKiB, 'v');
+  ASSERT_EQ(application.run_command({"SET", key, value}), "OK");
+  ASSERT_EQ(application.run_command({"SET", foreign_key, value}), "OK");
+  for (int index = 0; index < 40; ++index) {
+    applications.emplace_back(proxy.connect()).send_command({"MGET", key, foreign_key});
+  }
+  EXPECT_LT(measure_peak_bytes(), 6 * kMiB);
+  for (BlockingClient& connection : applications) {
+    ASSERT_TRUE(connection.receive_text() == format_text("[{0}, {0}]", value));
+  }
+}
+
+TEST_F(ProxyMemoryTest, LargeRepliesBehindADelayedOneAreDiscardedAndReadAgain) {
+  const std::string value(200 * kKiB, 'v');
+  ASSERT_EQ(application.run_command({"SET", foreign_key, value}), "OK");
+  hold_seed_links();
+  for (int index = 0; index < 60; ++index) {
+    BlockingClient& connection = applications.emplace_back(proxy.connect());
+    connection.send_command({"GET", key});
+    connection.send_command({"GET", foreign_key});
+  }
+  EXPECT_LT(measure_peak_bytes(), 4 * kMiB);
+  proxy.release_links();
+  for (BlockingClient& connection : applications) {
+    ASSERT_EQ(connection.receive_text(), other_application.run_command({"GET", key}));
+    ASSERT_TRUE(connection.receive_text() == value);
+  }
+}
+
+TEST_F(ProxyMemoryTest, ClientsWhoseRepliesCannotBeDiscardedAreClosedAtTheLimit) {
+  const std::string value(400 * kKiB, 'v');
+  ASSERT_EQ(application.run_command({"SET", foreign_key, value}), "OK");
+  hold_seed_links();
+  for (int index = 0; index < 60; ++index) {
+    BlockingClient& connection = applications.emplace_back(proxy.connect());
+    connection.send_command({"GET", key});
+    connection.send_command({"GETEX", foreign_key, "PERSIST"});
+  }
+  EXPECT_LT(measure_peak_bytes(), 6 * kMiB);
 }
 
 }  // namespace

@@ -81,9 +81,22 @@ TEST(TransactionPlanTest, MergesRepliesInTheOrderOfTheKeys) {
   const TransactionPlan plan = create_plan({{"MGET", "2a", "1a", "2b"},
                                             {"DEL", "1a", "2a", "2b"},
                                             {"XREAD", "STREAMS", "2a", "1a", "1b", "0", "0", "0"}});
-  EXPECT_EQ(merge_replies(plan, {"*1\r\n$1\r\ny\r\n:1\r\n*-1\r\n*1\r\n+b\r\n",
-                                 "*2\r\n$1\r\nx\r\n$-1\r\n:2\r\n*1\r\n+a\r\n"}),
-            "*3\r\n$1\r\nx\r\n$1\r\ny\r\n$-1\r\n:3\r\n*2\r\n+a\r\n+b\r\n");
+  EXPECT_EQ(merge_replies(plan, {"*1\r\n$1\r\ny\r\n:1\r\n*1\r\n*2\r\n$2\r\n1b\r\n+b\r\n",
+                                 "*2\r\n$1\r\nx\r\n$-1\r\n:2\r\n*1\r\n*2\r\n$2\r\n2a\r\n+a\r\n"}),
+            "*3\r\n$1\r\nx\r\n$1\r\ny\r\n$-1\r\n:3\r\n"
+            "*2\r\n*2\r\n$2\r\n2a\r\n+a\r\n*2\r\n$2\r\n1b\r\n+b\r\n");
+}
+
+TEST(TransactionPlanTest, StreamReadHasItsOptionsOnceForEachShard) {
+  const TransactionPlan plan = create_plan(
+      {{"XREADGROUP", "GROUP", "g", "c", "STREAMS", "1a", "2a", "1b", "3a", "1", "2", "3", "4"}});
+  expect_part(plan.get_parts()[0],
+              {{"XREADGROUP", "GROUP", "g", "c", "STREAMS", "1a", "1b", "1", "3"}});
+  expect_part(plan.get_parts()[1], {{"XREADGROUP", "GROUP", "g", "c", "STREAMS", "2a", "2"}});
+  EXPECT_EQ(merge_replies(plan, {"%2\r\n$2\r\n1a\r\n+a\r\n$2\r\n1b\r\n+b\r\n",
+                                 "%1\r\n$2\r\n2a\r\n+c\r\n", "_\r\n"}),
+            "%3\r\n$2\r\n1a\r\n+a\r\n$2\r\n2a\r\n+c\r\n$2\r\n1b\r\n+b\r\n");
+  EXPECT_EQ(merge_replies(plan, {"*-1\r\n", "*-1\r\n", "*-1\r\n"}), "*-1\r\n");
 }
 
 TEST(HotKeySketchTest, FindsTheMostFrequentKeyAndFollowsAChange) {

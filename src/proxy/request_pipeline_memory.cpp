@@ -1,0 +1,98 @@
+// Bounds the replies that a RequestPipeline stores behind its first request.
+//
+// Each circuit delivers up to kCircuitWindowBytes without credit, so pausing alone would let a
+// client take that much for each shard. Under output pressure, the pipeline discards the replies of
+// its later reads, and repeats those within a *dispatch window* that starts at one request.
+
+#include "proxy/request_pipeline.h"
+
+namespace slotkv {
+namespace {
+
+using State = PendingRequest::State;
+
+// Whether no earlier read may run again, because `request` has an effect or cannot follow it again.
+bool prevents_repetition(const PendingRequest& request) {
+  if (request.cross_shard || request.cross_shard_pop || request.capture != nullptr) {
+    return true;
+  }
+  if (request.state == State::kWaiting) {
+    return false;
+  }
+  return request.shard == nullptr || request.route.may_write || request.watch ||
+         request.may_block || request.is_refused || request.tracking.is_allocated() ||
+         (request.circuit != nullptr && request.circuit->watch);
+}
+
+}  // namespace
+
+void RequestPipeline::limit_stored_replies() {
+  const ClientMemoryLimiter& limiter = proxy_.clients.get_memory_limiter();
+  proxy_.clients.charge_output(connection_);
+  if (is_empty() || !limiter.has_output_pressure()) {
+    return;
+  }
+  const auto count_stored_bytes = [this] {
+    return subtract_saturating(
+        connection_.forwarded_bytes,
+        request_count_ * sizeof(PendingRequest) + first_request_->reply.size());
+  };
+  // A search visits all requests, so it needs some growth since the last one.
+  retained_reply_bytes_ = std::min(retained_reply_bytes_, count_stored_bytes());
+  if (count_stored_bytes() < retained_reply_bytes_ + kSmallBufferBytes) {
+    return;
+  }
+  const size_t remaining_bytes = discard_later_reads();
+  retained_reply_bytes_ = count_stored_bytes();
+  proxy_.clients.charge_output(connection_);
+  if (remaining_bytes >= kSmallBufferBytes && limiter.get_free_output_bytes() == 0) {
+    proxy_.clients.evict_receiver(connection_);
+  }
+}
+
+size_t RequestPipeline::discard_later_reads() {
+  const PendingRequest* last_kept = first_request_.get();
+  for (const PendingRequest* later = last_kept->next.get(); later != nullptr;
+       later = later->next.get()) {
+    last_kept = prevents_repetition(*later) ? later : last_kept;
+  }
+  // Closing a circuit ends all of its requests, so a shard with an earlier one keeps its reads.
+  std::vector<bool> is_shard_kept(shards_.size());
+  size_t remaining_bytes = 0;
+  for (PendingRequest* request = first_request_.get(); request != nullptr;
+       request = request->next.get()) {
+    if (request->shard != nullptr && request->number <= last_kept->number) {
+      is_shard_kept[request->shard->index] =
+          is_shard_kept[request->shard->index] || request->state != State::kAnswered;
+    } else if (request->shard != nullptr && !is_shard_kept[request->shard->index]) {
+      repeat_read(*request);
+      dispatch_window_ = 1;
+      is_blocked_ = true;
+    }
+    remaining_bytes += request != first_request_.get() ? request->reply.size() : 0;
+  }
+  return remaining_bytes;
+}
+
+bool RequestPipeline::is_in_dispatch_window(const PendingRequest& request) {
+  if (count_unsent_bytes() >= get_max_reply_bytes()) {
+    register_as_waiting();
+    return false;
+  }
+  return request.number < dispatch_cache_.get_first_unanswered_number() + *dispatch_window_;
+}
+
+void RequestPipeline::widen_dispatch_window(size_t answered_count) {
+  if (proxy_.clients.get_memory_limiter().has_output_pressure()) {
+    return;
+  }
+  *dispatch_window_ += answered_count;
+  if (*dispatch_window_ > request_count_) {
+    dispatch_window_.reset();
+    if (waiting_count_ > 0) {
+      defer_advance();
+    }
+  }
+}
+
+}  // namespace slotkv
