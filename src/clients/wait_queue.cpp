@@ -22,6 +22,13 @@ LogIndex compute_replicated_index(const ReplicatedLog& log, size_t replica_count
   return replica_count <= replicas.size() ? replicas[replica_count - 1].match_index : LogIndex{};
 }
 
+// A request that waits may have written and discarded a reply, whose capacity no limit counts.
+void release_discarded_reply(ByteBuffer& buffer) {
+  if (buffer.capacity() >= kSmallBufferBytes + 4 * buffer.size()) {
+    buffer.shrink_to_fit();
+  }
+}
+
 }  // namespace
 
 void WaitQueue::park_connection(ClientConnection& connection, WaitReason reason,
@@ -49,6 +56,10 @@ void WaitQueue::park_connection(ClientConnection& connection, WaitReason reason,
   }
   if (reason == WaitReason::kKey || reason == WaitReason::kPause) {
     wait.timed_offset = 0;  // A later wait for a route gets a whole timeout.
+  }
+  if (reason != WaitReason::kLog) {
+    release_discarded_reply(connection.held_replies);
+    release_discarded_reply(connection.output);
   }
   connection.session.is_closing |= connection.has_hung_up && wait.ends_at_hangup;
   wait.reason = reason;

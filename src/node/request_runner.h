@@ -70,6 +70,8 @@ class RequestRunner {
   void serve_waiters(bool honors_reservations = true);
   void serve_queue(KeyWaitQueues::Queue& queue, bool honors_reservations);
   void resume_delayed_prepares();
+  // From the batch duration `end_time` on, it leaves a stream reader to the scheduler.
+  void resume_waiter(ClientConnection& connection, Duration end_time);
   void run_waiter(ClientConnection& connection);
   // Must precede the iteration's windows, so that no other request takes their elements.
   void retry_deferred_waiters();

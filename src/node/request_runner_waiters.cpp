@@ -11,6 +11,9 @@
 namespace slotkv {
 namespace {
 
+// After this much of one pass, the stream readers get ordinary turns. Each has a reply of any size.
+constexpr Duration kMaxPassDuration = 10ms;
+
 size_t count_poppable_elements(const Entry* entry) {
   const bool is_poppable = entry != nullptr && (entry->get_type() == ValueType::kList ||
                                                 entry->get_type() == ValueType::kSortedSet);
@@ -46,6 +49,7 @@ void RequestRunner::serve_queue(KeyWaitQueues::Queue& queue, bool honors_reserva
   // read-only cluster to get their refusals.
   const bool runs_all_waiters = node_.settings.is_read_only ||
                                 !can_hold_keys(node_.keyspace.get_slot_state(queue.key.get_slot()));
+  const Duration end_time = executor_.get_last_batch_duration() + kMaxPassDuration;
   std::optional<std::string> exhausted_group;  // It has no entry for another waiter in this pass.
   for (auto next = queue.sleepers.begin(); next != queue.sleepers.end();) {
     const KeyWaitQueues::Position& position = *next++;
@@ -73,7 +77,7 @@ void RequestRunner::serve_queue(KeyWaitQueues::Queue& queue, bool honors_reserva
     if (connection.session.is_proxied) {
       notify_proxy(connection);
     } else if (connection.wait.reason == WaitReason::kKey) {
-      run_waiter(connection);
+      resume_waiter(connection, end_time);
     }
   }
 }
@@ -131,6 +135,14 @@ void RequestRunner::resume_delayed_prepares() {
   }
 }
 
+void RequestRunner::resume_waiter(ClientConnection& connection, Duration end_time) {
+  if (connection.session.blocked->wait.is_ready != nullptr &&
+      executor_.get_last_batch_duration() >= end_time) [[unlikely]] {
+    return clients_.wake_connection(connection);
+  }
+  run_waiter(connection);
+}
+
 void RequestRunner::run_waiter(ClientConnection& connection) {
   if (connection.session.blocked && connection.wait.ends_at_hangup &&
       !connection.session.is_proxied && clients_.detect_hangup(connection)) {
@@ -160,6 +172,7 @@ void RequestRunner::retry_deferred_waiters() {
   // A wait for the log may be over before its wake-up. It is the same wait for all writers, so one
   // attempt shows that.
   bool is_log_available = true;
+  const Duration end_time = executor_.get_last_batch_duration() + kMaxPassDuration;
   for (const ClientId id : std::exchange(deferred_waiter_ids_, {})) {
     ClientConnection* connection = clients_.find_connection(id);
     if (connection == nullptr || !connection->session.blocked || connection->session.is_closing) {
@@ -167,7 +180,7 @@ void RequestRunner::retry_deferred_waiters() {
     }
     const WaitReason& reason = connection->wait.reason;
     if (reason == WaitReason::kNone || (reason == WaitReason::kLog && is_log_available)) {
-      run_waiter(*connection);
+      resume_waiter(*connection, end_time);
       is_log_available &= reason != WaitReason::kLog;
     } else if (reason != WaitReason::kKey) {
       deferred_waiter_ids_.push_back(id);

@@ -5,6 +5,9 @@ namespace {
 
 // Beyond this, one invalidation of all keys replaces a client's pending ones.
 constexpr size_t kMaxInvalidationBytes = kMiB;
+// Likewise for all clients together, which bounds the time to encode them. It spares a few keys.
+constexpr size_t kMaxPendingBytes = 8 * kMiB;
+constexpr size_t kMinReplacedBytes = kKiB;
 // With the allocator's overhead and the spare capacity of the hash tables.
 constexpr size_t kKeyOverheadBytes = 224;
 constexpr size_t kReadBytes = 96;
@@ -20,8 +23,9 @@ TrackedClient::~TrackedClient() {
   table_.remove_reads(*this);
   for (const std::string& prefix : prefixes_) {
     const auto entry = table_.prefixes_.find(prefix);
-    entry->second.erase(id_);
-    if (entry->second.empty()) {
+    entry->second.client_ids.erase(id_);
+    ++table_.audience_version_;
+    if (entry->second.client_ids.empty()) {
       table_.prefixes_.erase(entry);
     }
     if (--table_.prefix_size_counts_[prefix.size()] == 0) {
@@ -49,7 +53,8 @@ const std::string* TrackedClient::find_overlapping_prefix(std::string_view prefi
 
 void TrackedClient::add_prefix(std::string_view prefix) {
   if (prefixes_.emplace(prefix).second) {
-    table_.prefixes_[std::string(prefix)].insert(id_);
+    table_.prefixes_[std::string(prefix)].client_ids.insert(id_);
+    ++table_.audience_version_;
     ++table_.prefix_size_counts_[prefix.size()];
     table_.prefix_bytes_ += TrackingTable::compute_prefix_bytes(prefix);
   }
@@ -66,8 +71,10 @@ void TrackedClient::invalidate_key(std::string_view key) {
   if (invalidations_.covers_all_keys || (!keys.empty() && keys.back() == key)) {
     return;
   }
-  invalidation_bytes_ += sizeof(std::string) + key.size();
-  if (invalidation_bytes_ > kMaxInvalidationBytes) {
+  const size_t byte_count = invalidation_charge_.get_bytes() + sizeof(std::string) + key.size();
+  invalidation_charge_.set_bytes(table_.pending_bytes_, byte_count);
+  if (byte_count >
+      (table_.pending_bytes_ > kMaxPendingBytes ? kMinReplacedBytes : kMaxInvalidationBytes)) {
     return invalidate_all_keys();
   }
   schedule_delivery();
@@ -77,13 +84,20 @@ void TrackedClient::invalidate_key(std::string_view key) {
 void TrackedClient::invalidate_all_keys() {
   schedule_delivery();
   invalidations_ = {.covers_all_keys = true};
+  invalidation_charge_.set_bytes(table_.pending_bytes_, 0);
+}
+
+Invalidations& TrackedClient::get_pending_invalidations() {
+  table_.audience_version_ += invalidations_.covers_all_keys ? 1 : 0;
+  return invalidations_;
 }
 
 Invalidations TrackedClient::take_invalidations() {
   if (invalidations_.covers_all_keys) {
     table_.remove_reads(*this);
+    ++table_.audience_version_;
   }
-  invalidation_bytes_ = 0;
+  invalidation_charge_.set_bytes(table_.pending_bytes_, 0);
   return std::exchange(invalidations_, {});
 }
 
@@ -213,16 +227,29 @@ uint64_t TrackingTable::find_writer_id(EffectPosition position) {
              : 0;
 }
 
+void TrackingTable::invalidate_audience(PrefixAudience& audience, std::string_view name,
+                                        uint64_t writer_id) {
+  if (std::exchange(audience.version, audience_version_) != audience_version_) {
+    audience.receivers.clear();
+    for (const uint64_t id : audience.client_ids) {
+      audience.receivers.push_back(clients_.at(id));
+    }
+  }
+  std::erase_if(audience.receivers,
+                [](const TrackedClient* client) { return client->invalidations_.covers_all_keys; });
+  for (TrackedClient* client : audience.receivers) {
+    if (client->id_ != writer_id) {
+      client->invalidate_key(name);
+    }
+  }
+}
+
 void TrackingTable::handle_key_change(std::string_view name, EffectPosition position) {
   const uint64_t writer_id = find_writer_id(position);
   for (auto size = prefix_size_counts_.begin();
        size != prefix_size_counts_.end() && size->first <= name.size(); ++size) {
     if (const auto entry = prefixes_.find(name.substr(0, size->first)); entry != prefixes_.end()) {
-      for (const uint64_t id : entry->second) {
-        if (id != writer_id) {
-          clients_.at(id)->invalidate_key(name);
-        }
-      }
+      invalidate_audience(entry->second, name, writer_id);
     }
   }
   const auto entry = keys_.find(name);

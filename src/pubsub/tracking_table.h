@@ -12,6 +12,7 @@
 #include "storage/effects/effect.h"
 #include "storage/slot_key.h"
 #include "util/auto_unlink_list.h"
+#include "util/byte_charge.h"
 #include "wal/log_entry.h"
 
 namespace slotkv {
@@ -80,7 +81,7 @@ class TrackedClient {
   void invalidate_all_keys();
   Invalidations take_invalidations();
   // The caller may remove those that it sends itself.
-  Invalidations& get_pending_invalidations() { return invalidations_; }
+  Invalidations& get_pending_invalidations();
 
   TrackingOptions options;
   ClientId connection_id;   // That of a proxy's client is its TrackingChannel, or zero after that.
@@ -101,7 +102,7 @@ class TrackedClient {
   std::set<std::string, std::less<>> prefixes_;
   std::unordered_map<TrackedKey*, TrackedRead> reads_;
   Invalidations invalidations_;
-  size_t invalidation_bytes_ = 0;
+  ByteCharge invalidation_charge_;
 };
 
 struct TrackedKey {
@@ -208,6 +209,15 @@ class TrackingTable {
     uint64_t client_id = 0;
   };
 
+  // The clients of one prefix.
+  struct PrefixAudience {
+    std::set<uint64_t> client_ids;
+    // Omits clients with a pending invalidation of all keys. Valid while `version` is current.
+    std::vector<TrackedClient*> receivers;
+    uint64_t version = 0;
+  };
+
+  void invalidate_audience(PrefixAudience& audience, std::string_view name, uint64_t writer_id);
   void invalidate_changes(const LogEntry& entry);
   // Returns the ID of the client with NOLOOP whose effect is at `position`, or zero.
   uint64_t find_writer_id(EffectPosition position);
@@ -231,7 +241,9 @@ class TrackingTable {
   size_t read_count_ = 0;
   size_t name_bytes_ = 0;
 
-  std::map<std::string, std::set<uint64_t>, std::less<>> prefixes_;  // With the clients' IDs.
+  size_t pending_bytes_ = 0;  // Of the invalidations of all clients.
+  std::map<std::string, PrefixAudience, std::less<>> prefixes_;
+  uint64_t audience_version_ = 1;  // Rises when a client may join or leave the receivers.
   std::map<size_t, size_t> prefix_size_counts_;
   size_t prefix_bytes_ = 0;
   std::deque<OwnEffects> own_effects_;  // Of uncommitted entries, in log order.
