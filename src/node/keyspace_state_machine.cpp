@@ -1,6 +1,7 @@
 #include "node/keyspace_state_machine.h"
 
 #include "commands/stream_records.h"
+#include "config/secret_stretching.h"
 #include "storage/effects/slot_copier.h"
 #include "storage/transaction_table.h"
 #include "util/sha1.h"
@@ -27,8 +28,8 @@ class KeyspaceSnapshot : public SnapshotSource {
 }  // namespace
 
 uint64_t derive_hash_seed(std::string_view cluster_secret, ShardId shard_id) {
-  return KeyHasher(0).hash_bytes(
-      compute_sha1(format_text("hash seed {} {}", format_identifier(shard_id), cluster_secret)));
+  return KeyHasher(0).hash_bytes(compute_sha1(
+      format_text("hash seed {} {}", format_identifier(shard_id), stretch_secret(cluster_secret))));
 }
 
 Status KeyspaceStateMachine::apply_effects(std::string_view effects) {

@@ -118,8 +118,9 @@ class ShardReplica final : public ClientReceiver, private NodeControl {
   TransferManager transfers_;
   OutcomeExchange outcome_exchange_{keyspace_, shared_.cluster_map, pipeline_, shared_.io.peers};
   PubSubSender pubsub_sender_{shared_.cluster_map, shared_.io.peers, statistics_.run_id};
-  FeedProducer feeds_{state_machine_.get_history(), log_, settings_.clients.max_subscription_bytes,
-                      KeyHasher(statistics_.run_id).hash_bytes(settings_.cluster_secret)};
+  FeedProducer feeds_{
+      state_machine_.get_history(), log_, settings_.clients.max_subscription_bytes,
+      KeyHasher(statistics_.run_id).hash_bytes(stretch_secret(settings_.cluster_secret))};
   EventDemand event_demand_{shared_.cluster_map, pubsub_sender_};
   NodeServices services_;
   ShardManager manager_{services_, keyspace_, pipeline_, shared_.io.peers};

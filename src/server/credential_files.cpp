@@ -1,5 +1,6 @@
 #include "server/credential_files.h"
 
+#include "config/secret_stretching.h"
 #include "launch/local_node.h"
 #include "server/users_file.h"
 #include "util/log.h"
@@ -29,6 +30,7 @@ Status load_credential_files(NodeSettings& settings) {
   SLOTKV_ASSIGN_OR_RETURN(settings.credentials,
                           load_user_credentials(settings.password_file, settings.users_file));
   SLOTKV_ASSIGN_OR_RETURN(settings.cluster_secret, read_cluster_secret(secret_path));
+  stretch_secret(settings.cluster_secret);  // Fills the cache, so that no request waits for it.
   const std::string accepted_path = get_accepted_secret_path(settings);
   const bool has_accepted_secret = !secret_path.empty() && !is_absent(accepted_path);
   SLOTKV_ASSIGN_OR_RETURN(settings.accepted_secret,

@@ -5,6 +5,7 @@
 #include "commands/cluster/cluster_view.h"
 #include "commands/command_families.h"
 #include "commands/reply_fields.h"
+#include "config/secret_stretching.h"
 #include "replication/replicated_log.h"
 #include "transfer/transfer_manager.h"
 #include "util/sha1.h"
@@ -58,9 +59,11 @@ void write_problems(const std::vector<HealthProblem>& problems, ReplyWriter& rep
 }
 
 // Its 16 bits let an admin compare the secrets of two nodes, but do not identify a secret.
+// Its field has another name than the unstretched one of 0.4.0, so that no tool compares the two.
 std::string compute_secret_checksum(const ServerContext& context) {
   return context.session.permissions.contains(Permission::kAdminister)
-             ? compute_sha1("checksum " + context.node.settings.cluster_secret).substr(0, 4)
+             ? compute_sha1("checksum " + stretch_secret(context.node.settings.cluster_secret))
+                   .substr(0, 4)
              : "";
 }
 
@@ -103,7 +106,7 @@ void execute_nodestate(ServerContext& context, ReplyWriter& reply) {
   write_field(reply, "key_count", counters.key_count);
   write_field(reply, "memory_bytes", counters.memory_bytes);
   write_field(reply, "import_budget_bytes", gauges.import_budget_bytes);
-  write_field(reply, "secret_checksum", compute_secret_checksum(context));
+  write_field(reply, "stretched_secret_checksum", compute_secret_checksum(context));
   write_field(reply, "is_agent_missing",
               !node.settings.agent_directory.empty() && node.process != nullptr &&
                   node.process->read_agent_run_id().empty());

@@ -86,7 +86,7 @@ NodeState parse_node_state(const Reply& reply) {
       .key_count = read_count(reply, "key_count"),
       .memory_bytes = read_count(reply, "memory_bytes"),
       .import_budget_bytes = read_count(reply, "import_budget_bytes"),
-      .secret_checksum = reply.get_field("secret_checksum").text,
+      .secret_checksum = reply.get_field("stretched_secret_checksum").text,
       .is_agent_missing = read_count(reply, "is_agent_missing") != 0,
       .server_id = reply.get_field("server_id").text,
       .max_memory_bytes = read_count(reply, "max_memory_bytes"),
