@@ -122,8 +122,9 @@ struct ClientConnection {
   ByteCharge output_charge;
   ByteCharge unauthenticated_charge;
   ByteCharge source_charge;
-  ByteCharge source_count_charge;   // One while it is an import source.
-  ByteCharge drained_count_charge;  // One while it is an import source that has hung up.
+  ByteCharge shared_source_count_charge;  // Like the next, for the whole server.
+  ByteCharge source_count_charge;         // One while it is an import source.
+  ByteCharge drained_count_charge;        // One while it is an import source that has hung up.
 
   ListHook schedule_hook;  // Among the ready connections.
   SetHook order_hook;      // Among the deferred or the waiting connections.

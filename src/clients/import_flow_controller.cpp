@@ -39,12 +39,18 @@ bool starts_with_source_command(std::string_view input) {
 }
 
 Status ImportFlowController::admit_source(ClientConnection& connection) {
-  const size_t connection_limit = std::min(limits_.max_client_count, max_socket_count_);
-  if (source_count_ * kConnectionShareDivisor >= connection_limit) {
+  // maxclients applies to one node, and the descriptors to all nodes of its server.
+  const size_t server_count =
+      shared_source_count_ != nullptr ? *shared_source_count_ : source_count_;
+  const auto [source_count, connection_limit] =
+      server_count * kConnectionShareDivisor >= max_socket_count_
+          ? std::pair(server_count, max_socket_count_)
+          : std::pair(source_count_, limits_.max_client_count);
+  if (source_count * kConnectionShareDivisor >= connection_limit) {
     return make_error(
         "IMPORTFULL import_sources={} is a quarter of the {} connections that maxclients and the "
         "descriptor limit allow",
-        source_count_, connection_limit);
+        source_count, connection_limit);
   }
   if (buffer_bytes_ + connection.input.size() > get_admission_limit()) {
     return describe_full_buffers();

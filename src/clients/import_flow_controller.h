@@ -35,6 +35,8 @@ class ImportFlowController {
     max_buffer_bytes_ = std::max(byte_count, kMinBufferLimitBytes);
   }
   void set_max_socket_count(size_t socket_count) { max_socket_count_ = socket_count; }
+  // See ClientIo::find_shared_source_count.
+  void set_shared_source_count(size_t* source_count) { shared_source_count_ = source_count; }
   size_t get_buffer_bytes() const { return buffer_bytes_; }
   size_t count_sources() const { return source_count_; }
 
@@ -52,6 +54,10 @@ class ImportFlowController {
                                        connection.is_import_source ? connection.input.size() : 0);
     connection.source_count_charge.set_bytes(
         source_count_, connection.is_import_source && !connection.session.is_closing ? 1 : 0);
+    if (shared_source_count_ != nullptr) {
+      connection.shared_source_count_charge.set_bytes(*shared_source_count_,
+                                                      connection.source_count_charge.get_bytes());
+    }
     if (connection.is_preferred_source && connection.source_charge.get_bytes() == 0) [[unlikely]] {
       connection.is_preferred_source = false;
       next_selection_time_ = now_;
@@ -97,6 +103,7 @@ class ImportFlowController {
   const ClientConnectionMap& connections_;
   ConnectionControl& control_;
   MonotonicTime now_;
+  size_t* shared_source_count_ = nullptr;
 
   int64_t quota_bytes_ = 0;
   bool has_used_quota_ = true;

@@ -118,6 +118,7 @@ class MultiplexedClientIo final : public ClientIo {
   void close_client(ClientId id) override;
   void multiplex_client(ClientId id, const std::string& remote_address) override;
   size_t get_max_connection_count() const override { return sockets_.get_max_connection_count(); }
+  size_t* find_shared_source_count() override { return sockets_.find_shared_source_count(); }
 
  private:
   LinkMultiplexer& multiplexer_;

@@ -23,6 +23,7 @@ ShardReplica::ShardReplica(NodeSettings settings, SharedServices& shared, ClockR
       executor_(services_, keyspace_, queued_transaction_bytes_, seeds.executor) {
   keyspace_.set_max_memory_bytes(settings_.memory.max_memory_bytes);
   clients_.get_import_flow().set_max_socket_count(shared.io.clients.get_max_connection_count());
+  clients_.get_import_flow().set_shared_source_count(shared.io.clients.find_shared_source_count());
   services_.replies = &state_machine_.get_replies();
   services_.changes = &state_machine_.get_changes();
   state_machine_.set_unlock_handler([this] { serve_reads_between_entries(); });

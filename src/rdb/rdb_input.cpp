@@ -114,6 +114,9 @@ bool RdbInput::read_compressed_string(size_t max_bytes, std::string& output) {
     return false;
   }
   read_bytes(compressed_size, compressed_bytes_);
+  if (expansion_callback_) {
+    expansion_callback_(size);
+  }
   if (!decompress_lzf(compressed_bytes_, size, output)) {
     mark_corrupt("invalid LZF data");
   }

@@ -19,6 +19,11 @@ class RdbInput {
   explicit RdbInput(std::string_view bytes) : block_(bytes) {}
   explicit RdbInput(BlockSource source) : source_(std::move(source)) {}
 
+  // Decompression reports its output to `callback`, which may throw, as a WorkLimiter does.
+  void set_expansion_callback(std::function<void(size_t)> callback) {
+    expansion_callback_ = std::move(callback);
+  }
+
   bool has_failed() const { return !status_; }
   const Status& get_status() const { return status_; }
   // Both keep an earlier failure. The second adds the present offset to `reason`.
@@ -68,6 +73,7 @@ class RdbInput {
   bool read_compressed_string(size_t max_bytes, std::string& output);
 
   BlockSource source_;
+  std::function<void(size_t)> expansion_callback_;
   std::string_view block_;
   size_t position_ = 0;
   uint64_t block_offset_ = 0;

@@ -281,8 +281,10 @@ bool has_valid_dump_footer(std::string_view payload) {
          checksum == extend_crc64(0, payload.substr(0, checksum_offset));
 }
 
-Status read_dump_payload(std::string_view payload, const RdbKey& key, RdbHandler& handler) {
+Status read_dump_payload(std::string_view payload, const RdbKey& key, RdbHandler& handler,
+                         std::function<void(size_t)> expansion_callback) {
   RdbInput input(payload.substr(0, payload.size() - kDumpFooterBytes));
+  input.set_expansion_callback(std::move(expansion_callback));
   RecordReader reader(input, get_dump_version(payload), handler);
   const RdbTag tag = reader.read_tag();
   reader.check_value_tag(tag);

@@ -51,6 +51,7 @@ inline constexpr size_t kDumpFooterBytes = sizeof(uint16_t) + sizeof(uint64_t);
 // Checks the version and checksum of a DUMP payload.
 bool has_valid_dump_footer(std::string_view payload);
 // Decodes `payload`, which must have a valid footer, as the value of `key`.
-Status read_dump_payload(std::string_view payload, const RdbKey& key, RdbHandler& handler);
+Status read_dump_payload(std::string_view payload, const RdbKey& key, RdbHandler& handler,
+                         std::function<void(size_t)> expansion_callback = {});
 
 }  // namespace slotkv

@@ -74,7 +74,9 @@ Status restore_dump_payload(KeyWriter& writer, const SlotKey& key, std::string_v
                             UnixTime deadline, FormatVersion format_version) {
   ValueRestorer restorer(writer, key, format_version);
   const RdbKey rdb_key{.name = key.get_name(), .deadline = deadline};
-  return read_dump_payload(payload, rdb_key, restorer) ? Status{} : restorer.get_error();
+  const auto report_work = [&writer](size_t byte_count) { writer.report_work(1, byte_count); };
+  return read_dump_payload(payload, rdb_key, restorer, report_work) ? Status{}
+                                                                    : restorer.get_error();
 }
 
 bool exceeds_restore_limit(const Entry& entry) {

@@ -61,6 +61,8 @@ class ClientIo {
   }
   // The number of connections that the descriptor limit allows.
   virtual size_t get_max_connection_count() const { return SIZE_MAX; }
+  // The number of import sources of all nodes that share those descriptors, or null if none do.
+  virtual size_t* find_shared_source_count() { return nullptr; }
 
  protected:
   // Implements send_parts_to_client where send_to_client accepts nothing after a short count.

@@ -2,6 +2,7 @@
 
 import select
 import signal
+import struct
 import time
 
 import pytest
@@ -152,6 +153,50 @@ def test_requests_are_rolled_back_at_the_execution_timeout(shard):
     client.execute("CONFIG", "SET", "execution-timeout-ms", 600_000)
     assert client.execute("EXISTS", "changed") == 0
     assert client.execute("KEYS", pattern) == [long_names[7]]
+
+
+def make_payload_of_deleted_stream_entries() -> bytes:
+    """Returns a DUMP payload of an empty stream, whose 8 compressed nodes have 13 MB each."""
+
+    def encode_items(*numbers: int) -> bytes:
+        return b"".join(bytes([number, 1]) for number in numbers)
+
+    header, entry, copy_count = encode_items(0, 0, 1, 5, 0), encode_items(3, 0, 0, 7, 4), 50_000
+    size = 6 + len(header) + len(entry) * (1 + 26 * copy_count) + 1
+    literal = struct.pack("<IH", size, 65535) + header + entry
+    compressed = bytes([len(literal) - 1]) + literal + b"\xe0\xfb\x09" * copy_count + b"\0\xff"
+    sizes = struct.pack(">BIBI", 0x80, len(compressed), 0x80, size)
+    nodes = [
+        b"\x10" + struct.pack(">QQ", n + 1, 0) + b"\xc3" + sizes + compressed for n in range(8)
+    ]
+    # A payload of Redis 8 needs no checksum.
+    return b"\x15\x08" + b"".join(nodes) + b"\0\x01" + bytes(7) + struct.pack("<HQ", 12, 0)
+
+
+def test_repeated_arguments_and_compression_do_not_evade_the_execution_timeout(shard):
+    client = shard.wait_for_primary().connect()
+    client.execute_pipeline([["XADD", "trimmed", "*", "f", "v"]] * 20_000)
+    client.execute("XGROUP", "CREATE", "trimmed", "g", 0)
+    client.execute("XREADGROUP", "GROUP", "g", "c", "STREAMS", "trimmed", ">")
+    client.execute("XTRIM", "trimmed", "MAXLEN", 0)
+    client.execute("XADD", "wide", "1-1", *["f", 1] * 100_000)
+    client.execute("XGROUP", "CREATE", "wide", "g", 0)
+    client.execute("SET", "{s}weight", "0" * 1_000_000 + "1")
+    client.execute("RPUSH", "{s}list", *["t"] * 2000)
+    client.execute("CONFIG", "SET", "execution-timeout-ms", 10, "max-output-memory", "64mb")
+
+    for command in [
+        ["XREADGROUP", "GROUP", "g", "c", "STREAMS", *["trimmed"] * 50, *[0] * 50],
+        ["SORT_RO", "{s}list", "BY", "{s}weigh*", "LIMIT", 0, 1],
+        ["RESTORE", "restored", 0, make_payload_of_deleted_stream_entries()],
+    ]:
+        assert "exceeded the time limit" in str(client.execute_transaction(command))[:200]
+    # These end with their replies. Otherwise they would outlast the client's timeout.
+    for command in [
+        ["XREAD", "STREAMS", *["wide"] * 200_000, *[0] * 200_000],
+        ["XCLAIM", "wide", "g", "c", 0, *["1-1"] * 200_000, "FORCE"],
+    ]:
+        assert "exceed" in str(client.execute_transaction(command))[:200]
 
 
 def test_publishing_does_not_restart_the_timeout_of_a_transaction(primary):

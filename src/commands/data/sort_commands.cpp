@@ -147,6 +147,7 @@ Status sort_items(KeyReader& reader, const SortOptions& options, size_t sorted_c
     }
     if (!options.is_alphabetic) {
       const OptionalText weight = std::exchange(item.weight, std::nullopt);
+      reader.report_work(1, weight.value_or("").size());
       SLOTKV_ASSIGN_OR_RETURN(
           item.score, parse_double(weight.value_or("0"),
                                    "ERR One or more scores can't be converted into double"));

@@ -174,6 +174,9 @@ class EntryClaimer {
     stream_.update_consumer(consumer_);
     reply.write_array_header(claimed_ids_.size());
     for (const StreamId id : claimed_ids_) {
+      if (reply.has_overflowed()) {
+        return;
+      }
       const std::optional<StreamEntry> entry =
           options_.returns_only_ids ? std::nullopt : stream_.find_entry(id);
       entry ? write_stream_entry(*entry, reply) : write_stream_id(id, reply);
@@ -247,6 +250,7 @@ void execute_xclaim(WriteContext& context, ReplyWriter& reply) {
   group.last_delivered_id = std::max(group.last_delivered_id, options.last_delivered_id);
   claimer.get_stream().update_group(group);
   for (const StreamId id : ids) {
+    context.writer.report_work(1, 0);
     claimer.claim_entry(id, claimer.get_stream().find_pending_entry(group, id));
   }
   claimer.finish_claims(reply);

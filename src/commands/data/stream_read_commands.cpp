@@ -156,7 +156,7 @@ void execute_xread(ReadContext& context, ReplyWriter& reply) {
   }
   const size_t stream_count = std::ranges::count_if(positions, &ReadPosition::has_entries);
   write_reply_header(stream_count, reply);
-  for (size_t index = 0; index < positions.size(); ++index) {
+  for (size_t index = 0; index < positions.size() && !reply.has_overflowed(); ++index) {
     if (const ReadPosition& position = positions[index]; position.has_entries()) {
       const StreamView stream(*position.entry);
       write_stream_header(context.keys[index], reply);
@@ -183,6 +183,7 @@ Result<StreamId> parse_group_position(std::string_view text) {
 
 // Delivers the entries of one stream to one consumer, whose seen time is the present.
 struct EntryDeliverer {
+  const KeyReader& reader;
   const ReadRequest& request;
   StreamEditor& stream;
   StreamGroup& group;
@@ -225,6 +226,10 @@ struct EntryDeliverer {
     });
     reply.write_array_header(pending_entries.size());
     for (const PendingEntry& pending : pending_entries) {
+      if (has_failed()) {
+        return;
+      }
+      reader.report_work(1, 0);
       if (const std::optional<StreamEntry> entry = stream.find_entry(pending.id)) {
         write_stream_entry(*entry, reply);
         stream.set_pending_entries(group, {&pending.id, 1},
@@ -268,7 +273,8 @@ void execute_group_read(WriteContext& context, const ReadRequest& request, const
                                                     request.consumer_name, to_unix_ms(context.now));
   if (is_reported) {
     write_stream_header(key, reply);
-    const EntryDeliverer deliverer{request, stream, read.group, consumer, reply, context.is_replay};
+    const EntryDeliverer deliverer{context.writer, request, stream,           read.group,
+                                   consumer,       reply,   context.is_replay};
     read.position == kMaxStreamId ? deliverer.deliver_new_entries()
                                   : deliverer.repeat_pending_entries(read.position.get_next());
   }
@@ -290,6 +296,9 @@ Result<size_t> read_several_streams(WriteContext& context, const ReadRequest& re
     const bool is_reported = read.is_reported();
     stream_count += is_reported ? 1 : 0;
     execute_group_read(context, request, context.keys[index], read, is_reported, body_writer);
+    if (body_writer.has_overflowed() && !context.is_replay) {
+      break;
+    }
   }
   write_reply_header(stream_count, reply);
   reply.admit_bytes(body_writer.has_overflowed() ? reply.get_available_bytes() + 1 : 0);

@@ -35,6 +35,10 @@ Status check_new_subscriptions(ConnectionContext& context, SubscriptionKind kind
   }
   size_t byte_count = context.clients.get_subscriptions().get_memory_bytes();
   for (const std::string_view name : names) {
+    if (name.size() > kMaxKeyBytes) {
+      return make_error("ERR the channel name has {} bytes, which exceeds the limit of {}",
+                        name.size(), kMaxKeyBytes);
+    }
     byte_count += SubscriptionTable::compute_subscription_bytes(kind, name);
   }
   if (byte_count > context.settings.clients.max_subscription_bytes) {

@@ -38,6 +38,7 @@ class ClientTransport final : public ClientIo {
   bool has_hung_up(ClientId id) override;
   void close_client(ClientId id) override;
   size_t get_max_connection_count() const override { return max_connection_count_; }
+  size_t* find_shared_source_count() override { return &import_source_count_; }
 
  private:
   struct Connection {
@@ -82,6 +83,7 @@ class ClientTransport final : public ClientIo {
   bool has_tls_;
   TlsAcceptor tls_acceptor_;
   size_t max_connection_count_;
+  size_t import_source_count_ = 0;
   boost::unordered_flat_map<ClientId, Connection> connections_;
   std::deque<LingerDeadline> linger_deadlines_;
   MonotonicTime now_;

@@ -297,5 +297,10 @@ TEST_F(SourceLimitTest, CommitIsReadBesideStalledSourcesThatReconnect) {
   EXPECT_THAT(client.run_command({"IMPORT", "STATUS", "healthy"}), testing::HasSubstr("committed"));
 }
 
+TEST_F(ClientLimitsTest, ChannelOfASubscriptionHasTheLimitOfAKey) {
+  EXPECT_EQ(client.run_command({"SUBSCRIBE", std::string(64 * kKiB, 'c')}).substr(0, 100),
+            "-ERR the channel name has 65536 bytes, which exceeds the limit of 65535");
+}
+
 }  // namespace
 }  // namespace slotkv::simulation

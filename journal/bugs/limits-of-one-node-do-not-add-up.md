@@ -1,0 +1,9 @@
+# Three limits were missing or too narrow
+
+**Found by** independent testers (models).
+
+| Symptom | Cause and fix | Test |
+|---|---|---|
+| Import sources of four primaries took all descriptors of their server | Each node compared only its own sources with the quarter. They now share one count | `ImportFlowControllerTest` |
+| A subscription to a channel name of over 64 MiB stopped a proxy's feeds | The name exceeded the argument limit of a feed request, which was resent for ever. A name now has the limit of a key | `ChannelOfASubscriptionHasTheLimitOfAKey` |
+| Tracking took 64 MiB for each node under any cgroup limit | `max-tracking-memory` now shrinks with the other buffers | `LimitsSumToLessThanTheAvailableMemory` |
