@@ -1,7 +1,7 @@
 #include "proxy/cross_shard/hot_key_sketch.h"
 
 #include <algorithm>
-#include <utility>
+#include <tuple>
 
 namespace slotkv {
 namespace {
@@ -45,7 +45,8 @@ void HotKeySketch::record_pinned_decider(uint64_t key_hash) {
   }
 }
 
-std::optional<uint64_t> HotKeySketch::record_transaction(std::span<const uint64_t> key_hashes) {
+std::optional<uint64_t> HotKeySketch::record_transaction(
+    std::span<const uint64_t> key_hashes, const std::function<ShardId(uint64_t)>& find_owner) {
   if (++transaction_count_ % kHalfLifeTransactionCount == 0) {
     for (Counter& counter : counters_) {
       counter.is_pinning &= counter.pin_count * kPinEndRatio > counter.count;
@@ -57,15 +58,16 @@ std::optional<uint64_t> HotKeySketch::record_transaction(std::span<const uint64_
   for (const uint64_t key_hash : key_hashes) {
     max_count = std::max(max_count, increment_count(key_hash));
   }
-  std::optional<std::pair<bool, uint64_t>> best_rank;
+  std::optional<std::tuple<bool, ShardId, uint64_t>> best_rank;
   for (const uint64_t key_hash : key_hashes) {
     if (const Counter counter = get_counter(key_hash);
         max_count >= kMinHotCount && counter.count >= max_count - max_count / 4) {
-      const std::pair rank(!counter.is_pinning, key_hash);
+      const std::tuple rank(!counter.is_pinning, find_owner ? find_owner(key_hash) : ShardId{},
+                            key_hash);
       best_rank = std::min(best_rank.value_or(rank), rank);
     }
   }
-  return best_rank ? std::optional(best_rank->second) : std::nullopt;
+  return best_rank ? std::optional(std::get<uint64_t>(*best_rank)) : std::nullopt;
 }
 
 }  // namespace slotkv

@@ -2,8 +2,11 @@
 
 #include <array>
 #include <cstdint>
+#include <functional>
 #include <optional>
 #include <span>
+
+#include "util/identifiers.h"
 
 namespace slotkv {
 
@@ -13,8 +16,11 @@ class HotKeySketch {
  public:
   // Counts one transaction with the distinct `key_hashes`, and returns the hottest one if it is
   // hot. Among keys of similar rates, one that often pins the decider ranks first. Otherwise they
-  // rank by their hash, so that all proxies select the same one.
-  std::optional<uint64_t> record_transaction(std::span<const uint64_t> key_hashes);
+  // rank by their shards. So the transactions on the same shards get the same decider, on all
+  // proxies and for any of those keys, and can share their locks.
+  std::optional<uint64_t> record_transaction(
+      std::span<const uint64_t> key_hashes,
+      const std::function<ShardId(uint64_t)>& find_owner = {});
   // Counts a transaction whose decider has to be the owner of that key.
   void record_pinned_decider(uint64_t key_hash);
   bool is_hot(uint64_t key_hash) const;

@@ -28,7 +28,7 @@ bool can_span_shards(const Request& request) {
 
 // Prefers `pinned_slot`, then the hottest written key, and then the first one.
 std::optional<Slot> select_decider_slot(const RequestList& requests, HotKeySketch& sketch,
-                                        std::span<KeyLayout::Key> keys,
+                                        const RoutingTable& routes, std::span<KeyLayout::Key> keys,
                                         std::optional<Slot> pinned_slot) {
   std::optional<Slot> first_written_slot;
   boost::container::small_vector<uint64_t, 16> written_hashes;
@@ -49,8 +49,12 @@ std::optional<Slot> select_decider_slot(const RequestList& requests, HotKeySketc
   }
   std::ranges::sort(written_hashes);
   written_hashes.erase(std::ranges::unique(written_hashes).begin(), written_hashes.end());
-  const std::optional<uint64_t> hottest_hash =
-      sketch.record_transaction({written_hashes.data(), written_hashes.size()});
+  const auto get_slot = [&](uint64_t hash) {
+    return std::ranges::find(keys, hash, &KeyLayout::Key::hash)->slot;
+  };
+  const std::optional<uint64_t> hottest_hash = sketch.record_transaction(
+      {written_hashes.data(), written_hashes.size()},
+      [&](uint64_t hash) { return routes.find_owner(get_slot(hash))->id; });
   if (pinned_slot == keys.front().slot &&
       std::ranges::binary_search(written_hashes, keys.front().hash)) {
     sketch.record_pinned_decider(keys.front().hash);
@@ -62,8 +66,7 @@ std::optional<Slot> select_decider_slot(const RequestList& requests, HotKeySketc
     key.is_shared = std::ranges::count(counter_hashes, key.hash) > 0 && sketch.is_hot(key.hash);
     key.placement.runs_on_decider |= key.is_shared;
   }
-  return pinned_slot ? pinned_slot
-                     : std::ranges::find(keys, *hottest_hash, &KeyLayout::Key::hash)->slot;
+  return pinned_slot ? pinned_slot : get_slot(*hottest_hash);
 }
 
 }  // namespace
@@ -117,7 +120,7 @@ std::optional<KeyLayout> KeyLayout::create_layout(const RequestList& requests,
   layout->decider_slot =
       forbids_exports
           ? *pinned_slot
-          : select_decider_slot(requests, sketch, keys, pinned_slot).value_or(first_slot);
+          : select_decider_slot(requests, sketch, routes, keys, pinned_slot).value_or(first_slot);
   layout->update_owners(routes);
   return layout;
 }

@@ -1,3 +1,5 @@
+#include <gtest/gtest-spi.h>
+
 #include "storage/transaction_table.h"
 #include "unit/proxy/proxy_fixture.h"
 
@@ -224,14 +226,46 @@ TEST_F(LockFairnessTest, ReplicaOutwaitsTheLocksOfADeadProxy) {
   EXPECT_EQ(other_reader.receive_text(), "[nil, nil]");
 }
 
+TEST_F(LockFairnessTest, CheckoutsOnEquallyPopularCountersShareTheirLocks) {
+  const auto make_checkout = [](uint64_t number) -> std::vector<Command> {
+    return {{"INCR", make_key(1, std::to_string(number % 4))},
+            {"INCR", make_key(kForeignSlot, std::to_string(number / 4 % 4))}};
+  };
+  load.emplace(world, proxy, 96, make_checkout);
+  run_load_for(1s);
+  const uint64_t old_retry_count = get_statistics().cross_shard_retry_count;
+  load->commit_count = 0;
+  run_load_for(200ms);
+  EXPECT_EQ(get_statistics().cross_shard_retry_count, old_retry_count);
+  EXPECT_GT(load->commit_count, 1000);
+}
+
+// See docs/known-issues.md.
+TEST_F(LockFairnessTest, CheckoutsOnUnequallyPopularCountersShareTheirLocks) {
+  // The hotter counter of a checkout is on either shard.
+  const auto make_checkout = [](uint64_t number) -> std::vector<Command> {
+    return {{"INCR", make_key(1, number % 4 == 0 ? "warm" : "hot")},
+            {"INCR", make_key(kForeignSlot, number % 4 == 1 ? "warm" : "hot")}};
+  };
+  load.emplace(world, proxy, 16, make_checkout);
+  run_load_for(500ms);
+  const uint64_t old_retry_count = get_statistics().cross_shard_retry_count;
+  run_load_for(200ms);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(get_statistics().cross_shard_retry_count, old_retry_count),
+                          "old_retry_count");
+}
+
 TEST_F(LockFairnessTest, WrongClockOfAProxyGivesItsTransactionsNoPriority) {
   ProxyMachine slow_proxy(cluster, {.wall_clock_offset = -30s});
+  int round = 0;
   const auto measure_start_time_us = [&](ProxyMachine& machine) {
     BlockingClient writer = machine.connect();
     const TransactionTable& table = primary.get_services().keyspace.get_transactions();
-    EXPECT_EQ(writer.run_command({"MSET", foreign_key, "0", key, "0"}), "OK");
+    const std::string suffix = std::to_string(++round);  // A hot key would select the decider.
+    const Command write = {"MSET", foreign_key + suffix, "x", key + suffix, "x"};
+    EXPECT_EQ(writer.run_command(write), "OK");
     world.run_for(50ms);
-    writer.send_command({"MSET", foreign_key, "1", key, "1"});
+    writer.send_command(write);
     EXPECT_TRUE(world.run_until([&] { return table.has_prepares(); }, 1s));
     const uint64_t start_time_us = table.estimate_max_start_time_us();
     EXPECT_EQ(writer.receive_text(), "OK");
