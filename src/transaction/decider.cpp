@@ -19,23 +19,21 @@ using LaterValues = boost::container::flat_map<
 // Gives each key of `values` without a value its first consecutive `effects`. Returns their number.
 size_t collect_key_effects(std::string_view effects, LaterValues& values) {
   size_t found_count = 0;
-  auto open_value = values.end();  // The key of the previous effect, if this outcome has given it.
   Effect effect;
   for (ByteReader reader(effects); !reader.is_at_end();) {
     const char* begin = reader.get_remaining().data();
     if (!decode_effect(reader, effect)) {
       break;
     }
-    if (!effect.has_key() || effect.kind == EffectKind::kRenameKey) {
-      open_value = values.end();
-    } else if (open_value != values.end() && open_value->first == effect.key) {
-      open_value->second = {open_value->second.data(), reader.get_remaining().data()};
-    } else if (open_value = values.find(effect.key);
-               open_value != values.end() && open_value->second.empty()) {
-      open_value->second = {begin, reader.get_remaining().data()};
+    const char* end = reader.get_remaining().data();
+    const auto value = effect.has_key() && effect.kind != EffectKind::kRenameKey
+                           ? values.find(effect.key)
+                           : values.end();
+    if (value != values.end() && value->second.empty()) {
+      value->second = {begin, end};
       ++found_count;
-    } else {
-      open_value = values.end();
+    } else if (value != values.end() && value->second.end() == begin) {
+      value->second = {value->second.data(), end};
     }
   }
   return found_count;
