@@ -29,6 +29,8 @@ spec:
   replicas: 3
   # After a full stop, no pod is ready until all of them run, so OrderedReady would deadlock.
   podManagementPolicy: Parallel
+  # With that policy, a rolling update can delete a pod while another one is not ready.
+  updateStrategy: {type: OnDelete}
   minReadySeconds: 10
   selector:
     matchLabels: {app.kubernetes.io/name: slotkv}

@@ -152,6 +152,13 @@ std::optional<ServerProcess> ServerProcess::find_server(const LocalNode& node) {
   return is_server && process.is_running() ? std::optional(process) : std::nullopt;
 }
 
+std::optional<ServerProcess> ServerProcess::find_dedicated_server(const LocalNode& node) {
+  const std::optional<ServerProcess> process = find_server(node);
+  return process && has_path_argument(process->id_, "--config", node.get_config_path())
+             ? process
+             : std::nullopt;
+}
+
 std::optional<ServerProcess> ServerProcess::find_server(const LocalServer& server) {
   const ServerProcess process(read_pid_file(server.get_pid_path()));
   const bool is_server =

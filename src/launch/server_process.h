@@ -34,6 +34,8 @@ class ServerProcess {
   // Returns the process in the node's PID file, if it was started with the node's configuration, or
   // is a shared server of the node's cluster directory.
   static std::optional<ServerProcess> find_server(const LocalNode& node);
+  // Ignores a shared server, which a stale PID file can name after a container has restarted.
+  static std::optional<ServerProcess> find_dedicated_server(const LocalNode& node);
   static std::optional<ServerProcess> find_server(const LocalServer& server);
   // Returns the process in the agent's PID file, if it runs in both of the agent's directories.
   static std::optional<ServerProcess> find_agent(const LocalAgent& agent);

@@ -138,12 +138,13 @@ Result<std::vector<const SpareRecord*>> rank_spares(const ClusterMap& map,
   }
   std::ranges::sort(spares, std::greater(), [&](const SpareRecord* spare) {
     const HostSummary& host = hosts.at(spare->node.get_host());
-    return std::tuple(spare->claimant_id == request.shard.id,
-                      static_cast<bool>(check_safe_to_join(spare->node, remaining, member_domains)),
-                      !host.is_down(), spare->serving_bytes >= request.serving_bytes,
-                      host.group_member_count, host.spare_count >= waiting_count,
-                      compute_host_priority(spare->node, remaining),
-                      Random(spare->id.value ^ request.shard.id.value)());
+    return std::tuple(
+        spare->claimant_id == request.shard.id,
+        static_cast<bool>(check_safe_to_join(spare->node, remaining, member_domains)),
+        static_cast<bool>(check_safe_to_join(spare->node, remaining, request.expected_domains)),
+        !host.is_down(), spare->serving_bytes >= request.serving_bytes, host.group_member_count,
+        host.spare_count >= waiting_count, compute_host_priority(spare->node, remaining),
+        Random(spare->id.value ^ request.shard.id.value)());
   });
   return spares;
 }

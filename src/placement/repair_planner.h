@@ -6,6 +6,7 @@
 #include <set>
 #include <vector>
 
+#include "placement/failure_domains.h"
 #include "topology/cluster_map.h"
 
 namespace slotkv {
@@ -41,6 +42,9 @@ struct RepairRequest {
   uint64_t data_bytes = 0;
   uint64_t serving_bytes = 0;  // The shard's memory limit, which a smaller spare would lower.
   ZoneRule zone_rule = ZoneRule::kDefault;
+  // Of the cluster once its spares have joined. After a recovery, its members can have a single
+  // host and zone, which would make every spare equally safe.
+  DomainCounts expected_domains;
 };
 
 // Returns the spares that can replace the old member, the best first. Shards whose remaining

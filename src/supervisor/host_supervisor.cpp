@@ -41,6 +41,7 @@ void HostSupervisor::run_until_readable(const FileDescriptor& descriptor,
   for (pollfd interest{.fd = descriptor.get(), .events = POLLIN}; interest.revents == 0;
        ::poll(&interest, 1, static_cast<int>(kSupervisionInterval / 1ms))) {
     supervise_servers();
+    stop_unsupervised_nodes();
     retire_stale_pid_files();
     move_nodes();
     // Reaps the children that exited while the agent was restarting itself.
@@ -72,6 +73,20 @@ void HostSupervisor::supervise_servers() {
         warnings_.write_warning(read_monotonic_clock(), status.get_error().message);
       }
       server.process.start_process();
+    }
+  }
+}
+
+// After an upgrade, a node that is assigned to a shared server can still run in its own process.
+void HostSupervisor::stop_unsupervised_nodes() {
+  for (const auto& [port, data_directory] : data_directories_) {
+    const LocalNode node{files_.cluster_directory, port};
+    if (servers_.contains({kDedicatedServer, port}) || !node.is_disabled()) {
+      stopped_ports_.erase(port);
+    } else if (const auto process = ServerProcess::find_dedicated_server(node);
+               process && stopped_ports_.insert(port).second) {
+      log_info("stopping the node on port {}", port);
+      process->send_signal(SIGTERM);
     }
   }
 }

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <set>
+
 #include "supervisor/idle_core_meter.h"
 #include "supervisor/supervised_process.h"
 #include "util/warning_throttle.h"
@@ -31,6 +33,7 @@ class HostSupervisor {
 
   ServerEntry& get_server(uint16_t port, ServerIndex index);
   void supervise_servers();
+  void stop_unsupervised_nodes();
   void retire_stale_pid_files() const;
   void move_nodes();
 
@@ -42,6 +45,7 @@ class HostSupervisor {
   Assignment planned_assignment_;
   MonotonicTime plan_time_;  // When `planned_assignment_` last changed.
   IdleCoreMeter idle_cores_;
+  std::set<uint16_t> stopped_ports_;  // stop_unsupervised_nodes has signaled their processes.
   WarningThrottle warnings_;
 };
 

@@ -47,8 +47,10 @@ void SupervisedProcess::refresh_process() {
     }
     backoff_.record_failure(now);
   }
+  const LocalNode* node = std::get_if<LocalNode>(&files_);
   if (const std::optional<ServerProcess> process =
-          std::visit([](const auto& files) { return ServerProcess::find_server(files); }, files_)) {
+          node != nullptr ? ServerProcess::find_dedicated_server(*node)
+                          : ServerProcess::find_server(std::get<LocalServer>(files_))) {
     watch_process(*process, "adopted");
   }
 }

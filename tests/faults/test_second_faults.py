@@ -179,6 +179,43 @@ def test_shards_leave_a_lost_zone_and_return_to_it(cluster, start_load):
     load.finish()
 
 
+def test_recovery_restarts_a_repaired_shard_that_has_lost_its_other_zone(cluster, start_proxy):
+    proxy = start_proxy(cluster, "--retry-timeout-ms=20000")
+    run_operation(cluster, "add-spare", *(node.address for node in start_hosts(cluster, "aaa")))
+    for node in cluster.nodes:
+        node.execute("CONFIG", "SET", "repair-delay-ms", 1000)
+    keys = [make_key(shard.get_slots()[0], "seat") for shard in cluster.shards]
+    seed = list_zone_nodes(cluster, "a")[0]
+    other_nodes = list_zone_nodes(cluster, "b")
+    cut_power(list_zone_nodes(cluster, "c"))
+    wait_until(
+        lambda: (
+            all(len(row["nodes"]) == 3 for row in get_status(cluster)["shards"])
+            and "c"
+            not in {n["zone"] for row in get_status(cluster)["shards"] for n in row["nodes"]}
+        ),
+        "no shard uses zone c",
+        60,
+    )
+    with proxy.connect() as client:
+        for key in keys:
+            client.execute("SET", key, "sold")
+
+    cut_power(other_nodes)
+    running_nodes = [node for node in cluster.nodes if node.is_running()]
+    wait_until(
+        lambda: (
+            sum("in another zone" in get_node_state(node)["reason"] for node in running_nodes)
+            == len(keys)
+        ),
+        "each shard waits for its other zone",
+    )
+    run_program("slotkv", "cluster", "recover", "--seed", seed.address, "--fenced")
+
+    with proxy.connect() as client:
+        assert {client.execute("SET", key, "refunded", "GET") for key in keys} == {"sold"}
+
+
 def test_low_disks_under_the_servers_logs_refuse_only_writes_that_add_data(start_fault_cluster):
     cluster = start_fault_cluster(host_count=3, server_count=1, fault_injection=True)
     shard = cluster.shards[0]

@@ -567,6 +567,23 @@ def test_cluster_restart_moves_the_nodes_of_the_previous_agent_into_shared_serve
     assert host.nodes[0].execute("GET", "{b}seat") == "sold"
 
 
+def test_disabled_node_of_the_previous_release_stops(tmp_path, reserve_ports, cleanup):
+    host = Host(tmp_path, reserve_ports(6), cleanup)
+    cleanup.callback(host.kill_processes)
+    link = tmp_path / "current"
+    link.symlink_to(find_previous_release())
+    host.spawn(link / "slotkv-agent", *host.flags, "--agent-port", reserve_ports(1)[0])
+    run_program(link / "slotkv", "cluster", "create", *(node.address for node in host.nodes[:3]))
+    link.unlink()
+    link.symlink_to(get_program("slotkv-agent").parent)
+    host.restart_cluster()
+    unused_node = host.nodes[-1]
+
+    (unused_node.directory / "disabled").touch()
+
+    wait_until(lambda: not unused_node.pid_path.exists(), "the node has stopped")
+
+
 def test_agent_takes_over_the_nodes_of_single_node_units_one_by_one(host, tmp_path):
     command = [
         find_previous_release() / "slotkv-server",

@@ -1,12 +1,15 @@
 """`slotkv cluster recover` restores all shards at once, and gives each slot one owner."""
 
+import subprocess
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
+from pathlib import Path
 
 import pytest
 
 from harness import Shard, convert_to_dict, get_error_code, make_key, run_program, wait_until
 from harness.operations import assert_healthy, get_node_state, interrupt_operation, run_operation
+from harness.programs import get_program
 from harness.transfers import (
     ImportSource,
     get_migration_states,
@@ -17,6 +20,7 @@ from harness.transfers import (
     start_migration,
     wait_for_migrations,
 )
+from harness.upgrades import find_previous_release
 
 
 def run_recover(seed, *arguments, check=True):
@@ -463,3 +467,42 @@ def test_healthy_cluster_is_left_alone(cluster):
     assert run_operation(cluster, "recover").stdout == "2 of 2 shards are serving.\n"
 
     assert [get_node_state(node)["term"] for node in cluster.nodes] == terms
+
+
+def test_recover_skips_outdated_spares(start_cluster):
+    cluster = start_cluster(1, host_count=0)
+    spares = cluster.start_spare_nodes(8)
+    for spare in spares[2:]:
+        spare.program = find_previous_release() / "slotkv-server"
+        spare.terminate()
+        spare.wipe_disk()
+        spare.start()
+    run_operation(cluster, "add-spare", *(spare.address for spare in spares[2:]))
+    [survivor] = kill_all_but_survivors(cluster.shards)
+    wait_until(lambda: get_node_state(survivor)["role"] != "replica", "no node serves")
+    addresses = [spare.address for spare in spares[:2]]
+    run_program("slotkv", "cluster", "add-spare", "--seed", survivor.address, *addresses)
+
+    run_recover(survivor, "--fenced", "--timeout", 20)
+
+    assert all(get_node_state(spare)["has_primary"] for spare in spares[:2])
+
+
+def test_check_asks_silent_nodes_together(start_cluster):
+    cluster = start_cluster(4, host_count=0)
+    seed, *silent_nodes = cluster.nodes
+    for node in silent_nodes:
+        node.pause()
+    wait_until(lambda: not get_node_state(seed)["has_primary"], "the quorum is lost")
+    command = [get_program("slotkv"), "cluster", "check", "--seed", seed.address]
+
+    def count_waiting_nodes() -> int:
+        descriptors = Path(f"/proc/{process.pid}/fd").iterdir()
+        return sum(path.readlink().name.startswith("socket") for path in descriptors)
+
+    # In turn, the first round alone would take 22 s, and have one open connection at a time.
+    with subprocess.Popen(command) as process:
+        wait_until(lambda: count_waiting_nodes() >= len(silent_nodes) - 1, "all are asked", 15)
+        process.kill()
+    for node in silent_nodes:
+        node.resume()

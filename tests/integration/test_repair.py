@@ -71,7 +71,6 @@ def test_spares_are_added_listed_and_removed(cluster):
     assert list_spares(cluster) == {running.address: "available"}
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="see docs/known-issues.md")
 def test_add_spare_refuses_the_address_of_an_emptied_voter(start_cluster):
     cluster = start_cluster(2, host_count=0)
     voter, *other_voters = cluster.shards[0].nodes

@@ -34,6 +34,12 @@ def run_recover(node, *arguments, check=True):
     )
 
 
+def recover_beside_stopped_shard(node):
+    """The shard gets a primary, which waits for the other shards."""
+    result = run_recover(node, "--fenced", check=False)
+    assert result.returncode == 1 and "refuses reads and writes" in result.stderr, result
+
+
 def make_recreate_arguments(seed, shard_id, new_nodes):
     return (
         *("shard", "recreate", "--seed", seed.address, "--shard", shard_id),
@@ -232,7 +238,7 @@ def recover_without_handoff(cluster):
     kill_nodes([primary, replica, *target.nodes])
     cluster.network.heal_links()
     survivor.start()
-    run_recover(survivor, "--fenced")
+    recover_beside_stopped_shard(survivor)
     run_replace_node(survivor, "--shard", survivor.address, "--new", new_node.address)
     return Shard([survivor, new_node])
 
@@ -293,7 +299,7 @@ def recover_beside_lost_shards(shard, lost_shards):
     """Returns the sole survivor of `shard`, which awaits `lost_shards`."""
     survivor = shard.wait_for_primary()
     kill_nodes([*shard.get_replicas(), *(node for lost in lost_shards for node in lost.nodes)])
-    assert "refuses reads and writes" in run_recover(survivor, "--fenced").stderr
+    recover_beside_stopped_shard(survivor)
     return survivor
 
 
@@ -388,7 +394,7 @@ def test_recovered_shard_reclaims_no_slot_that_its_recovered_target_has_passed_o
     cluster.network.heal_links()
     start_nodes(survivors)
     with ThreadPoolExecutor() as executor:
-        list(executor.map(lambda node: run_recover(node, "--fenced"), survivors))
+        list(executor.map(lambda node: run_recover(node, "--fenced", check=False), survivors))
 
     start_nodes(owner.nodes)
     run_recover(survivors[0])
@@ -423,7 +429,7 @@ def test_no_slot_migrates_to_a_shard_of_which_a_survivor_could_not_hear(start_cl
     survivor.start()
     migrate_slots(cluster.shards[0], target, [SLOT])
     kill_nodes([*source.nodes, *target.nodes])
-    run_recover(survivor, "--fenced")
+    recover_beside_stopped_shard(survivor)
     with survivor.connect() as client:
         assert client.try_execute("GET", KEY) != "on-hold"
 
@@ -435,7 +441,7 @@ def test_recovered_shard_serves_no_slot_of_a_shard_that_it_has_never_heard_of(st
     kill_nodes([*source.nodes, *target.nodes])
     survivor.start()
 
-    run_recover(survivor, "--fenced")
+    recover_beside_stopped_shard(survivor)
 
     with survivor.connect() as client:
         assert client.try_execute("GET", KEY) != "on-hold"
@@ -453,7 +459,7 @@ def test_recovered_shard_serves_no_slot_of_a_shard_that_only_a_removed_one_knew(
     kill_nodes([*source.nodes, *target.nodes])
     survivor.start()
 
-    run_recover(survivor, "--fenced")
+    recover_beside_stopped_shard(survivor)
 
     with survivor.connect() as client:
         assert client.try_execute("GET", KEY) != "on-hold"

@@ -68,7 +68,10 @@ def test_planned_shard_is_not_removed_while_a_recovered_one_awaits_it(start_clus
     for node in {*nodes, *cluster.shards[0].nodes} - {survivor}:
         node.kill()
     removal = ["slotkv", "cluster", "remove-shard", "--seed", survivor.address, shard_id]
-    run_program("slotkv", "shard", "recover", "--node", survivor.address, "--fenced")
+    recovery = run_program(
+        "slotkv", "shard", "recover", "--node", survivor.address, "--fenced", check=False
+    )
+    assert recovery.returncode == 1 and "refuses reads and writes" in recovery.stderr
     assert "--skip-other-shards" in get_node_state(survivor)["reason"]
 
     # The survivor would have the same state if it had missed the founding and a migration.

@@ -347,12 +347,12 @@ class CommandLine {
 
   void define_spare_commands(CLI::App& parent) {
     add_new_nodes_option(
-        add_seeded_command(
+        add_stale_map_command(
             parent, "add-spare", "Add nodes that replace dead ones automatically", 60s,
             [this](auto& cluster) { return run_add_spare(cluster, new_endpoints_); }),
         "Running servers with empty data directories");
-    add_seeded_command(parent, "list-spares", "List the spares and their state", 10s,
-                       run_list_spares);
+    add_stale_map_command(parent, "list-spares", "List the spares and their state", 10s,
+                          run_list_spares);
     add_new_nodes_option(
         add_seeded_command(
             parent, "remove-spare", "Remove running or dead spares", 60s,

@@ -51,6 +51,24 @@ class RepairPlannerTest : public testing::Test {
   uint16_t last_port = 0;
 };
 
+TEST_F(RepairPlannerTest, SoleSurvivorPrefersAnotherZone) {
+  for (uint64_t id = 1; id <= kShardCount; ++id) {
+    ShardRecord shard = *map.find_shard({id});
+    shard.nodes.resize(1);
+    shard.primary_id = shard.nodes[0].id;
+    ++shard.sequence;
+    map.merge_shard(shard);
+  }
+  for (const char* host : {"a2", "a3", "a4", "a5", "a6", "b2"}) {
+    add_spare(make_node(host));
+  }
+
+  const auto spares = rank_spares(
+      map, {.shard = *map.find_shard({1}), .expected_domains = {.host_count = 7, .zone_count = 3}});
+
+  EXPECT_EQ(spares->front()->node.get_host(), "b2");
+}
+
 TEST_F(RepairPlannerTest, NamesWhyASpareIsNotEligible) {
   EXPECT_THAT(rank_for_shard(1).get_error().message, HasSubstr("no spare"));
   add_spare(make_node("a2"));

@@ -51,9 +51,19 @@ Status ClusterClient::fetch_map(const Endpoint& source) {
 Status ClusterClient::refresh_map() {
   Status status = fetch_current_map(map_source_);
   if (!status) {
-    for (const Endpoint& endpoint : list_endpoints(map_)) {
-      if (endpoint != map_source_ && fetch_current_map(endpoint)) {
-        return {};
+    std::vector<Endpoint> endpoints = list_endpoints(map_);
+    std::erase(endpoints, map_source_);
+    // One other node usually suffices. The rest are asked together, because each silent one takes
+    // a timeout.
+    const size_t first_count = std::min<size_t>(endpoints.size(), 1);
+    const std::span<const Endpoint> all_endpoints = endpoints;
+    for (const auto group :
+         {all_endpoints.first(first_count), all_endpoints.subspan(first_count)}) {
+      const std::vector<Result<NodeState>> states = fetch_node_states(group);
+      for (size_t index = 0; index < group.size(); ++index) {
+        if (states[index] && states[index]->is_serving() && fetch_map(group[index])) {
+          return {};
+        }
       }
     }
   }

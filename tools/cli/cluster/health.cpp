@@ -197,7 +197,7 @@ ClusterSnapshot fetch_snapshot(ClusterClient& cluster) {
   return snapshot;
 }
 
-std::vector<NodeRecord> fetch_running_spares(ClusterClient& cluster) {
+std::vector<NodeRecord> fetch_running_spares(ClusterClient& cluster, FormatVersion min_version) {
   std::vector<Endpoint> endpoints;
   for (const auto& [id, spare] : cluster.get_map().get_spares()) {
     if (!spare.claimant_id) {
@@ -206,7 +206,8 @@ std::vector<NodeRecord> fetch_running_spares(ClusterClient& cluster) {
   }
   std::vector<NodeRecord> spares;
   for (const Result<NodeState>& state : cluster.fetch_node_states(endpoints)) {
-    if (state && !state->shard_id && state->cluster_id == cluster.get_map().get_cluster_id()) {
+    if (state && !state->shard_id && state->format_version >= min_version &&
+        state->cluster_id == cluster.get_map().get_cluster_id()) {
       spares.push_back({.id = state->id, .address = state->address, .profile = state->profile});
     }
   }

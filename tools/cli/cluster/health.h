@@ -22,7 +22,8 @@ struct ClusterSnapshot {
 // Uses the client's present map.
 ClusterSnapshot fetch_snapshot(ClusterClient& cluster);
 // Returns the spares that answer, and that no shard has claimed.
-std::vector<NodeRecord> fetch_running_spares(ClusterClient& cluster);
+std::vector<NodeRecord> fetch_running_spares(ClusterClient& cluster,
+                                             FormatVersion min_version = kMinPeerFormatVersion);
 
 // Empty if every slot is served, every shard has three serving voters, all nodes agree, and no
 // node reports a problem with its disk, clocks, replicas or transfers.

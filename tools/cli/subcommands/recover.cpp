@@ -81,23 +81,40 @@ Status force_quorums(ClusterClient& cluster, ShardStates& shards, const Survivor
   return {};
 }
 
+bool lacks_voters(const ShardRecord& shard) {
+  return std::cmp_less(std::ranges::count_if(shard.nodes, &NodeRecord::is_voter), kNodesPerShard);
+}
+
 // Returns the nodes that bring each shard to three voters, starting with the learner of an
 // interrupted run.
 std::map<ShardId, std::vector<Endpoint>> assign_spares(ClusterClient& cluster,
                                                        const ShardStates& shards) {
   ClusterMap map = cluster.get_map();
-  const std::vector<NodeRecord> running_spares = fetch_running_spares(cluster);
+  // A sole survivor raises its shard to its own format version.
+  FormatVersion min_version = kMinPeerFormatVersion;
+  for (const auto& [id, shard] : shards) {
+    if (shard.report && lacks_voters(*map.find_shard(id))) {
+      min_version = std::max(min_version, shard.primary.shard_format_version);
+    }
+  }
+  const std::vector<NodeRecord> running_spares = fetch_running_spares(cluster, min_version);
   for (const auto& [id, spare] : cluster.get_map().get_spares()) {
     if (std::ranges::count(running_spares, spare.node.address, &NodeRecord::address) == 0) {
       map.merge_spare_removal(id);
     }
   }
+  std::vector<NodeRecord> nodes = map.list_members();
+  nodes.insert(nodes.end(), running_spares.begin(), running_spares.end());
+  const DomainCounts expected_domains = count_domains(nodes);
+  const size_t unusable_count = cluster.get_map().get_spares().size() - map.get_spares().size();
+  const std::string unusable_spares =
+      unusable_count == 0
+          ? ""
+          : format_text(" ({} spares are down, claimed or outdated)", unusable_count);
   std::map<ShardId, std::vector<Endpoint>> new_members;
   for (const auto& [id, shard] : shards) {
     ShardRecord record = *cluster.get_map().find_shard(id);
-    if (!shard.report ||
-        std::cmp_greater_equal(std::ranges::count_if(record.nodes, &NodeRecord::is_voter),
-                               kNodesPerShard)) {
+    if (!shard.report || !lacks_voters(record)) {
       continue;
     }
     std::erase_if(record.nodes,
@@ -108,13 +125,18 @@ std::map<ShardId, std::vector<Endpoint>> assign_spares(ClusterClient& cluster,
       }
     }
     while (record.nodes.size() < kNodesPerShard) {
-      const auto spares = rank_spares(
-          map, {record, {}, shard.primary.served_bytes, shard.primary.max_served_bytes});
+      const auto spares = rank_spares(map, {record,
+                                            {},
+                                            shard.primary.served_bytes,
+                                            shard.primary.max_served_bytes,
+                                            ZoneRule::kDefault,
+                                            expected_domains});
       if (!spares) {
         print_warning(
-            "shard {} has {} of {} nodes, and writes need 2: {}. Add spares and repeat this "
+            "shard {} has {} of {} nodes, and writes need 2: {}{}. Add spares and repeat this "
             "command, or run 'slotkv cluster replace-node --shard'",
-            abbreviate_id(id), record.nodes.size(), kNodesPerShard, spares.get_error().message);
+            abbreviate_id(id), record.nodes.size(), kNodesPerShard, spares.get_error().message,
+            unusable_spares);
         break;
       }
       record.nodes.push_back(spares->front()->node);
@@ -262,23 +284,21 @@ Status run_shard_recover(ClusterClient& cluster, const Endpoint& endpoint,
                                            : Status();
   }
   SLOTKV_ASSIGN_OR_RETURN(const RecoveryPlan plan, run_slot_plan(cluster, shards, options.plan));
-  // A shard without a primary is no error, because it may be the next one to recover.
   if (!plan.skipped_ids.empty() && !options.plan.skips_other_shards) {
     const auto shard = shards.find(node.shard_id);
-    if (shard != shards.end() && shard->second.primary.awaits_plan) {
-      print_warning("shard {} refuses reads and writes, because {}", abbreviate_id(node.shard_id),
-                    describe_skipped_shard(shards, plan.skipped_ids.front()).message);
-    }
-    return {};
+    return shard != shards.end() && shard->second.primary.awaits_plan
+               ? make_error("shard {} has a primary, but refuses reads and writes, because {}",
+                            abbreviate_id(node.shard_id),
+                            describe_skipped_shard(shards, plan.skipped_ids.front()).message)
+               : Status();
   }
   print_line("Shard {} is serving from the newest log of its reachable members.",
              abbreviate_id(node.shard_id));
   SLOTKV_RETURN_IF_ERROR(print_broken_transactions(cluster, shards));
-  if (const Status status = check_no_lost_slots(plan); !status) {
-    print_warning("{}", status.get_error().message);
+  if (plan.skipped_ids.empty()) {
+    SLOTKV_RETURN_IF_ERROR(finish_retained_copies(cluster, shards, /*drops_copies=*/false));
   }
-  return plan.skipped_ids.empty() ? finish_retained_copies(cluster, shards, /*drops_copies=*/false)
-                                  : Status();
+  return check_no_lost_slots(plan);
 }
 
 }  // namespace slotkv::cli

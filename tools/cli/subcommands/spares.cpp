@@ -15,6 +15,13 @@ Status check_new_spare(const ClusterMap& map, const NodeState& node) {
     return make_error("{} already belongs to shard {}; a spare needs an empty data directory",
                       format_address(node.address), abbreviate_id(node.shard_id));
   }
+  if (!node.cluster_id &&
+      std::ranges::count(map.list_members(), node.address, &NodeRecord::address) > 0) {
+    return make_error(
+        "{} is the address of a member, whose identity this empty node takes once its shard "
+        "reaches it",
+        format_address(node.address));
+  }
   if (node.cluster_id && node.cluster_id != map.get_cluster_id()) {
     return make_error("{} is a spare of cluster {}; run `slotkv cluster remove-spare` there first",
                       format_address(node.address), abbreviate_id(node.cluster_id));
@@ -24,6 +31,13 @@ Status check_new_spare(const ClusterMap& map, const NodeState& node) {
 
 // A shard cannot claim a spare that has an earlier format version than its own.
 bool is_outdated(const NodeState& node) { return node.format_version < kLatestFormatVersion; }
+
+// Spares are needed most after a disaster, when no node serves.
+void refresh_any_map(ClusterClient& cluster) {
+  if (!cluster.refresh_map()) {
+    cluster.fetch_all_maps();
+  }
+}
 
 // Any member spreads the removal. The primaries are tried because their maps are current.
 Status remove_record(ClusterClient& cluster, SpareId id) {
@@ -47,7 +61,7 @@ Status check_published(ClusterClient& cluster, const NodeAddress& address) {
       std::ranges::count(map.list_members(), address, &NodeRecord::address) > 0) {
     return {};
   }
-  SLOTKV_RETURN_IF_ERROR(cluster.refresh_map());
+  refresh_any_map(cluster);
   return make_error(
       "the cluster has not heard from {}; check that it reaches the members' peer ports",
       format_address(address));
@@ -80,6 +94,7 @@ std::string describe_spare(const SpareRecord& spare, const Result<NodeState>& st
 }  // namespace
 
 Status run_add_spare(ClusterClient& cluster, std::span<const Endpoint> endpoints) {
+  refresh_any_map(cluster);
   SLOTKV_ASSIGN_OR_RETURN(const std::vector<NodeState> nodes,
                           fetch_distinct_nodes(cluster, endpoints));
   for (const NodeState& node : nodes) {
@@ -101,6 +116,7 @@ Status run_add_spare(ClusterClient& cluster, std::span<const Endpoint> endpoints
 }
 
 Status run_list_spares(ClusterClient& cluster) {
+  refresh_any_map(cluster);
   std::map<NodeAddress, SpareRecord> spares;
   for (const auto& [id, spare] : cluster.get_map().get_spares()) {
     spares.emplace(spare.node.address, spare);
