@@ -319,8 +319,8 @@ Admission admit_request(const AdmissionState& state, const AdmissionRequirements
                      (reads_keys && (!requirements.allows_replica_reads || state.is_drained)))) {
     return defer_to_primary(state, requirements, progress);
   }
-  if (state.keyspace.get_records().contains(kIncompleteCatalogRecordName) &&
-      (!requirements.keys.empty() || requirements.changes_keys)) [[unlikely]] {
+  if (!state.is_catalog_complete && (!requirements.keys.empty() || requirements.changes_keys))
+      [[unlikely]] {
     return await_complete_catalog(state, progress);
   }
   if (needs_recovery_plan(state, requirements)) [[unlikely]] {
