@@ -48,3 +48,4 @@ Turns now follow the order in which the nodes became due. In one more run, the f
 
 The servers of a file system do not coordinate their checkpoints, so two that fit only in turn can both fail. They retry after different delays.
 Imports and migrations can still use up the reserve. A node that has discarded its state for a snapshot keeps its old checkpoint and log until the snapshot fits.
+A later [budget for each file system](bugs/disks-fill-and-never-recover.md) does these.

@@ -15,7 +15,8 @@ bool is_expected_error(const Reply& reply, const FeatureSet& features, bool is_p
   constexpr std::array<std::string_view, 5> kCodes{"MOVED", "ASK", "CROSSSLOT", "CLUSTERDOWN",
                                                    "UNKNOWN"};
   return reply.has_error_code("ASSERTFAILED") ||
-         (features.contains(Feature::kLowMemory) && reply.text.find("OOM ") != std::string::npos) ||
+         ((features.contains(Feature::kLowMemory) || features.contains(Feature::kLowDisk)) &&
+          reply.text.find("OOM ") != std::string::npos) ||
          (reply.has_error_code("TRYAGAIN") && features.contains(Feature::kProxy)) ||
          // A cross-shard workload locks keys, and so does a proxy's request for a split group.
          (reply.has_error_code("LOCKED") &&

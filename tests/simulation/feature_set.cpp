@@ -77,6 +77,7 @@ constexpr auto kFeatures = std::to_array<FeatureSpec>({
     {kCorruptCommonLog, "corrupt-common-log"},
     {kResetBesideDeadPeer, "reset-beside-dead-peer", 0.25},
     {kCrossShard, "cross-shard", 0.3},
+    {kLowDisk, "low-disk", 0},
     {kUpgradeFromFormat4, "upgrade-from-format-4", 0},
 });
 static_assert(kFeatures.size() == static_cast<size_t>(kCount));
@@ -100,6 +101,9 @@ constexpr auto kConflicts = std::to_array<std::pair<Feature, Feature>>({
     {kLowMemory, kSingleFault},
     {kLowMemory, kScan},
     {kLowMemory, kQueue},
+    {kLowDisk, kSingleFault},
+    {kLowDisk, kScan},
+    {kLowDisk, kQueue},
     // Their operators would undo each other's changes of the membership.
     {kForcedRecovery, kReplaceNode},
 });

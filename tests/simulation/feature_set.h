@@ -35,6 +35,7 @@ enum class Feature : uint8_t {
   kSlotGroup,
   kTracking,
   kUpgrade,
+  kLowDisk,
   kUpgradeFromFormat4,  // Implies kUpgrade, which otherwise starts from kMinPeerFormatVersion.
 
   // Faults.

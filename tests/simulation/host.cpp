@@ -100,9 +100,10 @@ std::optional<uint64_t> Host::count_free_disk_bytes() {
 }
 
 void Host::run_disk_task(const DiskTask& task) {
-  const uint64_t old_bytes = disk_capacity_ ? count_used_disk_bytes() : 0;
+  const uint64_t old_bytes = is_disk_capacity_checked_ ? count_used_disk_bytes() : 0;
   task.run_io();
-  if (disk_capacity_ && old_bytes <= *disk_capacity_ && count_used_disk_bytes() > *disk_capacity_) {
+  if (is_disk_capacity_checked_ && old_bytes <= *disk_capacity_ &&
+      count_used_disk_bytes() > *disk_capacity_) {
     world_.report_violation(format_text("a task of kind {} has filled the disk of {}: capacity={}",
                                         static_cast<int>(task.kind), machines_.front()->get_name(),
                                         *disk_capacity_));

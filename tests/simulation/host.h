@@ -52,8 +52,12 @@ class Host {
   void set_extra_disk_latency(Duration latency) { extra_disk_latency_ = latency; }
   Duration draw_disk_latency(DiskTaskKind kind);
 
-  // The space that the directories may use. A disk task that exceeds it is a violation.
-  void set_disk_capacity(uint64_t byte_count) { disk_capacity_ = byte_count; }
+  // The space that the directories may use. A disk task that exceeds it succeeds, but is a
+  // violation if it `is_checked`.
+  void set_disk_capacity(uint64_t byte_count, bool is_checked = true) {
+    disk_capacity_ = byte_count;
+    is_disk_capacity_checked_ = is_checked;
+  }
   uint64_t count_used_disk_bytes();
   std::optional<uint64_t> count_free_disk_bytes();  // Absent without a capacity.
   void run_disk_task(const DiskTask& task);
@@ -77,6 +81,7 @@ class Host {
   Duration extra_disk_latency_{};
   bool has_disk_outliers_ = true;
   std::optional<uint64_t> disk_capacity_;
+  bool is_disk_capacity_checked_ = false;
   std::map<const Server*, DiskDemand> demands_;
 };
 

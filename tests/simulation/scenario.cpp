@@ -70,6 +70,9 @@ ClusterOptions draw_cluster_options(Random& random, const FeatureSet& features) 
     settings.memory.max_memory_bytes =
         settings.memory.import_budget_bytes + draw_size(16 * kKiB, 4);
   }
+  if (features.contains(Feature::kLowDisk)) {
+    settings.min_free_disk_bytes = draw_size(32 * kKiB, 2);
+  }
   if (features.contains(Feature::kPubSub)) {
     settings.keyspace_event_flags = *parse_event_flags(random.draw_boolean(0.5) ? "Ex" : "KEAnm");
   }
@@ -341,7 +344,25 @@ class Scenario {
     }
   }
 
+  // Another program takes and releases space, and leaves plenty of it at `end_time`.
+  void vary_free_disk_space(Host& host, Duration end_time) {
+    const bool has_ended = world_.get_elapsed() >= end_time;
+    const uint64_t free_bytes = has_ended ? kGiB : random_.draw_below(512 * kKiB);
+    host.set_disk_capacity(host.count_used_disk_bytes() + free_bytes, /*is_checked=*/false);
+    if (!has_ended) {
+      world_.schedule_event(
+          std::min(world_.draw_duration(300ms, 3s), end_time - world_.get_elapsed()),
+          [this, &host, end_time] { vary_free_disk_space(host, end_time); });
+    }
+  }
+
   void start_faults(Duration end_time) {
+    for (Machine& machine : cluster_.get_machines()) {
+      if (features_.contains(Feature::kLowDisk) &&
+          machine.get_host().get_machines().front() == &machine) {
+        vary_free_disk_space(machine.get_host(), end_time);
+      }
+    }
     if (features_.contains(Feature::kSingleFault)) {
       std::vector<Slot> slots;
       std::ranges::transform(cluster_.get_shards(), std::back_inserter(slots), &Shard::pinned_slot);

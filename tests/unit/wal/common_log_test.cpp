@@ -1,4 +1,5 @@
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "support/test_host.h"
@@ -287,6 +288,17 @@ TEST_F(CommonLogTest, IdleNodeThatCannotExportDoesNotPinTheLog) {
   const RecordingLoader& loaded = load_node(kSecond);
   EXPECT_THAT(loaded.contents.payloads, ElementsAre("1", "2", "3"));
   EXPECT_EQ(loaded.trust, DiskTrust::kVerified);
+}
+
+// Expected to fail: see docs/known-issues.md.
+TEST_F(CommonLogTest, UnwritableNodeWithALongLogDoesNotPinIt) {
+  ASSERT_TRUE(server_->run_request(
+      kSecond, make_write(3, {std::string(9 * options.max_segment_bytes, 'v')})));
+  get_directory(kSecond).get_faults().is_full = true;
+  write_many_segments();
+  EXPECT_NONFATAL_FAILURE(
+      EXPECT_LT(get_directory(kLogPath).count_used_bytes(), 48 * options.max_segment_bytes),
+      "count_used_bytes");
 }
 
 TEST_F(CommonLogTest, CorruptWriteRequiresACheckpointThatReleasesIt) {
