@@ -21,7 +21,8 @@ The simulator also showed a lagging member that got its whole backlog, and a las
 **Results.** Three hosts with 391 MiB of data on 1,180 MiB took overwrites as fast as two clients could send, through two crashes and an orderly restart. With 1, 12 and 24 nodes
 on each host, no write was refused, the least free space was 120, 33 and 31 MiB, and `cluster check` passed within 5 s of each start.
 
-**Cost.** Each request makes two comparisons. Each sample adds a `pwrite` and a `pread` on tmpfs. A reply to the primary has about 25 more bytes while a node's credit
+**Cost.** In one `perf` profile each of the on-sale, the budget's functions took 0.3% of a server's CPU time on a disk of 200 GiB, and 0.6% on one of 2 GiB.
+That omits the two comparisons that are inlined in each request. Each sample adds a `pwrite` and a `pread` on tmpfs. A reply to the primary has about 25 more bytes while a node's credit
 is below 1 GiB. Writes stall while a nearly full disk finishes a checkpoint. A write needs twice its size above `min-free-disk-space`. On a low disk, messages
 and imports are refused, and a node that stops may leave its entries in its server's log.
 
