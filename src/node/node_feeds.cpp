@@ -18,12 +18,17 @@ void NodeFeeds::handle_record_change(std::string_view name) {
 
 bool NodeFeeds::update_feeds() {
   adopt_map_changes();
+  const auto has_output_capacity = [this](ClientId id) {
+    return !clients_.get_memory_limiter().has_output_pressure() &&
+           clients_.get_connection(id).output_charge.get_bytes() < kKiB;
+  };
   const FeedEnvironment environment{node_.now.monotonic,
                                     get_status(),
                                     node_.settings.clients.max_feed_history_bytes,
                                     node_.settings.keyspace_event_flags,
                                     node_.keyspace.get_transactions(),
-                                    !node_.keyspace.get_open_effects().empty()};
+                                    !node_.keyspace.get_open_effects().empty(),
+                                    has_output_capacity};
   const auto is_closed = [this](ClientId id) {
     const ClientConnection* connection = clients_.find_connection(id);
     return connection == nullptr || connection->is_closed || !connection->session.is_feed;

@@ -105,6 +105,11 @@ void Proxy::run_iteration() {
   if (links_.take_user_denial()) [[unlikely]] {
     close_denied_subscribers();
   }
+  for (const ClientId id : std::exchange(services_.yielding_client_ids, {})) {
+    if (ClientConnection* connection = connections_.find_connection(id)) {
+      connections_.wake_connection(*connection);
+    }
+  }
   services_.reply_budget.run_turns();
   services_.cross_shard.attempts.run_turns();
   run_ready_clients();
@@ -276,6 +281,7 @@ MonotonicTime Proxy::get_next_wakeup() const {
   const MonotonicTime block_deadline =
       next_blocked != services_.blocked_clients.end() ? next_blocked->first : MonotonicTime::max();
   return links_.has_route_changed() || !services_.advancing_client_ids.empty() ||
+                 !services_.yielding_client_ids.empty() ||
                  services_.cross_shard.attempts.has_due_turn()
              ? now_
              : std::min({maintenance_time_, block_deadline, connections_.get_next_wakeup(),

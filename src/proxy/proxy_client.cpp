@@ -39,6 +39,7 @@ bool ProxyClient::run_requests(RequestList& requests, ByteBuffer& scratch) {
   session.last_request_time = proxy_.now;
   connection_.parser.release_arguments();
   bool is_unblocked = true;
+  size_t discarded_bytes = 0;
   for (bool has_more_input = true; is_unblocked && has_more_input && !session.is_closing;) {
     const size_t max_reply_bytes = proxy_.settings.common.clients.max_output_bytes / 2;
     ReplyWriter reply(scratch, session.resp_version, max_reply_bytes);
@@ -53,7 +54,13 @@ bool ProxyClient::run_requests(RequestList& requests, ByteBuffer& scratch) {
     if (finished_request_count_ != old_request_count &&
         session.advance_reply_mode(session.last_command, scratch.get_view().starts_with('-')))
         [[unlikely]] {
+      // Other replies end a turn by filling the output.
+      discarded_bytes += scratch.size();
       scratch.clear();
+      if (is_unblocked && discarded_bytes >= kSmallBufferBytes) {
+        is_unblocked = false;
+        proxy_.yielding_client_ids.push_back(session.id);
+      }
     }
     if (!scratch.empty()) {
       pipeline_.append_output(scratch.get_view());

@@ -45,7 +45,8 @@ struct ProxyServices {
   std::set<std::pair<MonotonicTime, ClientId>> blocked_clients;  // By BlockedRequest::deadline.
   SharedReads shared_reads;
   std::vector<NodeBroadcast*> broadcasts;
-  std::vector<ClientId> waiting_client_ids;  // They have a request that no node accepts yet.
+  std::vector<ClientId> waiting_client_ids;   // They have a request that no node accepts yet.
+  std::vector<ClientId> yielding_client_ids;  // They continue their input in the next iteration.
   // They have an operation that collects large replies. Only the first runs.
   std::list<ClientId> collecting_client_ids;
   std::vector<ShardSize> shard_sizes;

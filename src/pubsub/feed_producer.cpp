@@ -15,6 +15,9 @@ constexpr Duration kProgressTimeout = 1500ms;
 // While a barrier awaits a prepare, a response follows within this time, so that the consumer does
 // not take the member for failed.
 constexpr Duration kMaxBarrierHoldDuration = 100ms;
+// An entry of kMaxScannedBytes or more is large. One call copies about this much of such entries.
+constexpr size_t kMaxCopiedLargeBytes = 8 * kMiB;
+constexpr Duration kLargeEntryRetryDelay = 1ms;
 constexpr size_t kCongestionBytes = 4 * kMiB;
 // The history exceeds its limit by up to this factor for a consumer that is reading, because one
 // entry can be larger than the limit.
@@ -121,6 +124,7 @@ void FeedProducer::serve_requests(const FeedEnvironment& environment,
                                   const std::function<bool(ClientId)>& is_closed) {
   const MonotonicTime now = environment.now;
   next_wakeup_ = MonotonicTime::max();
+  copied_large_bytes_ = 0;
   congested_filters_.clear();
   proxy_progress_ = {};
   LogIndex evictable_index{UINT64_MAX};
@@ -133,7 +137,7 @@ void FeedProducer::serve_requests(const FeedEnvironment& environment,
       continue;
     }
     ++entry;
-    if (session.response && advance_response(session, environment)) {
+    if (session.response && advance_response(address, session, environment)) {
       session.response->hold_duration = now - session.receive_time;
       send_response(address, *std::exchange(session.response, {}));
     }
@@ -166,7 +170,8 @@ void FeedProducer::serve_requests(const FeedEnvironment& environment,
   history_.set_max_bytes(kMaxHistoryOverdraftFactor * environment.max_history_bytes);
 }
 
-bool FeedProducer::advance_response(Session& session, const FeedEnvironment& environment) {
+bool FeedProducer::advance_response(const ConsumerAddress& address, Session& session,
+                                    const FeedEnvironment& environment) {
   const FeedRequest& request = session.request;
   FeedResponse& response = *session.response;
   const FeedCursor end_cursor = history_.get_end_cursor();
@@ -187,7 +192,15 @@ bool FeedProducer::advance_response(Session& session, const FeedEnvironment& env
     response.barrier_time = request.subscribe_time;
   } else {
     position_cursor(session);
-    scan_entries(session);
+    // A consumer that waits still gets empty responses, so it does not turn to another member.
+    scan_entries(session, [&] {
+      if (copied_large_bytes_ < kMaxCopiedLargeBytes &&
+          (!address.client_id || environment.has_output_capacity(address.client_id))) {
+        return true;
+      }
+      next_wakeup_ = std::min(next_wakeup_, environment.now + kLargeEntryRetryDelay);
+      return false;
+    });
     response.barrier_time = session.barriers.find_barrier_time(response.cursor.index);
     if (environment.status == FeedStatus::kEnded && response.cursor >= end_cursor) {
       response.status = FeedStatus::kEnded;
@@ -222,7 +235,8 @@ void FeedProducer::position_cursor(Session& session) {
   }
 }
 
-void FeedProducer::scan_entries(Session& session) {
+void FeedProducer::scan_entries(Session& session,
+                                const std::function<bool()>& may_copy_large_entry) {
   FeedResponse& response = *session.response;
   FeedCursor end_cursor = history_.get_end_cursor();
   end_cursor.index = std::min(end_cursor.index, session.barriers.get_max_index());
@@ -233,8 +247,14 @@ void FeedProducer::scan_entries(Session& session) {
     }
     ByteBuffer effects;
     std::string order_effects;
+    const bool is_large = entry->effects.size() >= kMaxScannedBytes;
+    bool is_deferred = false;
     const auto add_message = [&](const PublishedMessage& message) {
-      if (session.filter.may_match(message)) {
+      if (is_deferred || !session.filter.may_match(message)) {
+        return;
+      }
+      is_deferred = is_large && effects.empty() && !may_copy_large_entry();
+      if (!is_deferred) {
         encode_effect(make_message_effect(message), effects);
       }
     };
@@ -245,6 +265,10 @@ void FeedProducer::scan_entries(Session& session) {
         visit_effect_messages(effect, entry->event_flags, channel_buffer_, add_message);
       }
     });
+    if (is_deferred) {
+      return;
+    }
+    copied_large_bytes_ += is_large ? effects.size() : 0;
     // They come last, because a consumer of 0.4.0 stops at the first effect that it does not know.
     effects.append(order_effects);
     if (!effects.empty()) {

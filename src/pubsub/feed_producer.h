@@ -26,6 +26,8 @@ struct FeedEnvironment {
   KeyEventFlags event_flags = 0;
   const TransactionTable& transactions;
   bool has_open_effects = false;  // They will form the primary's next entry.
+  // Whether the output memory has room for a large response to that proxy's circuit.
+  std::function<bool(ClientId)> has_output_capacity;
 };
 
 // Serves one replica's FeedHistory to consumers, and counts their subscribers from the entry at
@@ -85,9 +87,11 @@ class FeedProducer {
   void apply_topic_changes(Session& session, const FeedRequest& request);
   void clear_topics(Session& session);
   // Returns whether the response is due.
-  bool advance_response(Session& session, const FeedEnvironment& environment);
+  bool advance_response(const ConsumerAddress& address, Session& session,
+                        const FeedEnvironment& environment);
   void position_cursor(Session& session);
-  void scan_entries(Session& session);
+  // Stops before a large entry with messages for `session`, unless it `may_copy_large_entry`.
+  void scan_entries(Session& session, const std::function<bool()>& may_copy_large_entry);
   std::optional<Duration> bound_proposal_age(const FeedHistory::Entry& entry) const;
   void advance_barriers(Session& session, const FeedEnvironment& environment);
 
@@ -102,6 +106,7 @@ class FeedProducer {
   std::vector<ChannelFilter> congested_filters_;
   FastestExpiryProgress proxy_progress_;
   std::string channel_buffer_;
+  size_t copied_large_bytes_ = 0;  // In this call of serve_requests.
   MonotonicTime next_wakeup_ = MonotonicTime::max();
 };
 

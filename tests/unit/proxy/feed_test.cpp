@@ -1,3 +1,5 @@
+#include <list>
+
 #include "simulation/recording_subscriber.h"
 #include "unit/proxy/proxy_fixture.h"
 
@@ -611,6 +613,27 @@ TEST_F(FirstSubscriberTest, AwaitsTheLinksThatAreConnecting) {
   client.run_transaction({{"SET", key, "held"}, {"PUBLISH", "seats", "held"}});
   EXPECT_THAT(subscriber.take_texts(3s), ElementsAre("[message, seats, held]"));
   EXPECT_TRUE(subscriber.get_socket().is_open());
+}
+
+TEST_F(FeedTest, ProxiesGetALargeMessageInTurn) {
+  std::list<ProxyMachine> proxies;
+  std::list<RecordingSubscriber> subscribers;
+  for (int index = 0; index < 8; ++index) {
+    subscribers.emplace_back(world, proxies.emplace_back(cluster, ProxySettings{}),
+                             "SUBSCRIBE seats");
+  }
+  world.run_for(1s);
+  for (Machine* machine : {&primary, &replica, &other_replica}) {
+    machine->get_services().settings.clients.max_output_bytes = 4 * kMiB;
+  }
+
+  client.run_command({"PUBLISH", "seats", std::string(kMiB, 'x')});
+  world.run_for(2s);
+
+  for (RecordingSubscriber& receiver : subscribers) {
+    EXPECT_EQ(receiver.take_texts().size(), 1);
+  }
+  EXPECT_EQ(primary.get_services().statistics.evicted_connection_count, 0);
 }
 
 }  // namespace

@@ -181,5 +181,17 @@ TEST_F(ProxyMemoryTest, ClientsWhoseRepliesCannotBeDiscardedAreClosedAtTheLimit)
   EXPECT_LT(measure_peak_bytes(), 6 * kMiB);
 }
 
+TEST_F(ProxyTest, PipelineWithoutRepliesTakesTurnsWithOtherClients) {
+  std::string requests = "CLIENT REPLY OFF\r\n";
+  for (int index = 0; index < 500; ++index) {
+    requests += "COMMAND\r\n";
+  }
+  application.send_bytes(requests + "CLIENT SETNAME finished\r\nCLIENT REPLY ON\r\n", 1);
+  ASSERT_TRUE(
+      world.run_until([&] { return !proxy.get_services().yielding_client_ids.empty(); }, 1s));
+  EXPECT_EQ(application.receive_text(), "OK");
+  EXPECT_EQ(application.run_command({"CLIENT", "GETNAME"}), "finished");
+}
+
 }  // namespace
 }  // namespace slotkv::simulation
