@@ -20,6 +20,26 @@ std::string_view get_first_message(const ByteBuffer& queue) {
   return queue.get_view().substr(sizeof(uint32_t), load_fixed<uint32_t>(queue.get_view().data()));
 }
 
+// Servers with many nodes have a route for each pair of them, so these take constant time.
+void insert_route(std::vector<PeerRoute*>& routes, PeerRoute& route, size_t PeerRoute::* position) {
+  route.*position = routes.size();
+  routes.push_back(&route);
+}
+
+void erase_route(std::vector<PeerRoute*>& routes, PeerRoute& route, size_t PeerRoute::* position) {
+  if (const size_t index = route.*position; index < routes.size() && routes[index] == &route) {
+    routes[index] = routes.back();
+    routes[index]->*position = index;
+    routes.pop_back();
+  }
+}
+
+// The caller must detach each of the returned routes.
+std::vector<PeerRoute*> take_routes(PeerLinkEntry& entry) {
+  entry.queued_routes.clear();
+  return std::exchange(entry.routes, {});
+}
+
 }  // namespace
 
 void PeerPort::send_parts(const Endpoint& recipient, PeerChannel channel,
@@ -223,7 +243,7 @@ void PeerRouter::attach_route(PeerRoute& route, PeerLinkEntry& entry, PeerIndex 
   route.remote_index = remote_index;
   route.has_failed = false;
   route.backoff.clear_failures();
-  entry.routes.push_back(&route);
+  insert_route(entry.routes, route, &PeerRoute::link_position);
   if (route.queue.empty()) {
     return;
   }
@@ -237,7 +257,7 @@ void PeerRouter::attach_route(PeerRoute& route, PeerLinkEntry& entry, PeerIndex 
 
 void PeerRouter::detach_route(PeerRoute& route) {
   if (PeerLinkEntry* entry = std::exchange(route.link, nullptr)) {
-    std::erase(entry->routes, &route);
+    erase_route(entry->routes, route, &PeerRoute::link_position);
     std::erase(entry->queued_routes, &route);
   } else if (std::exchange(route.local_peer, nullptr) != nullptr) {
     std::erase(local_routes_, &route);
@@ -248,7 +268,7 @@ void PeerRouter::detach_route(PeerRoute& route) {
 
 void PeerRouter::release_routes(PeerLinkEntry& entry) {
   remove_remote_nodes(entry);
-  for (PeerRoute* route : std::exchange(entry.routes, {})) {
+  for (PeerRoute* route : take_routes(entry)) {
     detach_route(*route);
     end_wait(*route);
     if (!route->queue.empty()) {
@@ -280,7 +300,7 @@ void PeerRouter::disconnect_route(PeerRoute& route) {
 }
 
 void PeerRouter::fail_routes(PeerLinkEntry& entry) {
-  for (PeerRoute* route : std::exchange(entry.routes, {})) {
+  for (PeerRoute* route : take_routes(entry)) {
     disconnect_route(*route);
   }
 }
@@ -288,14 +308,14 @@ void PeerRouter::fail_routes(PeerLinkEntry& entry) {
 void PeerRouter::request_dial(PeerRoute& route) {
   if (!route.wait_start_time) {
     route.wait_start_time = std::max(now_, route.backoff.get_retry_time());
-    waiting_routes_.push_back(&route);
+    insert_route(waiting_routes_, route, &PeerRoute::wait_position);
     has_dial_request_ = true;
   }
 }
 
 void PeerRouter::end_wait(PeerRoute& route) {
   if (std::exchange(route.wait_start_time, std::nullopt)) {
-    std::erase(waiting_routes_, &route);
+    erase_route(waiting_routes_, route, &PeerRoute::wait_position);
   }
 }
 
