@@ -15,6 +15,8 @@ constexpr size_t kWindowBytes = kMiB;
 
 // An iteration this long can interrupt the shard clock.
 constexpr Duration kSlowIterationDuration = 50ms;
+// After one, a replica pauses for a quarter of its duration, to let a round trip pass.
+constexpr Duration kMaxReplicaPause = 100ms;
 
 // A shorter start of a request makes no connection an import source. Under memory pressure, the
 // rest of a split IMPORT BEGIN would wait behind all larger partial requests.
@@ -69,7 +71,7 @@ void RequestRunner::run_requests() {
   // running one that needs no time, could prevent that for ever. Busy replicas can take any time,
   // and a primary whose replicas are silent steps down, so this wait needs no timeout.
   awaits_shard_time_ = awaits_shard_time_ && executor_.get_admission_state().is_time_unconfirmed;
-  if (awaits_shard_time_) [[unlikely]] {
+  if (awaits_shard_time_ || node_.now.monotonic < resume_time_) [[unlikely]] {
     return;
   }
   if (!deferred_waiter_ids_.empty()) [[unlikely]] {
@@ -94,6 +96,11 @@ void RequestRunner::run_requests() {
     run_window();
   } while (executor_.get_last_batch_duration() < WorkScheduler::kMaxBatchDuration);
   awaits_shard_time_ = executor_.get_last_batch_duration() >= kSlowIterationDuration;
+  // The other primaries of a replica's server need such iterations too.
+  if (awaits_shard_time_ && !executor_.is_primary()) [[unlikely]] {
+    const Duration duration = executor_.get_last_batch_duration();
+    resume_time_ = node_.now.monotonic + duration + std::min(duration / 4, kMaxReplicaPause);
+  }
 }
 
 bool RequestRunner::is_window_full() const {

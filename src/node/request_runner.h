@@ -26,6 +26,8 @@ class RequestRunner {
   // Runs the requests whose locks have been released, in the order of their arrival, and then the
   // prepares that they have delayed. A replica also calls it between two log entries.
   void serve_lock_waiters(bool is_between_entries = false);
+  // No request runs before this time.
+  MonotonicTime get_resume_time() const { return resume_time_; }
   // The running total of the attempted requests of connections that are no import source.
   uint64_t count_client_requests() const { return client_request_count_; }
 
@@ -87,6 +89,7 @@ class RequestRunner {
   uint64_t client_request_count_ = 0;
   Duration last_bulk_duration_{};
   bool awaits_shard_time_ = false;  // Since a slow iteration.
+  MonotonicTime resume_time_;
 
   const CommandSpec* import_apply_command_ = find_command("import|apply");
   const CommandSpec* import_begin_command_ = find_command("import|begin");

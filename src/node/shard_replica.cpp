@@ -217,6 +217,9 @@ void ShardReplica::send_replies() {
 
 MonotonicTime ShardReplica::get_next_wakeup() const {
   const MonotonicTime now = services_.now.monotonic;
+  if (now < request_runner_.get_resume_time()) [[unlikely]] {
+    return now + 1ms;  // Its ready connections must not make the loop spin.
+  }
   if (scheduler_.has_work() || links_.needs_flush()) {
     return now;
   }

@@ -83,6 +83,29 @@ def test_primary_whose_event_loop_stays_blocked_is_replaced(start_cluster):
         primary.clear_disk_fault("stderr_stalled")
 
 
+@pytest.mark.xfail(strict=True, raises=TimeoutError, reason="see docs/known-issues.md")
+def test_stalled_log_file_does_not_block_the_event_loop(start_cluster):
+    [shard] = start_cluster(1, fault_injection=True).shards
+    primary = shard.wait_for_primary()
+    client = primary.connect(timeout=2)
+    primary.set_disk_fault("stderr_stalled")
+    try:
+        client.execute("EVAL", "redis.log(redis.LOG_WARNING, 'text')", 0)
+    finally:
+        primary.clear_disk_fault("stderr_stalled")
+
+
+@pytest.mark.xfail(strict=True, reason="see docs/known-issues.md")
+def test_sort_whose_nulls_exceed_the_reply_limit_is_refused(shard):
+    client = shard.wait_for_primary().connect()
+    client.execute("RPUSH", "{s}list", *range(1000))
+    client.execute("CONFIG", "SET", "max-output-memory", "1mb")
+
+    reply = client.execute_transaction(["SORT_RO", "{s}list", *["GET", "{s}absent*"] * 150])
+
+    assert "exceeds the limit" in str(reply)[:200]
+
+
 def test_primary_that_computes_beyond_the_busy_timeout_is_replaced(start_cluster):
     [shard] = start_cluster(1, {"busy-timeout-ms": 200}).shards
     primary = shard.wait_for_primary()

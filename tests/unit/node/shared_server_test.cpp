@@ -115,6 +115,22 @@ TEST_P(SharedServerTest, SlowCommandOfOneShardDelaysAnotherButCausesNoElection) 
   EXPECT_EQ(list_terms(), terms);
 }
 
+TEST_P(SharedServerTest, SlowReadsOnAReplicaDoNotStarveThePrimariesOfItsServer) {
+  std::vector<BlockingClient> readers;
+  for (int index = 0; index < 40; ++index) {
+    ASSERT_EQ(readers.emplace_back(cluster.connect_to(*nodes[2])).run_command({"READONLY"}), "OK");
+  }
+  nodes[2]->set_request_duration(50ms);
+  for (BlockingClient& reader : readers) {
+    reader.send_command({"SINTERCARD", "1", get_key(2) + "set"});
+  }
+  world.run_for(500ms);
+  const Duration start_time = world.get_elapsed();
+  EXPECT_EQ(run_on_primary(1, {"INCR", get_key(1) + "count"}), "1");
+  EXPECT_LT(world.get_elapsed() - start_time, 2s);
+  nodes[2]->set_request_duration({});
+}
+
 TEST_P(SharedServerTest, BlockedLoopLosesAllItsPrimaries) {
   nodes[0]->stall_event_loop(10s, /*is_computing=*/false);
   EXPECT_TRUE(wait_for_primaries_elsewhere(4s));
