@@ -1,5 +1,5 @@
 cmake_minimum_required(VERSION 3.25)
-project(slotkv VERSION 0.4.0 LANGUAGES CXX)
+project(slotkv VERSION 0.5.0 LANGUAGES CXX)
 
 option(SLOTKV_BUILD_TESTS "Build the tests and microbenchmarks" ON)
 option(SLOTKV_SANITIZE "Build with AddressSanitizer and UndefinedBehaviorSanitizer" OFF)

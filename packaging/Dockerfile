@@ -1,9 +1,9 @@
-# make package && docker build -f packaging/Dockerfile -t slotkv:0.4.0 build/release
+# make package && docker build -f packaging/Dockerfile -t slotkv:0.5.0 build/release
 FROM debian:12-slim
 ARG TARGETARCH
 
 # The fixed user ID owns the persistent volumes. The Kubernetes probes run curl.
-RUN --mount=type=bind,source=slotkv_0.4.0_${TARGETARCH}.deb,target=/tmp/slotkv.deb \
+RUN --mount=type=bind,source=slotkv_0.5.0_${TARGETARCH}.deb,target=/tmp/slotkv.deb \
     groupadd --system --gid 999 slotkv \
     && useradd --system --uid 999 --gid 999 --home-dir /var/lib/slotkv slotkv \
     && install -d -o slotkv -g slotkv /var/lib/slotkv \

@@ -15,7 +15,7 @@ spec:
         seccompProfile: {type: RuntimeDefault}
       containers:
         - name: create
-          image: slotkv:0.4.0
+          image: slotkv:0.5.0
           command:
             - bash
             - -c

@@ -53,7 +53,7 @@ spec:
             matchLabels: {app.kubernetes.io/name: slotkv}
       containers:
         - name: agent
-          image: slotkv:0.4.0
+          image: slotkv:0.5.0
           args:
             - --nodes=3
             - --bind=0.0.0.0

@@ -41,7 +41,7 @@ spec:
             matchLabels: {app.kubernetes.io/name: slotkv-proxy}
       containers:
         - name: proxy
-          image: slotkv:0.4.0
+          image: slotkv:0.5.0
           command: [slotkv-proxy]
           args:
             - --seed=slotkv-0.slotkv:7000,slotkv-1.slotkv:7000,slotkv-2.slotkv:7000
