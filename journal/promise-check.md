@@ -441,7 +441,7 @@ pops lost their elements, both as documented. The runs found two bugs:
 
 - A subscriber paused for 32 s received a migrated slot's messages out of order, because a shard kept only 32 superseded
   dependencies. 812b7d4e [fixes that](bugs/lost-message-dependencies.md).
-- `add-spare` accepts an emptied voter, which is a [known issue](../docs/known-issues.md).
+- `add-spare` accepts an emptied voter, which is a [known issue](../README.md#known-issues).
 
 The checker detected all 19 corruptions of a record, and 298 lost writes when a seeded bug let one of two witnesses vouch.
 The suspension tests detect that bug. `random_faults_test` does not, and misses vouching without any witness both before and after its change.

@@ -87,7 +87,7 @@ def test_rq_runs_jobs_from_queues_on_several_shards(proxy):
     }
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="see docs/known-issues.md")
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="see README.md#known-issues")
 def test_rq_empties_a_queue_across_shards(proxy):
     assert run_application("rq_queue_removal.py", proxy.port, "empty") == {"queued": 0, "stored": 0}
 

@@ -13,7 +13,7 @@ from harness.waiting import wait_until
 
 
 class KnownIssueError(Exception):
-    """A test has observed the exact effect of a known issue in docs/known-issues.md."""
+    """A test has observed the exact effect of a known issue in README.md."""
 
 
 def mark_known_issue(reason: str, *, strict: bool = True) -> pytest.MarkDecorator:

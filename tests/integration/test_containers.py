@@ -238,7 +238,6 @@ def test_empty_pod_at_a_former_address_takes_no_identity(installation):
 def test_package_contains_the_manual_and_the_deployment_files(package_root):
     patterns = [
         "README.md",
-        "docs/known-issues.md",
         "docs/*/*",
         "packaging/grafana/*",
         "packaging/kubernetes/*",

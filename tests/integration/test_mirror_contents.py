@@ -37,7 +37,7 @@ def test_stream_values_of_ambiguous_sizes_are_readable(
         assert server.execute(*command) == source.execute(*command)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="see docs/known-issues.md")
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="see README.md#known-issues")
 def test_dump_of_an_ambiguous_stream_value_is_readable(start_cluster, start_reference):
     source, server = start_cluster(1), start_reference("valkey", "--sanitize-dump-payload", "yes")
     source.execute("XADD", "events", "*", "payload", "x" * (2**14 - 6))
@@ -175,7 +175,7 @@ def test_standby_shows_no_half_of_a_transaction(start_cluster, start_mirror):
     assert {len(state) for state in states} == {1}
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="see docs/known-issues.md")
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="see README.md#known-issues")
 def test_standby_shows_no_half_of_a_transaction_across_its_shards(start_cluster, start_mirror):
     source, target = start_cluster(1), start_cluster(2)
     mirror = start_mirror(source, target)

@@ -83,7 +83,7 @@ def test_primary_whose_event_loop_stays_blocked_is_replaced(start_cluster):
         primary.clear_disk_fault("stderr_stalled")
 
 
-@pytest.mark.xfail(strict=True, raises=TimeoutError, reason="see docs/known-issues.md")
+@pytest.mark.xfail(strict=True, raises=TimeoutError, reason="see README.md#known-issues")
 def test_stalled_log_file_does_not_block_the_event_loop(start_cluster):
     [shard] = start_cluster(1, fault_injection=True).shards
     primary = shard.wait_for_primary()
@@ -95,7 +95,7 @@ def test_stalled_log_file_does_not_block_the_event_loop(start_cluster):
         primary.clear_disk_fault("stderr_stalled")
 
 
-@pytest.mark.xfail(strict=True, reason="see docs/known-issues.md")
+@pytest.mark.xfail(strict=True, reason="see README.md#known-issues")
 def test_sort_whose_nulls_exceed_the_reply_limit_is_refused(shard):
     client = shard.wait_for_primary().connect()
     client.execute("RPUSH", "{s}list", *range(1000))

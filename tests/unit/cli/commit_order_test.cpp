@@ -191,7 +191,7 @@ TEST(CommitOrderTest, CopyAfterAnOmittedWriteIsRefused) {
       make_unix_time(1)));
 }
 
-// An expected failure: no round trip shows how its delay is divided. See docs/known-issues.md.
+// An expected failure: no round trip shows how its delay is divided. See README.md#known-issues.
 TEST(ClockMappingTest, OneWayDelayToAShardKeepsTheOrderOfWrites) {
   ClockMapping distant_shard;
   ClockMapping near_shard;

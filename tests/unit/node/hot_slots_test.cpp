@@ -132,7 +132,7 @@ TEST_F(HotSlotsTest, StayIfARequestHasSpannedThem) {
   EXPECT_EQ(count_owners(), 3);
 }
 
-// An expected failure: see docs/known-issues.md.
+// An expected failure: see README.md#known-issues.
 TEST_F(HotSlotsTest, StayIfARequestHasSpannedThemOnAFormerPrimary) {
   ASSERT_EQ(run_on_primary(0, {"MSET", make_key(0) + "a", "1", make_key(2) + "b", "1"}), "OK");
   Machine& successor = *cluster.get_shards()[0].machines[1];

@@ -282,7 +282,7 @@ TEST_F(CrossShardRequestTest, ListingOmitsCopiedKeys) {
       StartsWith("-CROSSSLOT"));
 }
 
-// See docs/known-issues.md.
+// See README.md#known-issues.
 TEST_F(CrossShardRequestTest, ListingsOfAnotherShardOverlapWithCheckoutsOnAHotCounter) {
   const auto make_commands = [&](int index) {
     std::vector<Command> commands = {{"SET", make_key(kForeignSlot, std::to_string(index)), "sold"},
@@ -299,7 +299,7 @@ TEST_F(CrossShardRequestTest, ListingsOfAnotherShardOverlapWithCheckoutsOnAHotCo
   EXPECT_NONFATAL_FAILURE(EXPECT_LT(duration, 20 * single_duration), "single_duration");
 }
 
-// See docs/known-issues.md.
+// See README.md#known-issues.
 TEST_F(CrossShardRequestTest, DecisionsBehindWaitingRequestsDoNotDeadlock) {
   BlockingClient first_holder = proxy.connect();
   BlockingClient second_holder = proxy.connect();

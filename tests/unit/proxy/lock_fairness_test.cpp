@@ -240,7 +240,7 @@ TEST_F(LockFairnessTest, CheckoutsOnEquallyPopularCountersShareTheirLocks) {
   EXPECT_GT(load->commit_count, 1000);
 }
 
-// See docs/known-issues.md.
+// See README.md#known-issues.
 TEST_F(LockFairnessTest, CheckoutsOnUnequallyPopularCountersShareTheirLocks) {
   // The hotter counter of a checkout is on either shard.
   const auto make_checkout = [](uint64_t number) -> std::vector<Command> {

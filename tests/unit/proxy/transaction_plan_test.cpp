@@ -115,7 +115,7 @@ TEST(HotKeySketchTest, FindsTheMostFrequentKeyAndFollowsAChange) {
   }
 }
 
-// See docs/known-issues.md.
+// See README.md#known-issues.
 TEST(HotKeySketchTest, ProxiesSelectTheSameDeciderIfOnlyOneGetsListings) {
   constexpr std::array<uint64_t, 2> kCounterHashes = {1, 2};
   HotKeySketch listing_sketch;

@@ -445,7 +445,7 @@ TEST_F(CatchUpTest, WritesThatOutranAVoterResumeOnceItHasCaughtUp) {
   EXPECT_TRUE(commit_write_without_replica(30s));
 }
 
-// Expected to fail: see docs/known-issues.md.
+// Expected to fail: see README.md#known-issues.
 TEST_F(CatchUpTest, WritesThatOutranAVoterResumeWithinTwoSeconds) {
   other_replica.set_disk_latency(100ms);
   offer_writes(5s);
@@ -465,7 +465,7 @@ TEST_F(CatchUpTest, PrimaryStaysWhileItsReplicasReceiveALargeEntry) {
   EXPECT_EQ(primary.get_log().get_term(), term);
 }
 
-// Expected to fail: see docs/known-issues.md.
+// Expected to fail: see README.md#known-issues.
 TEST_F(CatchUpTest, LargeEntryOnSlowLinksStopsWritesForAtMostTwoSeconds) {
   shard.cut_link(primary, replica);
   shard.cut_link(primary, other_replica);

@@ -753,7 +753,7 @@ TEST_F(ImportBesideExpiryTest, PullLeavesTheBacklogToThePacedReclaimer) {
   EXPECT_GT(count_stored_keys(), kMinRemainingKeyCount);
 }
 
-// Expected to fail: see docs/known-issues.md.
+// Expected to fail: see README.md#known-issues.
 TEST_F(ImportBesideExpiryTest, PullWithAnExpiredStagedFieldLeavesTheBacklogToThePacedReclaimer) {
   begin_import_beside_backlog(other, 4);
   stage_expired_field("job", 4);
@@ -762,7 +762,7 @@ TEST_F(ImportBesideExpiryTest, PullWithAnExpiredStagedFieldLeavesTheBacklogToThe
   EXPECT_NONFATAL_FAILURE(EXPECT_GT(key_count, kMinRemainingKeyCount), "key_count");
 }
 
-// Expected to fail: see docs/known-issues.md.
+// Expected to fail: see README.md#known-issues.
 TEST_F(ImportBesideExpiryTest, CommitSpreadsTheSearchOfTheBacklogOverIterations) {
   begin_import_beside_backlog(shard, 0);
   for (size_t index = 0; index < kKeyCount; ++index) {

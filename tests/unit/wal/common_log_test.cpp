@@ -290,7 +290,7 @@ TEST_F(CommonLogTest, IdleNodeThatCannotExportDoesNotPinTheLog) {
   EXPECT_EQ(loaded.trust, DiskTrust::kVerified);
 }
 
-// Expected to fail: see docs/known-issues.md.
+// Expected to fail: see README.md#known-issues.
 TEST_F(CommonLogTest, UnwritableNodeWithALongLogDoesNotPinIt) {
   ASSERT_TRUE(server_->run_request(
       kSecond, make_write(3, {std::string(9 * options.max_segment_bytes, 'v')})));
