@@ -54,8 +54,8 @@ SEEDED_BUGS = (
     SeededBug(
         "acknowledge-without-replica",
         "src/replication/leader.cpp",
-        "std::min(durable_index, quorum_index)",
-        "std::max(durable_index, quorum_index)",
+        "std::min({durable_index, quorum_index,",
+        "std::max({durable_index, quorum_index,",
     ),
     SeededBug(
         "acknowledge-without-sync",

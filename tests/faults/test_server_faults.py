@@ -301,7 +301,9 @@ def test_start_with_every_log_unmounted_destroys_no_write(cluster):
         server.start()
     for stopped_shard in cluster.shards:
         survivor = primary if stopped_shard is shard else stopped_shard.nodes[0]
-        run_program("slotkv", "shard", "recover", "--fenced", "--node", survivor.address)
+        command = ["slotkv", "shard", "recover", "--fenced", "--node", survivor.address]
+        result = run_program(*command, check=stopped_shard is cluster.shards[-1])
+        assert result.returncode == 0 or "refuses reads and writes" in result.stderr
     run_program("slotkv", "cluster", "recover", "--seed", primary.address)
 
     assert shard.wait_for_primary().execute("GET", key) == "sold"

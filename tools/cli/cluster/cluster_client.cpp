@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <array>
 #include <set>
+#include <utility>
 
 #include "cli/retry.h"
 #include "util/slot_filter.h"
@@ -68,6 +69,13 @@ Status ClusterClient::refresh_map() {
     }
   }
   return status;
+}
+
+void ClusterClient::replace_map() {
+  ClusterMap previous_map = std::exchange(map_, {});
+  if (!fetch_current_map(map_source_) || map_.get_cluster_id() != previous_map.get_cluster_id()) {
+    map_ = std::move(previous_map);
+  }
 }
 
 void ClusterClient::fetch_all_maps() {

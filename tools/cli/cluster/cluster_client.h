@@ -26,6 +26,9 @@ class ClusterClient {
   Status fetch_map(const Endpoint& source);
   // Fetches from the last source while that is serving, and otherwise from another node.
   Status refresh_map();
+  // Takes the map of the node that has last answered, even if it is older. Shards that have
+  // returned to old disks repeat their terms, so a merged map can name a wrong primary for ever.
+  void replace_map();
 
   // Fetches from every node that answers and has another map, also from those that are not serving,
   // and from the nodes that their maps add.

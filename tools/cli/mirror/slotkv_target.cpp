@@ -50,7 +50,10 @@ class SlotkvTarget final : public MirrorTarget {
       identity.shard_positions.push_back({shard_id});
     }
     identity.data_history += ';';  // No list of epochs is then a prefix of another.
-    SLOTKV_RETURN_IF_ERROR(fetch_positions_and_limits(endpoints, identity));
+    if (const Status status = fetch_positions_and_limits(endpoints, identity); !status) {
+      cluster_.replace_map();
+      return status.get_error();
+    }
     SLOTKV_ASSIGN_OR_RETURN(const ClusterFence fence, fetch_cluster_fence(cluster_));
     identity.legacy_generation = std::to_string(fence.sequence);
     identity.fenced_count = fence.is_set ? 1 : 0;
