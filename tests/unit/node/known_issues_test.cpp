@@ -2,6 +2,7 @@
 
 #include <gtest/gtest-spi.h>
 
+#include "node/keyspace_state_machine.h"
 #include "simulation/scenario.h"
 #include "unit/node/host_fixture.h"
 #include "unit/node/shard_fixture.h"
@@ -178,6 +179,43 @@ TEST_F(DelayedLibraryTest, UnknownChangeDoesNotUndoItsRollback) {
 
   const std::string version = client.run_command({"FCALL", "get", "0"});
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(version, "0"), "version");
+}
+
+using WokenReadersTest = ShardTest;
+
+TEST_F(WokenReadersTest, LargeRepliesDoNotDelayANewClient) {
+  std::vector<BlockingClient> readers;
+  for (int index = 0; index < 500; ++index) {
+    readers.emplace_back(cluster.connect_to(primary))
+        .send_command({"XREAD", "BLOCK", "0", "STREAMS", key, "$"});
+  }
+  world.run_for(100ms);
+  primary.set_request_duration(1ms);
+  primary.get_services().settings.clients.max_output_bytes = kMiB;
+  client.send_command({"XADD", key, "1-1", "field", std::string(128 * kKiB, 'x')});
+  world.run_for(100ms);
+  const Duration start_time = world.get_elapsed();
+
+  ASSERT_EQ(cluster.connect_to(primary).run_command({"PING"}), "PONG");
+
+  const Duration latency = world.get_elapsed() - start_time;
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(latency, 200ms), "latency");
+}
+
+// Scan cursors show the keys' hashes, and the shard's ID is public.
+TEST(ClusterSecretTest, KeyHashesDoNotConfirmAGuess) {
+  const std::string guess = "secret";
+  NodeSettings settings;
+  settings.cluster_secret = guess;
+  Cluster cluster({.settings = settings});
+  const Shard& shard = cluster.get_shards()[0];
+  ASSERT_TRUE(wait_for_write(cluster, shard, kMaxOutage));
+
+  const uint64_t key_hash =
+      Cluster::find_primary(shard)->get_services().keyspace.get_hasher().hash_bytes("seat");
+
+  const uint64_t predicted_hash = KeyHasher(derive_hash_seed(guess, shard.id)).hash_bytes("seat");
+  EXPECT_NONFATAL_FAILURE(EXPECT_NE(key_hash, predicted_hash), "predicted_hash");
 }
 
 // Any change of the simulation can make this seed miss the bug, so a run without it also passes.
