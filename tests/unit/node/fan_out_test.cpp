@@ -1,18 +1,26 @@
 // One write with many waiters or tracking clients.
 
+#include <gtest/gtest-spi.h>
+
 #include "unit/node/shard_fixture.h"
 
 namespace slotkv::simulation {
 namespace {
 
-using FanOutTest = ShardTest;
+class FanOutTest : public ShardTest {
+ protected:
+  std::vector<BlockingClient> start_stream_readers() {
+    std::vector<BlockingClient> readers;
+    for (int index = 0; index < 500; ++index) {
+      readers.emplace_back(cluster.connect_to(primary))
+          .send_command({"XREAD", "BLOCK", "0", "STREAMS", key, "$"});
+    }
+    return readers;
+  }
+};
 
 TEST_F(FanOutTest, WokenStreamReadersDelayNoOtherClient) {
-  std::vector<BlockingClient> readers;
-  for (int index = 0; index < 500; ++index) {
-    readers.emplace_back(cluster.connect_to(primary))
-        .send_command({"XREAD", "BLOCK", "0", "STREAMS", key, "$"});
-  }
+  std::vector<BlockingClient> readers = start_stream_readers();
   BlockingClient probe = cluster.connect_to(primary);
   world.run_for(100ms);
   primary.set_request_duration(1ms);
@@ -26,6 +34,22 @@ TEST_F(FanOutTest, WokenStreamReadersDelayNoOtherClient) {
   for (BlockingClient& reader : readers) {
     ASSERT_THAT(reader.receive_text(), testing::HasSubstr("1-1"));
   }
+}
+
+// Expected to fail: see README.md#known-issues.
+TEST_F(FanOutTest, WokenStreamReadersWithLargeRepliesDelayNoNewClient) {
+  const std::vector<BlockingClient> readers = start_stream_readers();
+  world.run_for(100ms);
+  primary.set_request_duration(1ms);
+  primary.get_services().settings.clients.max_output_bytes = kMiB;
+  client.send_command({"XADD", key, "1-1", "field", std::string(128 * kKiB, 'x')});
+  world.run_for(100ms);
+  const Duration start_time = world.get_elapsed();
+
+  ASSERT_EQ(cluster.connect_to(primary).run_command({"PING"}), "PONG");
+
+  const Duration latency = world.get_elapsed() - start_time;
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(latency, 200ms), "latency");
 }
 
 TEST_F(FanOutTest, PendingInvalidationsOfAllClientsAreBounded) {

@@ -181,27 +181,6 @@ TEST_F(DelayedLibraryTest, UnknownChangeDoesNotUndoItsRollback) {
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(version, "0"), "version");
 }
 
-using WokenReadersTest = ShardTest;
-
-TEST_F(WokenReadersTest, LargeRepliesDoNotDelayANewClient) {
-  std::vector<BlockingClient> readers;
-  for (int index = 0; index < 500; ++index) {
-    readers.emplace_back(cluster.connect_to(primary))
-        .send_command({"XREAD", "BLOCK", "0", "STREAMS", key, "$"});
-  }
-  world.run_for(100ms);
-  primary.set_request_duration(1ms);
-  primary.get_services().settings.clients.max_output_bytes = kMiB;
-  client.send_command({"XADD", key, "1-1", "field", std::string(128 * kKiB, 'x')});
-  world.run_for(100ms);
-  const Duration start_time = world.get_elapsed();
-
-  ASSERT_EQ(cluster.connect_to(primary).run_command({"PING"}), "PONG");
-
-  const Duration latency = world.get_elapsed() - start_time;
-  EXPECT_NONFATAL_FAILURE(EXPECT_LT(latency, 200ms), "latency");
-}
-
 // Scan cursors show the keys' hashes, and the shard's ID is public.
 TEST(ClusterSecretTest, KeyHashesDoNotConfirmAGuess) {
   const std::string guess = "secret";
