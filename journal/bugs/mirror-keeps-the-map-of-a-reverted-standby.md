@@ -5,6 +5,6 @@
 **Cause.** The restored nodes elected a primary in a term that the mirror had already seen with another one, and a merge keeps the
 later record.
 
-**Fix.** After a primary has refused it, the mirror replaces its map with that of a serving node.
+**Fix.** If a node that its map names is no primary, the mirror replaces its map with that of a serving node.
 
 **Tests.** `test_standby_that_has_lost_acknowledged_writes_is_copied_again` now raises the term before the disks are restored.

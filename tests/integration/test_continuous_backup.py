@@ -3,6 +3,8 @@
 import itertools
 import json
 import signal
+import struct
+import time
 from collections.abc import Callable
 from decimal import Decimal
 from pathlib import Path
@@ -12,8 +14,10 @@ import pytest
 from checker.resp import Command
 from harness import make_key, make_strings, run_program, wait_until, write_strings
 from harness.archives import (
+    CLOCK_TOLERANCE,
     Follower,
     flush_cluster,
+    read_wall_time,
     record_restore_time,
     restore_contents,
     restore_values,
@@ -29,6 +33,7 @@ from harness.datasets import (
 from harness.imports import run_failing_import, run_import
 from harness.keys import execute_in_batches
 from harness.operations import get_node_state, run_operation
+from harness.programs import BUILD_DIRECTORY
 from harness.proxy import Proxy
 from harness.transfers import ImportSource, migrate_slots
 
@@ -397,3 +402,31 @@ def test_malformed_restore_time_is_refused(text: str) -> None:
     result = run_program("slotkv", "import", *arguments, check=False)
     assert result.returncode != 0
     assert "--until" in result.stderr
+
+
+def test_restore_covers_the_downtime_of_a_follower_whose_clock_was_ahead(
+    start_cluster: StartCluster,
+    start_follower: StartFollower,
+    tmp_path: Path,
+    monkeypatch: pytest.MonkeyPatch,
+) -> None:
+    cluster, target = start_cluster(2), start_cluster(1)
+    clock_path, now_ns = tmp_path / "clocks", time.monotonic_ns()
+    start_values = (time.time_ns() + 600 * 10**9, now_ns)  # Of the wall and the monotonic clock.
+    clock_path.write_bytes(b"".join(struct.pack("qqd", now_ns, ns, 1) for ns in start_values))
+    with monkeypatch.context() as patch:
+        patch.setenv("LD_PRELOAD", str(BUILD_DIRECTORY / "tests/harness/libclock_faults.so"))
+        patch.setenv("SLOTKV_CLOCK_FILE", str(clock_path))
+        follower = start_follower(cluster)
+    follower.wait_until_current()
+    follower.terminate()
+    cluster.execute("SET", "seat", "sold")
+    restore_time = read_wall_time() + 2 * CLOCK_TOLERANCE
+    wait_until(lambda: read_wall_time() > restore_time + 2 * CLOCK_TOLERANCE, "the time has passed")
+    cluster.execute("SET", "seat", "refunded")
+    wait_until(lambda: read_wall_time() > restore_time + 1, "the downtime has lasted a second")
+
+    follower.start()
+    follower.wait_until_current()
+
+    assert restore_values(target, follower, "--until", restore_time) == {"seat": "sold"}

@@ -109,10 +109,11 @@ class ClusterFollower {
   }
 
   // Must precede the computation of ranges from the progress that has named the shard.
-  void require_shard(ShardId shard_id) {
+  // `max_start_time` precedes the record that has named it.
+  void require_shard(ShardId shard_id, UnixTime max_start_time = UnixTime::max()) {
     if (std::ranges::find(index_.shards, shard_id, &ArchivedShard::id) == index_.shards.end()) {
       const UnixTime start_time = ranges_.empty() ? UnixTime{} : ranges_.back().end + 1ms;
-      index_.shards.push_back({shard_id, {start_time, kOpenEndTime}});
+      index_.shards.push_back({shard_id, {std::min(start_time, max_start_time), kOpenEndTime}});
     }
   }
 
@@ -186,9 +187,11 @@ class ClusterFollower {
 
   void store_progress(FollowedShard& shard, const StreamRecorder::Progress& progress) {
     const auto streams = index_.streams | std::views::reverse;
+    // A resumed stream can be behind the restorable ranges.
+    UnixTime first_new_time = UnixTime::max();
     if (const auto stream = std::ranges::find(streams, progress.stream.id, &ArchivedStream::id);
         stream != streams.end()) {
-      *stream = progress.stream;
+      first_new_time = std::exchange(*stream, progress.stream).times.end + 1ms;
     } else {
       index_.streams.push_back(progress.stream);
     }
@@ -198,7 +201,7 @@ class ClusterFollower {
       shard.drained_time = std::max(shard.drained_time, std::optional(progress.stream.times.end));
     }
     for (const ShardId owner_id : progress.slot_owner_ids) {
-      require_shard(owner_id);
+      require_shard(owner_id, first_new_time);
     }
   }
 

@@ -108,10 +108,14 @@ void StreamWriter::detect_event(const Effect& effect) {
 
 void StreamWriter::handle_mark(UnixTime time, const MarkDetails& details) {
   ArchivedStream& stream = progress_.stream;
-  const MonotonicTime commit_time =
-      std::max(stream.end_commit_time, clock_mapping_.convert_time(details.commit_time));
+  const MonotonicTime measured_time = clock_mapping_.convert_time(details.commit_time);
+  const MonotonicTime commit_time = std::max(stream.end_commit_time, measured_time);
   clock_mapping_.discard_samples_before(details.commit_time);
-  append_stream_mark({time, MarkDetails{commit_time}}, output_);
+  // The archive's clock omits a follower's downtime if an earlier run's wall clock was ahead. The
+  // entries of that time would all get one commit time, so only their shard times order them.
+  const bool is_ordered = commit_time - measured_time <= kShardClockMargin;
+  append_stream_mark({time, is_ordered ? std::optional(MarkDetails{commit_time}) : std::nullopt},
+                     output_);
   for (StreamEvent& event : std::exchange(untimed_events_, {})) {
     event.time = time;
     timed_events_.push_back(std::move(event));

@@ -50,10 +50,8 @@ class SlotkvTarget final : public MirrorTarget {
       identity.shard_positions.push_back({shard_id});
     }
     identity.data_history += ';';  // No list of epochs is then a prefix of another.
-    if (const Status status = fetch_positions_and_limits(endpoints, identity); !status) {
-      cluster_.replace_map();
-      return status.get_error();
-    }
+    SLOTKV_RETURN_IF_ERROR(check_primaries(endpoints));
+    SLOTKV_RETURN_IF_ERROR(fetch_positions_and_limits(endpoints, identity));
     SLOTKV_ASSIGN_OR_RETURN(const ClusterFence fence, fetch_cluster_fence(cluster_));
     identity.legacy_generation = std::to_string(fence.sequence);
     identity.fenced_count = fence.is_set ? 1 : 0;
@@ -97,6 +95,17 @@ class SlotkvTarget final : public MirrorTarget {
           return *primaries_by_slot_[compute_slot(cursor).value];
         },
         keys);
+  }
+
+  Status check_primaries(const std::vector<Endpoint>& endpoints) {
+    for (const Result<NodeState>& state : cluster_.fetch_node_states(endpoints)) {
+      if (!state || state->role != NodeRole::kPrimary) {
+        cluster_.replace_map();
+        return state ? make_error("{} is not a primary", format_address(state->address))
+                     : state.get_error();
+      }
+    }
+    return {};
   }
 
   // `endpoints` is parallel to identity.shard_positions.
