@@ -314,10 +314,12 @@ def test_interrupted_promotion_is_refused_after_a_forced_recovery(start_cluster,
     run_program("slotkv", "cluster", "recover", "--seed", survivor.address, "--fenced")
     assert target.execute("GET", "order") is None
 
-    result = run_program("slotkv", "promote", *arguments, survivor.address, check=False)
+    for flags in ([], ["--source-fenced"]):
+        arguments = ["--dir", mirror.directory, "--to", survivor.address, *flags]
+        result = run_program("slotkv", "promote", *arguments, check=False)
 
-    assert result.returncode == 1, result.stdout
-    assert "may have lost writes during the promotion" in result.stderr
+        assert result.returncode == 1, result.stdout
+        assert "may have lost writes during the promotion" in result.stderr
 
 
 def test_standby_replaces_a_hash_with_field_deadlines_atomically(start_cluster, start_mirror):

@@ -394,7 +394,10 @@ def test_recovered_shard_reclaims_no_slot_that_its_recovered_target_has_passed_o
     cluster.network.heal_links()
     start_nodes(survivors)
     with ThreadPoolExecutor() as executor:
-        list(executor.map(lambda node: run_recover(node, "--fenced", check=False), survivors))
+        for result in executor.map(
+            lambda node: run_recover(node, "--fenced", check=False), survivors
+        ):
+            assert result.returncode == 0 or "refuses reads and writes" in result.stderr, result
 
     start_nodes(owner.nodes)
     run_recover(survivors[0])

@@ -290,6 +290,12 @@ TEST_F(CommonLogTest, IdleNodeThatCannotExportDoesNotPinTheLog) {
   EXPECT_EQ(loaded.trust, DiskTrust::kVerified);
 }
 
+TEST_F(CommonLogTest, IdleNodeWithAFullDirectoryDoesNotPinTheLog) {
+  get_directory(kSecond).get_faults().is_full = true;
+  write_many_segments();
+  expect_short_log();
+}
+
 // Expected to fail: see README.md#known-issues.
 TEST_F(CommonLogTest, UnwritableNodeWithALongLogDoesNotPinIt) {
   ASSERT_TRUE(server_->run_request(
