@@ -32,6 +32,11 @@ class Mirror(FeedConsumer):
         """Makes the next start use the present release."""
         self._program = get_program("slotkv")
 
+    def set_target_address(self, address: str) -> None:
+        """Sets --to for the next start and for promotions."""
+        self.target_address = address
+        self._subcommand = ["mirror", "--to", address]
+
     def read_position_time(self) -> Decimal:
         path = self.directory / "mirror.prom"
         return Decimal(path.read_text().split()[-1] if path.exists() else 0)

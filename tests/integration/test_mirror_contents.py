@@ -190,6 +190,42 @@ def test_standby_shows_no_half_of_a_transaction_across_its_shards(start_cluster,
     assert target.execute("GET", keys[0]) == target.execute("GET", keys[1])
 
 
+def test_copy_of_a_standby_warns_until_its_promotion(start_cluster, start_mirror, tmp_path):
+    source, standby = start_cluster(1), start_cluster(1)
+    mirror = start_mirror(source, standby)
+    mirror.wait_until_current()
+    backup = ["slotkv", "backup", "--seed", standby.get_seed().address, "--dir"]
+    second_mirror = start_mirror(standby, start_cluster(1))
+    second_mirror.wait_until_current()
+
+    assert "names a standby" in second_mirror.read_output()
+    assert "names a standby" in run_program(*backup, tmp_path / "before").stderr
+    mirror.promote_planned()
+    assert "names a standby" not in run_program(*backup, tmp_path / "after").stderr
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="see README.md#known-issues")
+def test_promoted_copy_of_a_standby_has_whole_transactions(start_cluster, start_mirror):
+    source, standby, target = start_cluster(1), start_cluster(2), start_cluster(1)
+    mirror = start_mirror(source, standby)
+    mirror.wait_until_current()
+    keys = [make_key(0), make_key(16383)]
+    for node in standby.shards[1].nodes:
+        node.execute("CLIENT", "PAUSE", 600_000, "WRITE")
+    source.execute("MSET", keys[0], 1, keys[1], 1)
+    wait_until(lambda: standby.execute("GET", keys[0]), "half of the position is applied")
+    mirror.kill()
+    for node in standby.shards[1].nodes:
+        node.execute("CLIENT", "KILL", "TYPE", "normal")
+        node.execute("CLIENT", "UNPAUSE")
+    second_mirror = start_mirror(standby, target)
+    second_mirror.wait_until_current()
+
+    second_mirror.promote_unplanned()
+
+    assert target.execute("GET", keys[0]) == target.execute("GET", keys[1])
+
+
 def test_recreated_source_shard_leaves_its_keys_on_the_target(start_cluster, start_mirror):
     source, target = start_cluster(2, host_count=0), start_cluster(1)
     source.execute("SET", make_key(16383), 1)
@@ -264,6 +300,18 @@ def test_libraries_of_the_target_change_only_with_replace(
     assert len(target.execute("FUNCTION", "LIST")) == 2
     assert "library 'own'" in mirror.run_promote("--source-fenced", "--replace").stdout
     assert len(target.execute("FUNCTION", "LIST")) == 1
+    assert target.execute("FCALL", "get_shared", 1, "key") == 2
+
+
+def test_planned_promotion_passes_replace_to_the_mirror(start_cluster, start_mirror):
+    source, target = start_cluster(1), start_cluster(1)
+    source.execute("FUNCTION", "LOAD", make_library("shared", 2))
+    target.execute("FUNCTION", "LOAD", make_library("shared"))
+    mirror = start_mirror(source, target)
+    mirror.wait_until_current()
+
+    assert "No write is missing" in mirror.run_promote("--replace").stdout
+
     assert target.execute("FCALL", "get_shared", 1, "key") == 2
 
 

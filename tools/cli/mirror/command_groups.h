@@ -30,6 +30,8 @@ inline constexpr size_t kMaxSlotGroupBytes = 32 * kMiB;
 // Includes the target's overhead for each argument.
 size_t measure_group_bytes(CommandGroup group);
 // `commands` are sorted by slot, and those of a key are adjacent. Appends to `groups`.
-void split_commands(CommandGroup commands, GroupScope scope, std::vector<CommandGroup>& groups);
+// A `max_slot_bytes` below kMaxSlotGroupBytes reduces both sizes in proportion.
+void split_commands(CommandGroup commands, GroupScope scope, std::vector<CommandGroup>& groups,
+                    size_t max_slot_bytes = kMaxSlotGroupBytes);
 
 }  // namespace slotkv::cli

@@ -51,6 +51,8 @@ struct MirrorState {
   uint64_t source_fence_sequence = 0;
   std::vector<Endpoint> source_endpoints;
 
+  std::vector<FencedServer> fenced_servers;  // Of a standalone Redis target.
+
   std::string describe_reserved_slots() const {
     return format_text("the reservation of slots {}, which it would serve empty",
                        format_slot_set(reserved_slots));
@@ -70,6 +72,8 @@ Status remove_mirror_metrics(FileSystem& directory);
 // What `promote` asks of the running mirror. A request is a locked file, so it ends with its
 // process.
 enum class MirrorRequest : uint8_t { kDrain, kStop };
+// Ends the ID of a request of `promote --replace`.
+inline constexpr const char* kReplaceRequestSuffix = "-replace";
 
 // The request lasts until the result is closed. `request_id` is not empty.
 Result<FileDescriptor> open_mirror_request(const std::filesystem::path& directory,

@@ -174,7 +174,8 @@ Status MirrorTarget::run_primary_task(const Endpoint& primary, uint64_t position
   std::ranges::stable_sort(task.commands, {}, &SlotCommand::slot);
   SLOTKV_ASSIGN_OR_RETURN(client::Connection* const connection, get_connection(primary));
   std::vector<CommandGroup> groups;
-  split_commands(task.commands, get_widest_scope(), groups);
+  const size_t max_group_bytes = primaries_.at(primary).max_group_bytes;
+  split_commands(task.commands, get_widest_scope(), groups, max_group_bytes);
   for (GroupScope scope = get_widest_scope(); !groups.empty();) {
     SLOTKV_ASSIGN_OR_RETURN(const auto errors, send_groups(*connection, groups));
     const GroupScope next_scope =
@@ -191,7 +192,7 @@ Status MirrorTarget::run_primary_task(const Endpoint& primary, uint64_t position
         task.refused_keys.push_back({groups[index].front().get_key(), errors[index]});
         task.failed_groups.push_back(groups[index]);
       } else {
-        split_commands(groups[index], next_scope, next_groups);
+        split_commands(groups[index], next_scope, next_groups, max_group_bytes);
       }
     }
     groups = std::move(next_groups);

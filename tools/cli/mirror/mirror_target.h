@@ -23,6 +23,10 @@ class MirrorTarget {
   // Also finds the primaries, which the other functions require.
   virtual Result<TargetIdentity> refresh_identity() = 0;
   virtual Status set_fenced(bool is_fenced) = 0;
+  // Replaces TargetIdentity::fenced_servers, which refresh_identity then extends.
+  virtual void set_fenced_servers(const std::vector<FencedServer>& /*servers*/) {}
+  // Follows set_fenced(false). See FencedServers::unfence_servers.
+  virtual Status unfence_disconnected_servers(bool /*skips_unreachable*/) { return {}; }
   // Makes this mirror the only one that may write to the fenced target, until the fence is lifted.
   virtual Status store_fence_owner() = 0;
   // Unlike the identity, it survives restarts and failovers.
@@ -74,6 +78,7 @@ class MirrorTarget {
     SlotSet slots;
     ShardId shard_id;  // Zero unless the target is a slotkv cluster.
     std::optional<client::Connection> connection;
+    size_t max_group_bytes = kMaxSlotGroupBytes;
   };
 
   const client::ConnectionOptions options_;

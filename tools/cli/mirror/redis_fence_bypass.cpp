@@ -53,13 +53,17 @@ Result<client::Reply> run_buffered_command(client::Connection& connection, Sourc
   connection.queue_command({"WAIT", std::to_string(kFenceOffset), "0"});
   SLOTKV_RETURN_IF_ERROR(wait_until_buffered(connection, node, client_id, 0));
   ByteBuffer requests;
+  // A write pause admits CONFIG SET and postpones `command`. It also postpones this empty script,
+  // which the fence admits, so the fence stays in place until the pause has ended.
+  client::append_command(requests, client::Command{"EVAL", "return", "0"});
   client::append_command(requests, client::Command{"CONFIG", "SET", kLiftedSetting, "0"});
   client::append_command(requests, command);
   client::append_command(requests, restoring_command);
   connection.queue_encoded_commands(requests.get_view());
   SLOTKV_RETURN_IF_ERROR(wait_until_buffered(connection, node, client_id, requests.size()));
   SLOTKV_RETURN_IF_ERROR(node.run_checked_command({"CLIENT", "UNBLOCK", client_id}));
-  SLOTKV_RETURN_IF_ERROR(connection.read_checked_reply());
+  SLOTKV_RETURN_IF_ERROR(connection.read_checked_reply());  // Of WAIT.
+  SLOTKV_RETURN_IF_ERROR(connection.read_checked_reply());  // Of EVAL.
   SLOTKV_RETURN_IF_ERROR(connection.read_checked_reply());
   SLOTKV_ASSIGN_OR_RETURN(client::Reply reply, connection.read_reply());
   SLOTKV_RETURN_IF_ERROR(connection.read_checked_reply());

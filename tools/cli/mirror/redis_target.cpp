@@ -5,6 +5,7 @@
 #include "cli/console.h"
 #include "cli/import/source_fence.h"
 #include "cli/import/source_replicas.h"
+#include "cli/mirror/fenced_servers.h"
 #include "cli/mirror/mirror_target.h"
 #include "cli/mirror/redis_fence_bypass.h"
 #include "cli/mirror/redis_limits.h"
@@ -27,6 +28,25 @@ Result<std::string> fetch_rewrite_count(SourceNode& node) {
   return parse_named_values(statistics.value_or(""), ',')["calls"];
 }
 
+// A node closes connections whose requests exceed either limit. The margin is for the last key of a
+// group, and for the node's copies of a request.
+Result<size_t> fetch_max_group_bytes(SourceNode& node) {
+  constexpr std::array kLimitSettings{"client-query-buffer-limit", "maxmemory-clients"};
+  SLOTKV_ASSIGN_OR_RETURN(const client::Reply reply,
+                          node.run_checked_command({"CONFIG", "GET", kLimitSettings[0],
+                                                    kLimitSettings[1], "maxmemory"}));
+  const int64_t max_memory = parse_int64(reply.get_field("maxmemory").text).value_or(0);
+  size_t max_bytes = kMaxSlotGroupBytes;
+  for (const char* name : kLimitSettings) {
+    const std::string& text = reply.get_field(name).text;
+    const int64_t value = parse_int64(text.substr(0, text.find('%'))).value_or(0);
+    if (const int64_t limit = text.ends_with('%') ? max_memory / 100 * value : value; limit > 0) {
+      max_bytes = std::min<size_t>(max_bytes, limit / 4);
+    }
+  }
+  return max_bytes;
+}
+
 // The fence covers all databases of a node.
 Status check_other_databases_empty(SourceNode& node, uint64_t database_index) {
   SLOTKV_ASSIGN_OR_RETURN(const auto info, node.run_checked_command({"INFO", "keyspace"}));
@@ -47,7 +67,8 @@ class RedisTarget final : public MirrorTarget {
         database_index_(database_index),
         token_(static_cast<int64_t>((mirror_id + database_index) % kMaxFenceToken) + 1),
         name_(format_text("{}/{}", format_endpoint(seed.get_endpoint()), database_index)),
-        seed_(seed.get_endpoint()) {
+        seed_(seed.get_endpoint()),
+        fenced_servers_(options_, token_) {
     get_node(seed_);
   }
 
@@ -80,9 +101,19 @@ class RedisTarget final : public MirrorTarget {
     for (const std::string& line : lines) {
       identity.data_history += "\n" + line;
     }
+    if (identity.is_owned() && !is_cluster_) {
+      SLOTKV_ASSIGN_OR_RETURN(const bool is_token_valid,
+                              fenced_servers_.verify_primary(seed_, topology.info));
+      if (is_token_valid) {
+        fenced_servers_.record_server(seed_, topology.info);
+      } else {
+        identity.foreign_count = std::exchange(identity.owned_count, 0);
+      }
+    }
     if (identity.is_owned()) {
       fence_new_members(topology);
     }
+    identity.fenced_servers = fenced_servers_.get_servers();
     return identity;
   }
 
@@ -104,6 +135,15 @@ class RedisTarget final : public MirrorTarget {
       SLOTKV_RETURN_IF_ERROR(fence_node(get_node(member), /*may_hold_pause=*/false));
     }
     return {};
+  }
+
+  void set_fenced_servers(const std::vector<FencedServer>& servers) override {
+    fenced_servers_.set_servers(servers);
+    sync_history_.clear();
+  }
+
+  Status unfence_disconnected_servers(bool skips_unreachable) override {
+    return fenced_servers_.unfence_servers(skips_unreachable);
   }
 
  private:
@@ -170,6 +210,8 @@ class RedisTarget final : public MirrorTarget {
     SLOTKV_ASSIGN_OR_RETURN(const client::Reply limit,
                             node.run_checked_command({"CONFIG", "GET", kArgumentLimitSetting}));
     apply_argument_limit(limit, identity.limits);
+    SLOTKV_ASSIGN_OR_RETURN(primaries_.at(node.get_endpoint()).max_group_bytes,
+                            fetch_max_group_bytes(node));
     apply_version_limits(own.info, slots, identity.limits);
     return format_text("{} {} {} {}", get_field("run_id"), get_field("master_replid"),
                        get_field("evicted_keys"), format_slot_set(slots));
@@ -197,14 +239,23 @@ class RedisTarget final : public MirrorTarget {
     for (const SourceClusterNode& node : topology.nodes) {
       endpoints.insert(node.endpoint);
     }
+    // A replica that has synchronized may have restarted, or the primary may have changed.
+    std::string sync_history;
+    for (const char* name : {"run_id", "master_replid", "sync_full", "sync_partial_ok"}) {
+      sync_history += format_text("{} ", client::find_info_field(topology.info, name).value_or(""));
+    }
+    if (!is_cluster_ && std::exchange(sync_history_, sync_history) != sync_history) {
+      unverified_members_ = fenced_members_;
+    }
     std::erase_if(fenced_members_, [&](const Endpoint& item) { return !endpoints.contains(item); });
     for (const Endpoint& endpoint : endpoints) {
-      if (fenced_members_.contains(endpoint) ||
+      if ((fenced_members_.contains(endpoint) && !unverified_members_.contains(endpoint)) ||
           (retry_times_.contains(endpoint) && read_monotonic_clock() < retry_times_.at(endpoint))) {
         continue;
       }
       if (const Status status = fence_member(get_node(endpoint), topology)) {
         fenced_members_.insert(endpoint);
+        unverified_members_.erase(endpoint);
       } else {
         print_warning("cannot fence {}: {}", sanitize_text(format_endpoint(endpoint)),
                       status.get_error().message);
@@ -213,21 +264,27 @@ class RedisTarget final : public MirrorTarget {
     }
   }
 
-  Status fence_member(SourceNode& node, const SourceTopology& topology) const {
+  Status fence_member(SourceNode& node, const SourceTopology& topology) {
     SLOTKV_ASSIGN_OR_RETURN(const SourceTopology own, node.fetch_unchecked_topology());
     if (own.nodes.empty() ? !is_replica_of(own.info, seed_, topology.info)
                           : std::ranges::count(topology.nodes, own.nodes.front().id,
                                                &SourceClusterNode::id) == 0) {
       return Error{"the server at that address does not belong to the target"};
     }
-    if (primaries_.contains(node.get_endpoint()) || (is_node_fenced(node) && has_own_token(node))) {
-      return {};
+    if (!primaries_.contains(node.get_endpoint()) &&
+        !(is_node_fenced(node) && has_own_token(node))) {
+      SLOTKV_RETURN_IF_ERROR(fence_node(node, /*may_hold_pause=*/false));
+      SLOTKV_RETURN_IF_ERROR(store_fence_token(node, token_));
     }
-    SLOTKV_RETURN_IF_ERROR(fence_node(node, /*may_hold_pause=*/false));
-    return store_fence_token(node, token_);
+    if (!is_cluster_) {
+      fenced_servers_.record_server(node.get_endpoint(), own.info);
+    }
+    return {};
   }
 
   Result<uint64_t> prepare_connection(client::Connection& connection) override {
+    // The transaction of one key can exceed maxmemory-clients. An ACL may forbid this subcommand.
+    SLOTKV_RETURN_IF_ERROR(connection.run_command({"CLIENT", "NO-EVICT", "ON"}));
     if (database_index_ != 0) {
       SLOTKV_RETURN_IF_ERROR(
           connection.run_checked_command({"SELECT", std::to_string(database_index_)}));
@@ -262,9 +319,12 @@ class RedisTarget final : public MirrorTarget {
   const int64_t token_;
   const std::string name_;
   Endpoint seed_;
+  FencedServers fenced_servers_;
   bool is_cluster_ = false;
   std::vector<Endpoint> members_;
   std::set<Endpoint> fenced_members_;
+  std::string sync_history_;                       // Of a standalone primary.
+  std::set<Endpoint> unverified_members_;          // Since the last change of `sync_history_`.
   std::map<Endpoint, MonotonicTime> retry_times_;  // Of the members that could not be fenced.
   std::map<Endpoint, std::pair<std::string, MonotonicTime>> open_slots_;
   std::map<Endpoint, SourceNode> nodes_;

@@ -16,6 +16,7 @@ Status claim_target(MirrorTarget& target, MirrorState& state, FileSystem& direct
     key_count = keys.size();
     return {};
   };
+  target.set_fenced_servers(state.fenced_servers);
   SLOTKV_RETURN_IF_ERROR(retry_until_success(timeout, inspect_target));
   if (holds_fence(state, identity)) {
     SLOTKV_RETURN_IF_ERROR(adopt_legacy_fence(target, identity, state, directory));
@@ -31,10 +32,12 @@ Status claim_target(MirrorTarget& target, MirrorState& state, FileSystem& direct
       SLOTKV_RETURN_IF_ERROR(retry_until_success(timeout, inspect_target));
     }
     // A service that restarts with --replace in its command line must not use it a second time.
-    if (key_count > 0 && target.get_name() == state.target_name) {
+    // A Redis target has many addresses, so another name does not show that it is another target.
+    if (key_count > 0 && !state.target_name.empty()) {
       return make_error(
-          "the target's fence was lifted, or claimed with another --dir, so its {} keys may have "
-          "newer writes. A mirror with a new --dir and --replace overwrites them",
+          "the target's fence was lifted, or claimed with another --dir, or --dir belongs to "
+          "another target, so its {} keys may have newer writes. A mirror with a new --dir and "
+          "--replace overwrites them",
           key_count);
     }
     if (key_count > 0 && !replaces_keys) {
@@ -43,7 +46,11 @@ Status claim_target(MirrorTarget& target, MirrorState& state, FileSystem& direct
           "lacks",
           key_count);
     }
-    state = {.mirror_id = state.mirror_id, .source_id = state.source_id, .has_fence_owner = true};
+    state = {.mirror_id = state.mirror_id,
+             .source_id = state.source_id,
+             .target_name = state.target_name,
+             .has_fence_owner = true};
+    target.set_fenced_servers({});
     SLOTKV_RETURN_IF_ERROR(write_mirror_state(directory, state));
     SLOTKV_RETURN_IF_ERROR(target.store_fence_owner());
   }

@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "util/clock.h"
+#include "util/endpoint.h"
 #include "util/identifiers.h"
 #include "util/slot_set.h"
 #include "util/text.h"
@@ -44,6 +45,13 @@ struct RefusedKey {
   }
 };
 
+// See FencedServers. The field order is the disk format.
+struct FencedServer {
+  Endpoint endpoint;
+  std::string run_id;
+  std::string replication_id;  // Empty if it was a replica when it last answered.
+};
+
 struct TargetIdentity {
   // Changes whenever the target may have lost a write in a way that `shard_positions` does not
   // show.
@@ -56,6 +64,7 @@ struct TargetIdentity {
   size_t owned_count = 0;    // Of the fenced primaries, by this mirror.
   size_t foreign_count = 0;  // Of the fenced primaries, by another mirror.
   TargetLimits limits;
+  std::vector<FencedServer> fenced_servers;
 
   bool is_fenced() const { return fenced_count == primary_count; }
   bool is_owned() const { return owned_count == primary_count; }

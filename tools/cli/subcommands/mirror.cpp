@@ -88,6 +88,7 @@ class Mirror {
       SLOTKV_RETURN_IF_ERROR(write_mirror_metrics(options_.directory, {}));
       return Error{"the target is no longer fenced for this mirror, so it may have other writes"};
     }
+    state_.fenced_servers = identity->fenced_servers;
     const bool has_lost_writes = !has_acknowledged_writes(state_, *identity);
     if (has_lost_writes) {
       SLOTKV_RETURN_IF_ERROR(write_mirror_metrics(options_.directory, {}));
@@ -209,6 +210,7 @@ class Mirror {
     if (!state_.reserved_slots.is_empty()) {
       return refuse_drain_request({"the target refuses " + state_.describe_reserved_slots()});
     }
+    state_.replaces_libraries |= request_id_.ends_with(kReplaceRequestSuffix);
     const auto refusals = copy_libraries(target_, state_, directory_, /*passes_fence=*/true);
     if (!refusals) {
       record_target_status(refusals.get_error());
@@ -272,6 +274,7 @@ Status run_mirror(ClusterClient& source, const MirrorOptions& options) {
   if (!state.time || !has_mirror_metrics(options.directory)) {
     SLOTKV_RETURN_IF_ERROR(write_mirror_metrics(options.directory, {}));
   }
+  warn_if_standby(source);
   client::install_stop_signal_handler();
   Mirror mirror(source, options, *target, *directory, std::move(state));
   Status status = mirror.follow_source();

@@ -47,10 +47,12 @@ class Promotion {
         timeout_(timeout) {}
 
   Status promote_target() {
+    target_.set_fenced_servers(state_.fenced_servers);
     // A wrong --to must not stop the source's writes.
     SLOTKV_RETURN_IF_ERROR(verify_target());
     SLOTKV_RETURN_IF_ERROR(end_mirror());
     SLOTKV_ASSIGN_OR_RETURN(state_, read_existing_mirror_state(options_.directory));
+    target_.set_fenced_servers(state_.fenced_servers);
     state_.replaces_libraries |= options_.replaces_keys;
     if (state_.stage == MirrorStage::kPromoted) {
       print_result(is_source_drained());
@@ -234,9 +236,11 @@ class Promotion {
   Status lift_fence() {
     SLOTKV_RETURN_IF_ERROR(verify_target());
     SLOTKV_RETURN_IF_ERROR(verify_source());
+    state_.fenced_servers = identity_.fenced_servers;
     SLOTKV_RETURN_IF_ERROR(store_stage(MirrorStage::kPromoting));
     SLOTKV_RETURN_IF_ERROR(verify_target());  // The source may have taken long to answer.
     SLOTKV_RETURN_IF_ERROR(target_.set_fenced(false));
+    SLOTKV_RETURN_IF_ERROR(target_.unfence_disconnected_servers(options_.skips_refused));
     if (!state_.has_fence_owner) {  // Release 0.4.0 has begun, which loaded the libraries last.
       SLOTKV_ASSIGN_OR_RETURN(const auto refusals, load_libraries(/*passes_fence=*/false));
       SLOTKV_RETURN_IF_ERROR(report_refusals(refusals));
@@ -262,7 +266,8 @@ class Promotion {
   MirrorTarget& target_;
   MirrorState state_;
   const Duration timeout_;
-  const std::string request_id_ = std::to_string(draw_random_id());
+  const std::string request_id_ =
+      std::to_string(draw_random_id()) + (options_.replaces_keys ? kReplaceRequestSuffix : "");
   std::unique_ptr<FileSystem> directory_;             // Null until the mirror has ended.
   std::optional<MonotonicTime> mirror_running_time_;  // The last at which it had not ended.
   TargetIdentity identity_;                           // The last one read.

@@ -1,0 +1,157 @@
+"""A mirror and its promotion under the failovers, pauses and client limits of a Redis target."""
+
+import pytest
+
+from harness import get_error_code, wait_until
+from harness.imports import run_import, unfence_source
+from harness.reference_servers import REFERENCE_NAMES
+
+LIBRARY = "#!lua name=orders\nredis.register_function('get_one', function() return 1 end)"
+
+
+@pytest.fixture
+def replicated_target(start_cluster, start_reference, start_mirror):
+    """The source, the target's primary and replica, and a current mirror."""
+    source = start_cluster(1)
+    primary, replica = start_reference("valkey"), start_reference("valkey")
+    replica.replicate_from(primary)
+    source.execute("SET", "seat", "free")
+    mirror = start_mirror(source, primary)
+    mirror.wait_until_current()
+    return source, primary, replica, mirror
+
+
+def get_write_error(server):
+    with server.connect() as client:
+        return get_error_code(client.try_execute("SET", "seat", "foreign"))
+
+
+def assert_mirror_keeps_order(mirror, server):
+    wait_until(
+        lambda: mirror.process.poll() or not server.execute("GET", "order"),
+        "the mirror exits or deletes the key",
+    )
+    assert server.execute("GET", "order") == "1"
+
+
+@pytest.mark.parametrize("is_unfenced_server_running", [False, True])
+def test_token_of_a_server_that_missed_unfence_is_not_trusted(
+    replicated_target, is_unfenced_server_running
+):
+    _, primary, replica, mirror = replicated_target
+    mirror.kill()
+    primary.kill()
+    replica.execute("REPLICAOF", "NO", "ONE")
+    unfence_source(replica)
+    replica.execute("SET", "order", 1)
+    primary.restart()
+    primary.replicate_from(replica)
+    primary.execute("REPLICAOF", "NO", "ONE")
+    if not is_unfenced_server_running:
+        replica.kill()
+        mirror.flags = ("--timeout", 1)
+
+    mirror.start()
+
+    assert_mirror_keeps_order(mirror, primary)
+    assert "newer writes" in mirror.wait_for_failure()
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="see README.md#known-issues")
+def test_token_of_a_replica_that_was_disconnected_during_unfence_is_not_trusted(replicated_target):
+    _, primary, replica, mirror = replicated_target
+    mirror.kill()
+    replica.execute("REPLICAOF", "NO", "ONE")
+    wait_until(lambda: "connected_slaves:0" in primary.execute("INFO"), "the link is closed")
+    unfence_source(primary)
+    primary.execute("SET", "order", 1)
+    replica.replicate_from(primary)
+    primary.kill()
+    replica.execute("REPLICAOF", "NO", "ONE")
+    mirror.set_target_address(replica.address)
+
+    mirror.start()
+
+    assert_mirror_keeps_order(mirror, replica)
+
+
+def test_mirror_follows_the_replica_of_a_dead_primary(replicated_target):
+    source, primary, replica, mirror = replicated_target
+    primary.kill()
+    replica.execute("REPLICAOF", "NO", "ONE")
+    source.execute("SET", "seat", "sold")
+    wait_until(lambda: replica.execute("GET", "seat") == "sold", "the mirror follows")
+    mirror.set_target_address(replica.address)
+
+    result = mirror.run_promote()
+
+    assert "No write is missing" in result.stdout
+    assert f"{primary.address} stays fenced" in result.stderr
+
+
+def test_used_directory_keeps_newer_writes_at_another_address(
+    start_cluster, start_reference, start_mirror
+):
+    source, server = start_cluster(1), start_reference("valkey")
+    mirror = start_mirror(source, server, "--replace")
+    mirror.wait_until_current()
+    mirror.terminate()
+    unfence_source(server)
+    server.execute("SET", "order", 1)
+    run_import(start_cluster(1), server.url, "--follow")
+    mirror.set_target_address(f"localhost:{server.port}")
+
+    mirror.start()
+
+    assert_mirror_keeps_order(mirror, server)
+    assert "newer writes" in mirror.wait_for_failure()
+
+
+@pytest.mark.parametrize("is_replica_removed", [False, True])
+def test_promotion_fails_while_a_replica_keeps_the_fence(replicated_target, is_replica_removed):
+    _, primary, replica, mirror = replicated_target
+    replica.kill()
+    wait_until(lambda: "connected_slaves:0" in primary.execute("INFO"), "the link is closed")
+
+    result = mirror.run_promote(check=False)
+
+    assert result.returncode == 1
+    assert f"{replica.address} stays fenced" in result.stderr
+    if is_replica_removed:
+        mirror.run_promote("--source-fenced", "--skip-refused")
+    else:
+        replica.restart()
+        mirror.promote_planned()
+        replica.execute("REPLICAOF", "NO", "ONE")
+        assert get_write_error(replica) is None
+
+
+@pytest.mark.parametrize("name", REFERENCE_NAMES)
+def test_fence_stays_when_a_pause_postpones_a_library(
+    start_cluster, start_reference, start_mirror, name
+):
+    source, server = start_cluster(1), start_reference(name)
+    source.execute("FUNCTION", "LOAD", LIBRARY)
+    mirror = start_mirror(source, server)
+    mirror.wait_until_current()
+    mirror.terminate()
+    server.execute("CLIENT", "PAUSE", 600_000, "WRITE")
+
+    assert mirror.run_promote("--source-fenced", "--timeout", 1, check=False).returncode == 1
+
+    server.execute("CLIENT", "UNPAUSE")
+    assert get_write_error(server) == "NOREPLICAS"
+    mirror.promote_unplanned()
+    assert server.execute("FCALL", "get_one", 0) == 1
+
+
+@pytest.mark.parametrize("setting", ["maxmemory-clients", "client-query-buffer-limit"])
+def test_slot_above_a_client_limit_is_copied(start_cluster, start_reference, start_mirror, setting):
+    source, server = start_cluster(1), start_reference("valkey", f"--{setting}", "2mb")
+    key_count = 600
+    for index in range(key_count):
+        source.execute("SET", f"{{event}}:{index}", "x" * 10_000)
+
+    start_mirror(source, server).wait_until_current()
+
+    assert server.execute("DBSIZE") == key_count
