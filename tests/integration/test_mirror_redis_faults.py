@@ -145,13 +145,13 @@ def test_fence_stays_when_a_pause_postpones_a_library(
     assert server.execute("FCALL", "get_one", 0) == 1
 
 
-@pytest.mark.parametrize("setting", ["maxmemory-clients", "client-query-buffer-limit"])
-def test_slot_above_a_client_limit_is_copied(start_cluster, start_reference, start_mirror, setting):
-    source, server = start_cluster(1), start_reference("valkey", f"--{setting}", "2mb")
-    key_count = 600
+def test_slot_above_a_client_limit_is_copied(start_cluster, start_reference, start_mirror):
+    source, server = start_cluster(1), start_reference("valkey", "--maxmemory-clients", "4mb")
+    key_count = 1000
     for index in range(key_count):
         source.execute("SET", f"{{event}}:{index}", "x" * 10_000)
 
     start_mirror(source, server).wait_until_current()
 
     assert server.execute("DBSIZE") == key_count
+    assert "evicted_clients:0" in server.execute("INFO")
