@@ -6,10 +6,10 @@ node did so on one shard too.
 **Cause.** Between its attempts, a cross-shard pop ignored the close. A busy loop also served a waiter by a poll result that was
 older than the push.
 
-**Fix.** After a close, a pop starts no further attempt. A node or proxy polls the waiter's socket right before it runs or resends
+**Fix.** After a close, a pop that has waited starts no further attempt. A node or proxy polls the waiter's socket right before it runs or resends
 the pop.
 
-**Cost.** One system call for each served waiter. A client that half-closes gets only the first attempt of a cross-shard pop.
+**Cost.** One system call for each served waiter.
 
 **Tests.** `CrossShardPopTest.ClientThatClosesBeforeItsWaitBeginsTakesNoLaterJob` and
 `BlockingTest.WaiterWhoseCloseIsNotPolledYetTakesNothing`.

@@ -350,6 +350,12 @@ bool FeedConsumer::awaits_dependencies(Feed& feed, LogIndex index) {
     if (handoff.first_index > index.value) {
       return false;
     }
+    // If the rest of the source's log follows this entry, only coalescing has made it a dependency.
+    if (const Feed* source = find_feed(handoff.source_id);
+        source != nullptr && source->delivered_cursor < get_source_cursor(handoff) &&
+        is_preceded_by(*source, feed)) {
+      return false;
+    }
     const bool is_awaited = awaits_source(feed, handoff.source_id, get_source_cursor(handoff),
                                           handoff.first_index > feed.first_index.value);
     if (is_awaited) {
@@ -420,13 +426,23 @@ bool FeedConsumer::awaits_predecessor(const Feed& feed, const MessagePredecessor
 }
 
 bool FeedConsumer::is_preceded_by(const Feed& source, const Feed& feed) {
-  const Feed* blocked = &source;
-  for (size_t step_count = 0; step_count < feeds_.size() && blocked != nullptr &&
-                              blocked->predecessor_wait_time && !blocked->deliveries.empty();
-       ++step_count) {
-    blocked = find_feed(blocked->deliveries.front().predecessors.front().shard_id);
-    if (blocked == &feed) {
-      return true;
+  std::vector<const Feed*> successors{&source};
+  for (size_t index = 0; index < successors.size(); ++index) {
+    if (successors[index]->deliveries.empty()) {
+      continue;
+    }
+    for (const auto& [shard_id, position] : successors[index]->deliveries.front().predecessors) {
+      const Feed* awaited = find_feed(shard_id);
+      if (awaited == nullptr || awaited->deliveries.empty() ||
+          position < to_read_position(awaited->deliveries.front().cursor)) {
+        continue;
+      }
+      if (awaited == &feed) {
+        return true;
+      }
+      if (std::ranges::find(successors, awaited) == successors.end()) {
+        successors.push_back(awaited);
+      }
     }
   }
   return false;

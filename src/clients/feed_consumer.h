@@ -101,7 +101,8 @@ class FeedConsumer {
   // Whether `delivery`, the first of `feed`, must wait for earlier messages of its publishers.
   bool awaits_predecessors(Feed& feed, Delivery& delivery);
   bool awaits_predecessor(const Feed& feed, const MessagePredecessor& predecessor);
-  // Whether `source` awaits a MessagePredecessor in `feed`, directly or through other feeds.
+  // Whether a chain of MessagePredecessors puts the first delivery of `feed` before that of
+  // `source`.
   bool is_preceded_by(const Feed& source, const Feed& feed);
   bool awaits_source(const Feed& feed, ShardId source_id, FeedCursor cursor, bool is_recent);
   // Whether `source` awaits a handoff of `feed`, directly or through other feeds.

@@ -12,6 +12,8 @@ constexpr Duration kProbeRetryDelay = 2ms;
 // A pop with a shorter timeout competes for reserved elements, since it could end before an unused
 // reservation does.
 constexpr Duration kMinYieldingTimeout = 1s;
+// Probes or attempts that take longer count as a wait.
+constexpr Duration kMaxImmediateDuration = 100ms;
 
 bool is_null_reply(std::string_view reply) {
   return reply.starts_with('_') || reply.starts_with("*-") || reply.starts_with("$-");
@@ -36,6 +38,10 @@ CrossShardPop::CrossShardPop(ProxyServices& proxy, RequestPipeline& pipeline,
 
 std::chrono::milliseconds CrossShardPop::get_timeout() const {
   return *parse_timeout(command_.keys.count_index != 0 ? arguments_[1] : arguments_.back());
+}
+
+bool CrossShardPop::has_waited() const {
+  return has_repeated_probe_ || proxy_.now >= start_time_ + kMaxImmediateDuration;
 }
 
 std::string CrossShardPop::encode_attempt() const {
@@ -102,6 +108,7 @@ void CrossShardPop::group_keys() {
 
 void CrossShardPop::update_probe(KeyGroup& group) {
   const State state = group.probe ? group.probe->get_state() : State::kSent;
+  has_repeated_probe_ |= state == State::kReady || state == State::kLost;
   if (state == State::kReady) {  // The notice names no key, so another probe must find it.
     group.reserving_probe = std::move(group.probe);
   } else if (state == State::kBlocked) {

@@ -35,6 +35,8 @@ class CrossShardPop : public AutoUnlinkHook {
   MonotonicTime get_start_time() const { return start_time_; }
   // Requires that an attempt has ended without an error.
   std::chrono::milliseconds get_timeout() const;
+  // Whether the element that it finds may have arrived long after the command.
+  bool has_waited() const;
 
   bool has_attempt() const { return attempted_key_index_.has_value(); }
   // Returns MULTI, the commands of the attempt, and EXEC.
@@ -72,6 +74,7 @@ class CrossShardPop : public AutoUnlinkHook {
   std::vector<Slot> slots_;  // Of the awaited keys, which exclude the destination of BLMOVE.
   std::optional<size_t> attempted_key_index_ = 0;
   bool needs_assertion_ = false;  // The user has require-transaction-guard.
+  bool has_repeated_probe_ = false;
   std::optional<MonotonicTime> unavailable_since_;
   std::vector<KeyGroup> groups_;  // In the order of their first keys.
 };

@@ -19,7 +19,8 @@ constexpr std::string_view kOvertakenReply =
 bool RequestPipeline::dispatch_request(PendingRequest& request) {
   if (request.may_block &&
       (request.retry->route_wait_time || request.is_retried || connection_.session.blocked ||
-       request.circuit_number != 0 || request.cross_shard) &&
+       (request.cross_shard_pop ? request.cross_shard_pop->has_waited()
+                                : request.circuit_number != 0 || request.cross_shard)) &&
       proxy_.clients.detect_hangup(connection_)) [[unlikely]] {
     connection_.session.is_closing = true;  // It must take no element for a client that has left.
     return false;

@@ -45,6 +45,12 @@ void ShardCircuit::handle_circuit_data(LinkCircuit& circuit, std::string_view by
     const std::string_view part = bytes.substr(0, scanner_.scan_reply(bytes));
     const bool is_last_part = scanner_.is_between_replies();
     bytes.remove_prefix(part.size());
+    // A later script can cause the refusal of PUBSUB FOLLOW, after which its request does not run.
+    if (request.skipped_reply_count > 0 && is_first_part && is_last_part &&
+        part.front() == kRefusalMarker && part.substr(1).starts_with(kUnorderedScriptError))
+        [[unlikely]] {
+      request.skipped_reply_count = 0;
+    }
     if (request.skipped_reply_count > 0) {
       request.skipped_reply_count -= is_last_part ? 1 : 0;
       if (is_first_part && is_last_part && part.starts_with('-')) [[unlikely]] {

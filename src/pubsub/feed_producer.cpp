@@ -48,9 +48,6 @@ void FeedProducer::handle_request(const ConsumerAddress& address, FeedRequest re
     session.filter = *std::exchange(request.filter, {});
     session.filter_version = request.header.filter_version;
   }
-  if (address == ConsumerAddress{}) {  // This process has its own table.
-    request.topics.counts.clear();
-  }
   session.response = FeedResponse{.header = request.header};
   if (session.filter_version != request.header.filter_version ||
       session.topic_version < request.topics.base_version) {
@@ -59,7 +56,11 @@ void FeedProducer::handle_request(const ConsumerAddress& address, FeedRequest re
     session.barriers.handle_request(request.barrier_time,
                                     request.header.scope == FeedScope::kRegistration
                                         ? request.barrier_time
-                                        : request.subscribe_time);
+                                        : request.subscribe_time,
+                                    request.topics);
+    if (address == ConsumerAddress{}) {  // This process has its own table.
+      request.topics.counts.clear();
+    }
     apply_topic_changes(session, request);
   }
   if (const std::optional<FeedCursor>& cursor = request.header.cursor;
@@ -92,7 +93,13 @@ void FeedProducer::apply_topic_changes(Session& session, const FeedRequest& requ
     counted_topic_bytes_ += is_new ? topic_bytes : 0;
     const uint32_t new_count = is_refused ? 0 : subscriber_count;
     if (defers_increases && new_count > entry->second) {
-      session.deferred_counts[entry->first] = {new_count, request.subscribe_time};
+      // Each count keeps the time of its first report, at whose barrier it is confirmed.
+      DeferredCounts& times = session.deferred_counts[entry->first];
+      const auto first_replaced = times.lower_bound(new_count);
+      const MonotonicTime time =
+          first_replaced != times.end() ? first_replaced->second : request.subscribe_time;
+      times.erase(first_replaced, times.end());
+      times.emplace(new_count, time);
       continue;
     }
     session.deferred_counts.erase(entry->first);
@@ -298,23 +305,25 @@ void FeedProducer::advance_barriers(Session& session, const FeedEnvironment& env
           ? log_.get_last_position().index + (environment.has_open_effects ? 1 : 0)
           : history_.get_end_cursor().index;
   session.barriers.advance_barriers(
-      {log_, environment.transactions, state_index, [&](const PrepareRecord& prepare) {
-         return may_notify_feed(prepare, session.request.header.scope, session.filter,
-                                environment.event_flags);
+      {log_, environment.transactions, state_index,
+       [&](const PrepareRecord& prepare, const ChangedTopics& topics) {
+         return may_notify_feed(prepare, session.request.header.scope, environment.event_flags,
+                                [&](const PublishedMessage& message) {
+                                  return session.filter.may_match(message) &&
+                                         topics.may_match(message);
+                                });
        }});
   const MonotonicTime started_time =
       std::max(session.barriers.get_started_time(), session.request.barrier_time);
-  std::erase_if(session.deferred_counts, [&](const auto& entry) {
-    const auto& [topic, deferred] = entry;
-    if (deferred.subscribe_time > started_time) {
-      return false;
+  for (auto entry = session.deferred_counts.begin(); entry != session.deferred_counts.end();) {
+    auto& [topic, times] = *entry;
+    for (; !times.empty() && times.begin()->second <= started_time; times.erase(times.begin())) {
+      const uint32_t new_count = times.begin()->first;
+      const uint32_t old_count = std::exchange(session.topic_counts.at(topic), new_count);
+      subscriptions_.add_remote_subscribers(topic.first, topic.second, new_count - old_count);
     }
-    const uint32_t old_count =
-        std::exchange(session.topic_counts.at(topic), deferred.subscriber_count);
-    subscriptions_.add_remote_subscribers(topic.first, topic.second,
-                                          deferred.subscriber_count - old_count);
-    return true;
-  });
+    entry = times.empty() ? session.deferred_counts.erase(entry) : std::next(entry);
+  }
 }
 
 MonotonicTime FeedProducer::get_local_started_time() const {

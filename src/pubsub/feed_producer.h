@@ -64,11 +64,8 @@ class FeedProducer {
 
  private:
   using TopicKey = std::pair<SubscriptionKind, std::string>;
-  // It applies once the subscriptions through `subscribe_time` have started.
-  struct DeferredCount {
-    uint32_t subscriber_count = 0;
-    MonotonicTime subscribe_time;
-  };
+  // Each subscriber count applies once the subscriptions through its time have started.
+  using DeferredCounts = std::map<uint32_t, MonotonicTime>;
   struct Session {
     FeedRequest request;  // The latest, without its filter and topics.
     MonotonicTime receive_time;
@@ -79,7 +76,7 @@ class FeedProducer {
     ChannelFilter filter;
     uint64_t filter_version = 0;
     std::map<TopicKey, uint32_t> topic_counts;
-    std::map<TopicKey, DeferredCount> deferred_counts;  // Each exceeds that in `topic_counts`.
+    std::map<TopicKey, DeferredCounts> deferred_counts;  // Each exceeds that in `topic_counts`.
     uint64_t topic_version = 0;
     SubscriptionBarriers barriers;
   };

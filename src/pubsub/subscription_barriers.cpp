@@ -5,15 +5,15 @@
 
 namespace slotkv {
 
-bool may_notify_feed(const PrepareRecord& prepare, FeedScope scope, const ChannelFilter& filter,
-                     KeyEventFlags event_flags) {
+bool may_notify_feed(const PrepareRecord& prepare, FeedScope scope, KeyEventFlags event_flags,
+                     const std::function<bool(const PublishedMessage&)>& may_match) {
   bool has_match = false;
   std::string channel_buffer;
   const auto match_effect = [&](const Effect& effect) {
     if (is_in_scope(effect, scope)) {
       visit_effect_messages(
           effect, event_flags, channel_buffer,
-          [&](const PublishedMessage& message) { has_match |= filter.may_match(message); });
+          [&](const PublishedMessage& message) { has_match |= may_match(message); });
     }
   };
   std::set<std::string_view> written_keys;
@@ -37,19 +37,53 @@ bool may_notify_feed(const PrepareRecord& prepare, FeedScope scope, const Channe
   return has_match;
 }
 
-void SubscriptionBarriers::handle_request(MonotonicTime barrier_time,
-                                          MonotonicTime subscribe_time) {
+void ChangedTopics::add_topic(SubscriptionKind kind, std::string_view name) {
+  name = kind == SubscriptionKind::kPattern ? get_pattern_prefix(name) : name;
+  if (byte_count_ + name.size() > kMaxBytes) {
+    byte_count_ = kMaxBytes + 1;
+  } else if (topics_.emplace(kind, name).second) {
+    byte_count_ += sizeof(std::string) + name.size();
+  }
+}
+
+void ChangedTopics::merge_topics(const ChangedTopics& other) {
+  byte_count_ = other.byte_count_ > kMaxBytes ? other.byte_count_ : byte_count_;
+  for (const auto& [kind, name] : other.topics_) {
+    add_topic(kind, name);
+  }
+}
+
+bool ChangedTopics::may_match(const PublishedMessage& message) const {
+  return byte_count_ > kMaxBytes || std::ranges::any_of(topics_, [&](const auto& topic) {
+           const auto& [kind, name] = topic;
+           return (kind == SubscriptionKind::kShardChannel) == message.is_sharded &&
+                  (kind == SubscriptionKind::kPattern ? message.channel.starts_with(name)
+                                                      : message.channel == name);
+         });
+}
+
+void SubscriptionBarriers::handle_request(MonotonicTime barrier_time, MonotonicTime subscribe_time,
+                                          const TopicChanges& changes) {
+  for (const auto& [kind, name, subscriber_count] : changes.counts) {
+    if (subscriber_count > 0) {
+      next_topics_.add_topic(kind, name);
+    }
+  }
   while (!barriers_.empty() && barriers_.front().subscribe_time <= barrier_time) {
     barriers_.pop_front();
   }
   if (subscribe_time <= (barriers_.empty() ? barrier_time : barriers_.back().subscribe_time)) {
+    if (changes.counts.empty()) {  // Each reported subscription has a barrier.
+      next_topics_ = {};
+    }
     return;
   }
   // The oldest barrier without an index is never replaced, so that it cannot starve.
   if (barriers_.size() >= 2 && !barriers_[barriers_.size() - 2].index) {
+    next_topics_.merge_topics(barriers_.back().topics);
     barriers_.pop_back();
   }
-  barriers_.push_back({subscribe_time});
+  barriers_.push_back({subscribe_time, std::exchange(next_topics_, {})});
 }
 
 void SubscriptionBarriers::advance_barriers(const Environment& environment) {
@@ -59,7 +93,7 @@ void SubscriptionBarriers::advance_barriers(const Environment& environment) {
   bool have_indexes = true;
   for (Barrier& barrier : barriers_) {
     if (needs_restart) {
-      barrier = {barrier.subscribe_time};
+      barrier = {barrier.subscribe_time, std::move(barrier.topics)};
     }
     advance_barrier(barrier, environment);
     have_indexes &= barrier.index.has_value();
@@ -91,7 +125,8 @@ void SubscriptionBarriers::advance_barrier(Barrier& barrier, const Environment& 
     if (prepare.ordinal > *barrier.last_ordinal) {
       break;
     }
-    if (prepare.ordinal >= barrier.first_ordinal && environment.may_notify(prepare.record)) {
+    if (prepare.ordinal >= barrier.first_ordinal &&
+        environment.may_notify(prepare.record, barrier.topics)) {
       barrier.first_ordinal = prepare.ordinal;
       return;
     }

@@ -2,6 +2,7 @@
 
 #include <deque>
 #include <functional>
+#include <set>
 #include <variant>
 
 #include "pubsub/feed_protocol.h"
@@ -10,14 +11,28 @@
 
 namespace slotkv {
 
-// Whether the commit of `prepare` may log a notification that a feed of `scope` and `filter`
-// carries on a member with `event_flags`.
-bool may_notify_feed(const PrepareRecord& prepare, FeedScope scope, const ChannelFilter& filter,
-                     KeyEventFlags event_flags);
+// Whether the commit of `prepare` may log a message in `scope` that `may_match` accepts, on a
+// member with `event_flags`.
+bool may_notify_feed(const PrepareRecord& prepare, FeedScope scope, KeyEventFlags event_flags,
+                     const std::function<bool(const PublishedMessage&)>& may_match);
+
+// The topics that may have gained a subscriber. Beyond a size limit, it matches every message.
+class ChangedTopics {
+ public:
+  void add_topic(SubscriptionKind kind, std::string_view name);
+  void merge_topics(const ChangedTopics& other);
+  bool may_match(const PublishedMessage& message) const;
+
+ private:
+  static constexpr size_t kMaxBytes = 64 * kKiB;
+
+  std::set<std::pair<SubscriptionKind, std::string>> topics_;  // A pattern has only its prefix.
+  size_t byte_count_ = 0;
+};
 
 // Selects the log indexes after which one consumer's new subscriptions start. Each follows all that
 // was acknowledged before its subscription: the committed entries, and the outcomes of the prepares
-// among them, whose clients were answered by another shard.
+// among them that may notify its topics, whose clients were answered by another shard.
 //
 // A primary selects the end of its log, so that it can count a subscriber in exactly the later
 // entries, and then proves by a quorum round that it was still the primary.
@@ -27,11 +42,12 @@ class SubscriptionBarriers {
     ReplicatedLog& log;
     const TransactionTable& transactions;
     LogIndex state_index;  // Of the last entry whose effects the member's state has.
-    std::function<bool(const PrepareRecord&)> may_notify;
+    std::function<bool(const PrepareRecord&, const ChangedTopics&)> may_notify;
   };
 
   // The consumer has barriers through `barrier_time`, and needs them through `subscribe_time`.
-  void handle_request(MonotonicTime barrier_time, MonotonicTime subscribe_time);
+  void handle_request(MonotonicTime barrier_time, MonotonicTime subscribe_time,
+                      const TopicChanges& changes);
   void advance_barriers(const Environment& environment);
 
   bool is_empty() const { return barriers_.empty(); }
@@ -46,6 +62,7 @@ class SubscriptionBarriers {
  private:
   struct Barrier {
     MonotonicTime subscribe_time;
+    ChangedTopics topics;  // Of the subscriptions since the preceding barrier.
     std::variant<std::monostate, QuorumRound, BarrierId> ticket;
     bool is_confirmed = false;
     // Of the prepares that may have yet to be resolved.
@@ -57,6 +74,7 @@ class SubscriptionBarriers {
   static void advance_barrier(Barrier& barrier, const Environment& environment);
 
   std::deque<Barrier> barriers_;  // Oldest first.
+  ChangedTopics next_topics_;  // A consumer can report topics in several requests before a barrier.
   MonotonicTime started_time_;
   // A change of any of these restarts the barriers.
   std::tuple<Term, ServingRole, uint64_t> log_state_;

@@ -251,6 +251,17 @@ TEST_F(CrossShardPopTest, ClientThatClosesBeforeItsWaitBeginsTakesNoLaterJob) {
   EXPECT_EQ(application.run_command({"LLEN", foreign_key}), "1");
 }
 
+TEST_F(CrossShardPopTest, ClientThatHalfClosesGetsAnAvailableJob) {
+  for (const Command& pop : {Command{"BLPOP", foreign_key, key, "1"},
+                             Command{"BLMOVE", key, foreign_key, "LEFT", "LEFT", "1"}}) {
+    client.run_command({"RPUSH", key, "job"});
+    BlockingClient worker = proxy.connect();
+    worker.send_command(pop);
+    worker.get_socket().end_output();
+    EXPECT_THAT(worker.receive_text(), HasSubstr("job"));
+  }
+}
+
 TEST_F(CrossShardPopTest, PipelinedPopHasItsWholeTimeout) {
   application.send_command({"BLPOP", key, foreign_key, "2"});
   application.send_command({"BLPOP", key, foreign_key, "2"});

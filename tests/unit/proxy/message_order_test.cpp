@@ -114,6 +114,36 @@ TEST_F(MessageOrderTest, UnreachableShardClosesOnlyTheSubscribersOfOvertakenMess
   EXPECT_TRUE(other_subscriber.get_socket().is_open());
 }
 
+TEST_F(MessageOrderTest, ScriptThatIsPipelinedBehindAMessageRuns) {
+  const std::string script = "return redis.call('INCR', KEYS[1])";
+  application.run_command({"EVAL", script, "1", foreign_key});
+  application.send_command({"SPUBLISH", key, "text"});
+  application.send_command({"EVAL", script, "1", key});
+  EXPECT_EQ(application.receive_text(), "0");
+  EXPECT_EQ(application.receive_text(), "1");
+}
+
+TEST_F(MessageOrderTest, CoalescedHandoffsKeepTheOrderForALaggingProxy) {
+  for (const Shard& late_shard : cluster.get_shards()) {
+    set_feed_reading(late_shard, false);
+  }
+  std::vector<std::string> expected_texts;
+  for (size_t slot_index = 200; slot_index < 280; ++slot_index) {
+    start_migration(slot_index);
+    ASSERT_TRUE(world.run_until(
+        [&] { return cluster.find_owner(make_slot(slot_index)) == &foreign_primary; }, 2s, 1ms));
+    for (const std::string& written_key : {key, foreign_key, key, foreign_key}) {
+      const std::string payload = std::to_string(expected_texts.size());
+      publish_with_write(written_key, payload);
+      expected_texts.push_back(format_text("[message, seats, {}]", payload));
+    }
+  }
+  for (const Shard& late_shard : cluster.get_shards()) {
+    set_feed_reading(late_shard, true);
+  }
+  EXPECT_EQ(subscriber.take_texts(3s), expected_texts);
+}
+
 TEST_F(MessageOrderTest, PublishingScriptEndsNoWatch) {
   application.run_command({"EVAL", "return redis.call('SET', KEYS[1], 1)", "1", foreign_key});
   application.run_command({"WATCH", key});

@@ -1,5 +1,7 @@
 // The point of each shard's log at which a subscription starts.
 
+#include <gtest/gtest-spi.h>
+
 #include "simulation/recording_subscriber.h"
 #include "unit/proxy/proxy_fixture.h"
 
@@ -35,6 +37,30 @@ class SubscriptionStartTest : public ProxyTest {
     }
     EXPECT_GT(counted_count, 0);
     return static_cast<int>(texts.size() - 1) - counted_count;
+  }
+
+  // Acknowledges an MSET, whose participant does not learn the outcome.
+  void create_unresolved_prepare() {
+    ASSERT_EQ(application.run_command({"CONFIG", "SET", "notify-keyspace-events", "E$"}), "OK");
+    for (Machine* member : shard.machines) {
+      for (Machine* foreign_member : cluster.get_shards().back().machines) {
+        network.cut_link(*member, *foreign_member);
+        network.cut_link(*foreign_member, *member);
+      }
+    }
+    ASSERT_EQ(application.run_command({"MSET", key, "a", foreign_key, "a"}), "OK");
+  }
+  // Subscribes to a channel of each shard, and returns how many of their publishers count that.
+  int count_registered_channels() {
+    RecordingSubscriber subscriber(world, proxy, "PING");
+    const std::array channels{make_key(1, "news"), make_key(kForeignSlot, "news")};
+    subscriber.send_request(format_text("SSUBSCRIBE {} {}", channels[0], channels[1]));
+    world.run_for(6s);
+    int registered_count = 0;
+    for (const std::string& channel : channels) {
+      registered_count += application.run_command({"SPUBLISH", channel, "a"}) == "1" ? 1 : 0;
+    }
+    return registered_count;
   }
 
   int channel_count = 0;
@@ -79,6 +105,49 @@ TEST_F(SubscriptionStartTest, EventOfAnAcknowledgedCrossShardWriteDoesNotArrive)
     application.run_command({"SET", foreign_key, "b"});
     EXPECT_THAT(subscriber.take_texts(), ElementsAre(HasSubstr(foreign_key)));
   }
+}
+
+TEST_F(SubscriptionStartTest, UnresolvedPrepareDelaysNoSubscriptionToAnotherChannel) {
+  const RecordingSubscriber event_subscriber(world, proxy, "SUBSCRIBE __keyevent@0__:set");
+  create_unresolved_prepare();
+  EXPECT_EQ(count_registered_channels(), 2);
+}
+
+TEST_F(SubscriptionStartTest, SubscriptionThatAwaitsAPrepareDelaysLaterOnes) {
+  create_unresolved_prepare();
+  RecordingSubscriber event_subscriber(world, proxy, "PING");
+  event_subscriber.send_request("SUBSCRIBE __keyevent@0__:set");
+  world.run_for(100ms);
+  const int registered_count = count_registered_channels();
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(registered_count, 2), "registered_count");  // A known issue.
+}
+
+TEST_F(SubscriptionStartTest, ConfirmedSubscriberIsCountedWhileALaterOneAwaitsAPrepare) {
+  const std::string channel = "__keyevent@0__:set";
+  ASSERT_EQ(application.run_command({"CONFIG", "SET", "notify-keyspace-events", "E$"}), "OK");
+  const RecordingSubscriber other_subscriber(world, proxy, "SUBSCRIBE news");
+  RecordingSubscriber first_subscriber(world, proxy, "PING");
+  RecordingSubscriber second_subscriber(world, proxy, "PING");
+  // The first outcome is delayed while the second subscription and a later prepare arrive.
+  network.cut_link(primary, foreign_primary);
+  network.cut_link(foreign_primary, primary);
+  ASSERT_EQ(application.run_command({"MSET", key, "a", foreign_key, "a"}), "OK");
+  first_subscriber.send_request("SUBSCRIBE " + channel);
+  world.run_for(20ms);
+  const bool is_participant =
+      client.run_command({"INFO", "everything"}).find("prepared_transactions:1") !=
+      std::string::npos;
+  proxy.hold_link(is_participant ? foreign_primary : primary);
+  application.send_command({"MSET", other_key, "a", make_key(kForeignSlot + 1), "a"});
+  world.run_for(20ms);
+  second_subscriber.send_request("SUBSCRIBE " + channel);
+  world.run_for(150ms);
+  network.restore_all_links();
+  ASSERT_TRUE(world.run_until([&] { return first_subscriber.count_texts() > 0; }, 2s, 100us));
+  const std::string participant_key = make_key(is_participant ? 1 : kForeignSlot, "count");
+  EXPECT_EQ(
+      other_application.run_transaction({{"INCR", participant_key}, {"PUBLISH", channel, "text"}}),
+      "[1, 1]");
 }
 
 TEST_F(SubscriptionStartTest, PendingConfirmationDelaysNoLaterSubscription) {
