@@ -49,8 +49,8 @@ WRITER_THREADS = {"Log": "slotkv-log", "Zeros": "slotkv-files", "Checkpoints": "
 Figures = dict[str, float]
 
 
-def parse_options() -> argparse.Namespace:
-    parser = argparse.ArgumentParser(prog="python3 -m benchmarks.density", description=__doc__)
+def parse_options(module: str = "density", description: str | None = __doc__) -> argparse.Namespace:
+    parser = argparse.ArgumentParser(f"python3 -m benchmarks.{module}", description=description)
     add_system_options(parser)
     add = parser.add_argument
     add("--shards", type=int, default=12)
@@ -147,6 +147,27 @@ def list_transfer_flags(options: argparse.Namespace) -> list[str]:
     return [*flags, f"--import-bytes={round(options.shards * shard_bytes * options.import_scale)}"]
 
 
+def list_load_flags(
+    options: argparse.Namespace,
+    system: System,
+    profile: str,
+    run_index: int,
+    start_time: float,
+    interval_seconds: float,
+) -> list[object]:
+    flags = [
+        *("--skip-preload", "--rate", options.shards * options.shard_rate),
+        *("--start-at", start_time, "--warmup", WARMUP_SECONDS, "--duration", options.duration),
+        *("--random-seed", run_index + 1, "--interval-ms", round(1000 * interval_seconds)),
+        *("--process-count", options.generators),
+        *("--threads", max(1, len(options.generator_cores) // options.generators)),
+        *system.list_generator_flags(profile),
+    ]
+    if options.transfers and not system.peer:
+        flags += list_transfer_flags(options)
+    return flags
+
+
 def find_event_loops(cluster: LocalCluster, proxies: Sequence[LocalProxy]) -> dict[str, list[int]]:
     process_ids = {
         "server": thread_trace.filter_processes(cluster.list_all_process_ids(), "slotkv-server"),
@@ -179,29 +200,7 @@ def measure_profile(
     interval_seconds = (
         thread_trace.INTERVAL_SECONDS if options.trace else min(WINDOW_SECONDS, options.duration)
     )
-    flags = [
-        *(
-            "--skip-preload",
-            "--rate",
-            options.shards * options.shard_rate,
-            "--start-at",
-            start_time,
-        ),
-        *(
-            "--warmup",
-            WARMUP_SECONDS,
-            "--duration",
-            options.duration,
-            "--random-seed",
-            run_index + 1,
-        ),
-        *("--interval-ms", round(1000 * interval_seconds)),
-        *("--process-count", options.generators),
-        *("--threads", max(1, len(options.generator_cores) // options.generators)),
-        *system.list_generator_flags(profile),
-    ]
-    if options.transfers and not system.peer:
-        flags += list_transfer_flags(options)
+    flags = list_load_flags(options, system, profile, run_index, start_time, interval_seconds)
 
     def run_machine(index: int) -> str:
         proxy_flags = ["--proxy", proxies[index].address] if proxies else []
@@ -282,6 +281,15 @@ def run_generator(options: argparse.Namespace, cluster: LocalCluster, *flags: ob
     )
 
 
+def preload_keys(options: argparse.Namespace, system: System, cluster: LocalCluster) -> None:
+    flags = [
+        *("--preload-only", "--threads", len(options.generator_cores), *system.generator_flags),
+        *("--process-count", options.generators, "--start-at", time.time()),
+    ]
+    for index in range(options.generators):
+        run_generator(options, cluster, *flags, "--process-index", index)
+
+
 def measure_system(
     options: argparse.Namespace, system: System, run_index: int
 ) -> Iterator[tuple[str, str, Figures]]:
@@ -293,12 +301,7 @@ def measure_system(
         system.run_cluster(Path(directory).absolute(), ports) as cluster,
     ):
         os.sched_setaffinity(0, options.generator_cores)
-        preload_flags = [
-            *("--preload-only", "--threads", len(options.generator_cores), *system.generator_flags),
-            *("--process-count", options.generators, "--start-at", time.time()),
-        ]
-        for index in range(options.generators):
-            run_generator(options, cluster, *preload_flags, "--process-index", index)
+        preload_keys(options, system, cluster)
         for link in ["direct"] if system.peer else options.links:
             with run_proxies(
                 system.program_directory,
