@@ -2,9 +2,14 @@
 
 #include <algorithm>
 
+#include "util/byte_size.h"
 #include "util/clock.h"
 
 namespace slotkv {
+
+// While a copier is behind, a write of this size is rolled back and waits, even if its connection
+// is new or one of a large pool, and so has not been recognized as a heavy writer.
+inline constexpr size_t kMinHeavyWriteBytes = 16 * kKiB;
 
 // Recognizes a connection whose writes can make a checkpoint, snapshot, migration or backup fall
 // behind. It is a leaky bucket that drains 8 MB of effects per second.

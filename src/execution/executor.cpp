@@ -134,9 +134,10 @@ void Executor::begin_batch() {
 }
 
 void Executor::update_memory_budget() {
-  admission_state_.memory = {
-      keyspace_, node_.log.get_shard_memory_limits(),
-      node_.transfers.get_reserved_serving_bytes() + transactions_.get_reserved_bytes()};
+  admission_state_.memory = {keyspace_, node_.log.get_shard_memory_limits(),
+                             node_.transfers.get_reserved_serving_bytes() +
+                                 transactions_.get_reserved_bytes() -
+                                 transactions_.get_allowance_bytes()};
 }
 
 void Executor::update_read_position() {
@@ -447,6 +448,11 @@ ExecutionResult Executor::execute_unit(Unit& unit, Attempt& attempt) {
                   : Admission{.refusal = make_reply_limit_error(attempt.max_reply_bytes)};
   } else if (may_write && exceeds_data_limit(admission_state_, *writer_) && outcome.is_granted()) {
     outcome = refuse_for_memory();
+  } else if (may_write && transactions_.has_prepares() && outcome.is_granted() &&
+             !reply.has_error() && unit.part == nullptr &&
+             uses_allowance_memory(admission_state_, *writer_)) [[unlikely]] {
+    outcome =
+        wait_for_lock({get_first_slot(unit.requirements.keys).value_or(Slot{})}, unit, attempt);
   } else if (keyspace_.is_copier_backlogged() && outcome.is_granted() && !reply.has_error() &&
              !flags.requires_primary && !unit.requirements.is_waiter &&
              keyspace_.get_open_effects().size() + keyspace_.get_padding_bytes() >=

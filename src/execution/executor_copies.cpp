@@ -87,9 +87,6 @@ Admission Executor::admit_exported_writes(const Unit& unit, const Attempt& attem
     }
   }
   const bool is_backlogged = keyspace_.is_copier_backlogged();
-  if (is_backlogged && part.header.allowance_bytes >= kMinHeavyWriteBytes) [[unlikely]] {
-    return {WaitReason::kCopiers};
-  }
   // The outcome is logged without a further check. On a low disk, it must be small.
   const uint64_t credit_bytes =
       admission_state_.needs_low_disk ? UINT64_MAX : admission_state_.write_credit_bytes;
@@ -115,7 +112,8 @@ Admission Executor::admit_exported_writes(const Unit& unit, const Attempt& attem
 
 uint64_t Executor::grant_growth(const PartHeader& header, uint64_t growth_bytes, Vote& vote) const {
   const MemoryBudget& memory = admission_state_.memory;
-  const uint64_t free_bytes = subtract_saturating(memory.get_max_growth_bytes(), growth_bytes);
+  const uint64_t free_bytes =
+      subtract_saturating(get_unreserved_growth_bytes(admission_state_), growth_bytes);
   if (!vote.rules) {
     vote.max_growth_bytes =
         admission_state_.needs_low_disk || memory.is_data_full() ? 0 : free_bytes;

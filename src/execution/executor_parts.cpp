@@ -19,6 +19,15 @@ constexpr uint64_t kMaxPendingBytes = 64 * kMiB;
 constexpr uint64_t kPeerPendingBytes = kMiB;
 // Of one decider whose outcomes are overdue. Both shards search such a backlog linearly.
 constexpr size_t kMaxStalledPrepareCount = 1024;
+// Thousands of parts can wait for an overdue prepare, and for any time.
+constexpr Duration kStalledPollInterval = 20ms;
+
+// Returns the oldest prepare of `table` if it is overdue at `now`, or null.
+const TransactionTable::Prepare* find_overdue_prepare(const TransactionTable& table, UnixTime now) {
+  return table.has_prepares() && table.get_prepares().front().is_overdue(now)
+             ? &table.get_prepares().front()
+             : nullptr;
+}
 
 Status decode_commands(std::string_view commands, const KeyHasher& hasher, size_t max_bytes,
                        RequestList& requests) {
@@ -248,6 +257,10 @@ void Executor::run_part_commands(Unit& unit, Attempt& attempt, ReplyWriter& repl
   part.borrowed_keys = nullptr;
   if (unit.outcome.is_granted() && exceeds_data_limit(admission_state_, *writer_)) {
     unit.outcome = refuse_for_memory();
+  } else if (unit.outcome.is_granted() && uses_allowance_memory(admission_state_, *writer_))
+      [[unlikely]] {
+    unit.outcome =
+        wait_for_lock({get_first_slot(unit.requirements.keys).value_or(Slot{})}, unit, attempt);
   }
   if (!unit.outcome.is_granted() || reply.has_overflowed()) {
     return;
@@ -292,7 +305,28 @@ Admission Executor::admit_part(const Unit& unit, Attempt& attempt) {
         prepares.size() >= kMaxStalledPrepareCount && prepares.front().is_overdue(shard_time_);
     const bool is_full = transactions_.get_reserved_bytes() >= kMaxPendingBytes &&
                          exceeds_peer_share(prepares, &TransactionTable::measure_prepare);
-    return is_full || is_stalled ? wait_for_lock(obstacle, unit, attempt) : Admission{};
+    const TransactionTable::Prepare* overdue = find_overdue_prepare(transactions_, shard_time_);
+    const bool is_beside_stalled_decider =
+        overdue != nullptr && overdue->record.decider_id != header.decider_id;
+    if (is_full || is_stalled ||
+        (unit.part->has_writable_export() &&
+         must_delay_allowance(admission_state_, header.allowance_bytes, is_beside_stalled_decider)))
+        [[unlikely]] {
+      Admission admission = wait_for_lock(obstacle, unit, attempt);
+      if (overdue != nullptr) {
+        attempt.session.lock_wait->retry_time = node_.now.monotonic + kStalledPollInterval;
+      }
+      // An available decider resolves an overdue prepare at once.
+      if (admission.refusal && !prepares.empty() &&
+          shard_time_ - prepares.front().record.prepare_time >=
+              prepares.front().record.timeout + node_.settings.unavailable_timeout) {
+        admission.refusal = Error{std::string(kStalledDeciderRefusal)};
+      }
+      return admission;
+    }
+    const bool is_heavy = header.allowance_bytes >= kMinHeavyWriteBytes;
+    return is_heavy && keyspace_.is_copier_backlogged() ? Admission{WaitReason::kCopiers}
+                                                        : Admission{};
   }
   bool must_wait = false;
   for (const Vote& vote : unit.part->votes) {

@@ -161,12 +161,22 @@ bool RequestPipeline::advance_cross_shard_request(PendingRequest& request) {
   if (coordinator.get_phase() == Phase::kVoted) {
     coordinator.suspend_attempt();
   }
+  // To keep a watch, the node refuses a decision without stopping the requests behind it.
+  if (may_have_watch_circuit_ && coordinator.get_phase() == Phase::kIdle && !request.is_exclusive &&
+      !request.bypasses_circuits()) [[unlikely]] {
+    const ShardCircuit* circuit =
+        get_state(coordinator.get_layout().decider_index).get_circuit(/*is_internal=*/false).get();
+    if (circuit != nullptr && circuit->watch) {
+      request.is_exclusive = true;
+      return dispatch_request(request);
+    }
+  }
   if (coordinator.get_phase() == Phase::kIdle && !must_delay_attempt(request)) {
     if (ShardLinks* shard = coordinator.find_unusable_shard()) [[unlikely]] {
       return wait_for_route(request, shard);
     }
     if (coordinator.admit_attempt()) [[likely]] {
-      coordinator.start_attempt();
+      coordinator.start_attempt(connection_.write_meter.is_heavy(proxy_.now));
       if (coordinator.get_phase() == Phase::kIdle || coordinator.get_phase() == Phase::kVoted) {
         defer_advance();
       }
@@ -217,6 +227,9 @@ void RequestPipeline::reserve_for_cross_shard(const PendingRequest& request) {
   const CrossShardRequest& coordinator = *request.cross_shard;
   const Phase phase = coordinator.get_phase();
   if (phase == Phase::kVoted || phase == Phase::kDeciding) {
+    if (coordinator.is_header_probe()) [[unlikely]] {
+      get_state(coordinator.get_layout().decider_index).reservation_number = reservation_number_;
+    }
     return;
   }
   running_part_count_ += phase != Phase::kIdle ? coordinator.get_parts().size() : 0;
@@ -273,6 +286,11 @@ void RequestPipeline::finish_cross_shard_request(PendingRequest& request, std::s
     return mark_as_waiting(request);
   }
   const std::unique_ptr<CrossShardRequest> coordinator = std::move(request.cross_shard);
+  // No participant can meter the client, whose parts use many circuits and lack the copies' values.
+  if (coordinator->get_phase() == Phase::kDeciding && request.route.may_write) {
+    connection_.write_meter.record_turn(coordinator->estimate_participant_bytes(),
+                                        /*request_count=*/1, Duration{}, proxy_.now);
+  }
   coordinator->finish_with_reply(reply);
   // A replica that has a prepare waits for its outcome, so the client reads its own writes there.
   // But no read waits for a read lock, and the prepare's position lacks the writes between the

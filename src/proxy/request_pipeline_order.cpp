@@ -211,7 +211,9 @@ void RequestPipeline::reserve_shards(PendingRequest& request) {
 
 DispatchKind RequestPipeline::classify_dispatch(const PendingRequest& request) const {
   if (request.state == State::kSent || request.state == State::kShared) [[likely]] {
-    return request.cross_shard ? DispatchKind::kDeciding : DispatchKind::kSent;
+    return !request.cross_shard                     ? DispatchKind::kSent
+           : request.cross_shard->is_header_probe() ? DispatchKind::kUnknown
+                                                    : DispatchKind::kDeciding;
   }
   if (request.state != State::kWaiting || is_blocked_ || request.circuit_number != 0 ||
       request.is_exclusive || request.watch || request.may_block) {

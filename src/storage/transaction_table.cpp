@@ -30,6 +30,16 @@ uint64_t TransactionTable::measure_prepare(const Prepare& prepare) {
          prepare.record.growth_bytes;
 }
 
+uint64_t TransactionTable::measure_allowance(const Prepare& prepare) {
+  const auto is_shared_write = [](const KeyLock& lock) {
+    return lock.mode == LockMode::kSharedWrite;
+  };
+  return prepare.record.effects.empty() ||
+                 std::ranges::any_of(prepare.record.locks, is_shared_write)
+             ? measure_prepare(prepare)
+             : 0;
+}
+
 TransactionTable::Peer::Outbox::const_iterator TransactionTable::Peer::find_outcome_after(
     OutcomeSequence sequence) const {
   return std::partition_point(outbox.begin(), outbox.end(),
@@ -104,6 +114,7 @@ void TransactionTable::link_prepare(const std::shared_ptr<Prepare>& prepare) {
   insert_in_order(ordered_prepares_, *prepare);
   insert_in_order(find_or_add_peer(prepare->record.decider_id).prepares, *prepare);
   reserved_bytes_ += measure_prepare(*prepare);
+  allowance_bytes_ += measure_allowance(*prepare);
   for (size_t index = 0; index < prepare->keys.size(); ++index) {
     auto& holders = locks_[prepare->keys[index].get_hash()];
     auto position = holders.end();
@@ -125,6 +136,7 @@ std::shared_ptr<TransactionTable::Prepare> TransactionTable::unlink_prepare(Tran
   auto& peer_prepares = find_or_add_peer(prepare->record.decider_id).prepares;
   peer_prepares.erase(peer_prepares.iterator_to(*prepare));
   reserved_bytes_ -= measure_prepare(*prepare);
+  allowance_bytes_ -= measure_allowance(*prepare);
   for (const SlotKey& key : prepare->keys) {
     const auto lock = locks_.find(key.get_hash());
     if (auto& holders = lock->second; holders.size() == 1) {
@@ -214,7 +226,7 @@ void TransactionTable::clear() {
   peers_.clear();
   prepares_.clear();
   locks_.clear();
-  reserved_bytes_ = outbox_bytes_ = outcome_count_ = 0;
+  reserved_bytes_ = allowance_bytes_ = outbox_bytes_ = outcome_count_ = 0;
   ++generation_;
   wait_queues_.signal_all_keys();
 }

@@ -96,6 +96,9 @@ class TransactionTable {
   }
   // The prepares themselves, and the memory that their effects will need.
   uint64_t get_reserved_bytes() const { return reserved_bytes_; }
+  // The share of those bytes that belongs to prepares with exports or without effects. It is an
+  // upper bound, of which most outcomes use little.
+  uint64_t get_allowance_bytes() const { return allowance_bytes_; }
   uint64_t get_outbox_bytes() const { return outbox_bytes_; }
   uint64_t count_outcomes() const { return outcome_count_; }
   uint64_t get_last_ordinal() const { return last_ordinal_; }
@@ -124,6 +127,7 @@ class TransactionTable {
   }
 
  private:
+  static uint64_t measure_allowance(const Prepare& prepare);
   bool apply_record(PrepareRemoval removal);
   bool apply_record(OutboxAppend append);
   bool apply_record(OutboxTrim trim);
@@ -144,6 +148,7 @@ class TransactionTable {
   // By the key's 64-bit hash, whose seed is secret.
   boost::unordered_flat_map<uint64_t, boost::container::small_vector<LockHolder, 1>> locks_;
   uint64_t reserved_bytes_ = 0;
+  uint64_t allowance_bytes_ = 0;
   uint64_t outbox_bytes_ = 0;
   uint64_t outcome_count_ = 0;
   uint64_t last_ordinal_ = 0;

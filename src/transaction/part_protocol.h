@@ -44,6 +44,8 @@ enum class PartKind : uint8_t {
 inline constexpr std::string_view kFailedCommandCode = "TXFAILED";
 // "TXCONFLICT <slot>": another transaction holds or has changed a key of that slot. Retry.
 inline constexpr std::string_view kConflictCode = "TXCONFLICT";
+// A participant's conflict with the prepares that the decider has long failed to resolve.
+inline constexpr std::string_view kStalledDeciderRefusal = "TXCONFLICT the decider is unavailable";
 // A vote is no longer valid: its timeout or a key's deadline has passed, or a shard is unknown or
 // has been recovered. Retry with a longer `timeout`.
 inline constexpr std::string_view kStaleVoteCode = "TXSTALE";
@@ -89,7 +91,7 @@ struct PartHeader {
   // Whether the header has the following fields, and the vote has OwnerRules.
   bool uses_owner_rules = false;
   // For kPrepare: the memory that its writable exports may gain, and the size of its outcome if the
-  // participant must limit that.
+  // participant must limit that. With kMinHeavyWriteBytes, it waits while a copier is behind.
   uint64_t allowance_bytes = 0;
   // Zero if the part sets no relative deadline. Otherwise, how far apart the times of such parts
   // may be.

@@ -11,22 +11,23 @@ constexpr size_t kAttemptsPerTurn = 32;
 }  // namespace
 
 void AttemptScheduler::Ticket::charge_part(ShardIndex shard_index) {
-  ++scheduler_.get_queue(shard_index).part_count;
-  charged_shard_indexes_.push_back(shard_index);
+  const QueueIndex queue_index = get_queue_index(shard_index);
+  ++scheduler_.get_queue(queue_index).part_count;
+  charged_queue_indexes_.push_back(queue_index);
 }
 
 void AttemptScheduler::Ticket::release_parts() {
-  for (const ShardIndex shard_index : charged_shard_indexes_) {
-    --scheduler_.queues_[shard_index].part_count;
+  for (const QueueIndex queue_index : charged_queue_indexes_) {
+    --scheduler_.queues_[queue_index].part_count;
   }
-  charged_shard_indexes_.clear();
+  charged_queue_indexes_.clear();
 }
 
-AttemptScheduler::ShardQueue& AttemptScheduler::get_queue(ShardIndex shard_index) {
-  if (shard_index >= queues_.size()) [[unlikely]] {
-    queues_.resize(shard_index + 1);
+AttemptScheduler::ShardQueue& AttemptScheduler::get_queue(QueueIndex queue_index) {
+  if (queue_index >= queues_.size()) [[unlikely]] {
+    queues_.resize(queue_index + 1);
   }
-  return queues_[shard_index];
+  return queues_[queue_index];
 }
 
 bool AttemptScheduler::admit_attempt(const TransactionPlan& plan, Ticket& ticket, bool is_urgent) {
@@ -35,57 +36,59 @@ bool AttemptScheduler::admit_attempt(const TransactionPlan& plan, Ticket& ticket
     return false;
   }
   for (const TransactionPlan::Part& part : plan.get_parts()) {
-    ShardQueue& queue = get_queue(part.shard_index);
+    const QueueIndex queue_index = ticket.get_queue_index(part.shard_index);
+    ShardQueue& queue = get_queue(queue_index);
     if ((queue.part_count < kMaxPartCount && (has_turn || queue.tickets.empty())) ||
-        (has_turn && turn_.shard_index == part.shard_index) ||
-        std::ranges::count(ticket.passed_shard_indexes_, part.shard_index) > 0) [[likely]] {
+        (has_turn && turn_.queue_index == queue_index) ||
+        std::ranges::count(ticket.passed_queue_indexes_, queue_index) > 0) [[likely]] {
       continue;
     }
     if (!ticket.is_linked()) {
       queue.tickets.insert(is_urgent ? queue.tickets.begin() : queue.tickets.end(), ticket);
       if (!std::exchange(queue.is_listed, true)) {
-        waiting_shard_indexes_.push_back(part.shard_index);
+        waiting_queue_indexes_.push_back(queue_index);
       }
     }
     return false;
   }
   turn_.remaining_attempt_count -= has_turn ? 1 : 0;
   ticket.unlink();
-  ticket.passed_shard_indexes_.clear();
+  ticket.passed_queue_indexes_.clear();
   return true;
 }
 
 // The requests for an unusable shard must start their retry timeouts.
-bool AttemptScheduler::has_due_turn(ShardIndex shard_index) const {
-  const ShardQueue& queue = queues_[shard_index];
+bool AttemptScheduler::has_due_turn(QueueIndex queue_index) const {
+  const ShardQueue& queue = queues_[queue_index];
   return !queue.tickets.empty() &&
-         (queue.part_count < kMaxPartCount || !routes_.get_shard_at(shard_index).is_usable());
+         (queue.part_count < kMaxPartCount ||
+          !routes_.get_shard_at(queue_index / kQueuesPerShard).is_usable());
 }
 
 bool AttemptScheduler::has_due_turn() const {
-  return std::ranges::any_of(waiting_shard_indexes_,
-                             [this](ShardIndex shard_index) { return has_due_turn(shard_index); });
+  return std::ranges::any_of(waiting_queue_indexes_,
+                             [this](QueueIndex queue_index) { return has_due_turn(queue_index); });
 }
 
 void AttemptScheduler::run_turns() {
-  for (size_t skipped_count = 0; skipped_count < waiting_shard_indexes_.size();) {
-    const ShardIndex shard_index = waiting_shard_indexes_.front();
-    waiting_shard_indexes_.pop_front();
-    ShardQueue& queue = queues_[shard_index];
+  for (size_t skipped_count = 0; skipped_count < waiting_queue_indexes_.size();) {
+    const QueueIndex queue_index = waiting_queue_indexes_.front();
+    waiting_queue_indexes_.pop_front();
+    ShardQueue& queue = queues_[queue_index];
     if (queue.tickets.empty()) {
       queue.is_listed = false;
       continue;
     }
-    waiting_shard_indexes_.push_back(shard_index);
-    if (!has_due_turn(shard_index)) {
+    waiting_queue_indexes_.push_back(queue_index);
+    if (!has_due_turn(queue_index)) {
       ++skipped_count;
       continue;
     }
     skipped_count = 0;
     Ticket& ticket = queue.tickets.front();
     ticket.unlink();
-    ticket.passed_shard_indexes_.push_back(shard_index);
-    turn_ = {&ticket.pipeline_, shard_index, kAttemptsPerTurn};
+    ticket.passed_queue_indexes_.push_back(queue_index);
+    turn_ = {&ticket.pipeline_, queue_index, kAttemptsPerTurn};
     ticket.pipeline_.run_deferred_advance();
     turn_ = {};
   }

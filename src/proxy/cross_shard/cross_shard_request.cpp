@@ -36,7 +36,7 @@ CrossShardRequest::CrossShardRequest(ProxyServices& proxy, RequestPipeline& pipe
       is_transaction_(std::exchange(request.preceding_reply_count, 0) > 0),
       may_skip_locks_(!request.route.may_write && !layout_.reaches_whole_shard),
       start_time_(proxy.now),
-      ticket_(proxy.cross_shard.attempts, pipeline),
+      ticket_(proxy.cross_shard.attempts, pipeline, request.route.may_write),
       reservation_(proxy.reply_budget, pipeline),
       map_version_(proxy.routes.get_version()) {
   for (auto watch = std::move(request.watch); watch != nullptr; watch = watch->next) {
@@ -132,7 +132,7 @@ void CrossShardRequest::update_running_parts() {
   }
 }
 
-void CrossShardRequest::start_attempt() {
+void CrossShardRequest::start_attempt(bool is_heavy) {
   if (has_lost_watch()) [[unlikely]] {
     return fail_watch();
   }
@@ -148,7 +148,10 @@ void CrossShardRequest::start_attempt() {
   if (!is_linked()) {
     proxy_.cross_shard.running_requests.push_back(*this);
   }
-  tolerances_.begin_attempt(proxy_.cross_shard.tolerances, proxy_.now);
+  tolerances_.begin_attempt(plan_, proxy_.cross_shard.tolerances, proxy_.now);
+  if (is_heavy && request_.route.may_write) [[unlikely]] {
+    tolerances_.mark_as_heavy();
+  }
   TransactionId& last_id = proxy_.cross_shard.last_id;
   id_ = last_id = {last_id.origin, last_id.sequence + 1};
   start_time_us_ = proxy_.cross_shard.priority_clock.convert_to_start_time_us(
@@ -333,7 +336,31 @@ std::string_view CrossShardRequest::encode_decision() {
     header.timeout = kMaxPipelinedLockWait;
   }
   add_votes(header);
-  return encode_part(kDeciderIndex, header);
+  const std::string_view decision = encode_part(kDeciderIndex, header);
+  const ShardLinks& decider = parts_[kDeciderIndex].get_shard();
+  is_header_probe_ = header.uses_owner_rules && decider.primary != nullptr &&
+                     proxy_.cross_shard.tolerances.begin_header_probe(
+                         decider.id, decider.primary->get_id().value, proxy_.now);
+  return decision;
+}
+
+// An outcome has the whole value of each changed copy, which is made of its export, of the
+// decider's arguments, or of the decider's keys. Only a refusal shows the size of the last.
+size_t CrossShardRequest::estimate_participant_bytes() const {
+  const std::span<const TransactionPlan::Part> parts = plan_.get_parts();
+  size_t prepare_bytes = 0;
+  size_t outcome_bytes = 0;
+  for (size_t index = kDeciderIndex + 1; index < part_states_.size(); ++index) {
+    prepare_bytes += parts[index].commands.size();
+    if (std::ranges::any_of(parts[index].exported_keys, &TransactionPlan::ExportedKey::may_write)) {
+      outcome_bytes += part_states_[index].vote.size();
+    }
+  }
+  return prepare_bytes +
+         (outcome_bytes == 0
+              ? 0
+              : std::max<size_t>({outcome_bytes, parts[kDeciderIndex].commands.size(),
+                                  tolerances_.get_learned_allowance()}));
 }
 
 void CrossShardRequest::finish_with_reply(std::string_view reply) {
@@ -342,6 +369,9 @@ void CrossShardRequest::finish_with_reply(std::string_view reply) {
     outcome_ = classify_decision_reply(reply);
   }
   if (outcome_ == DecisionOutcome::kCommitted) [[likely]] {
+    if (is_header_probe_) [[unlikely]] {
+      proxy_.cross_shard.tolerances.end_header_probe(parts_[kDeciderIndex].get_shard().id);
+    }
     merge_replies(reply.substr(reply.find('\n') + 1));
     end_attempt();
     phase_ = Phase::kFinished;
@@ -374,6 +404,7 @@ void CrossShardRequest::end_attempt() {
     }
   }
   part_states_.clear();
+  is_header_probe_ = false;
   unanswered_part_count_ = 0;
   ticket_.release_parts();
   reservation_.release_bytes();
@@ -396,6 +427,10 @@ void CrossShardRequest::run_timers() {
   } else if (phase_ == Phase::kVoted && proxy_.now - vote_time_ >= kMaxVotedDuration) {
     suspend_attempt();
   } else if (phase_ == Phase::kDeciding) {
+    if (is_header_probe_ && proxy_.now - vote_time_ >= ToleranceHistory::kMaxHeaderProbeDuration) {
+      is_header_probe_ = false;
+      pipeline_.defer_advance();
+    }
     update_running_parts();
   } else if (phase_ == Phase::kIdle && !ticket_.is_linked()) {
     reservation_.release_bytes();  // Its pipeline may delay the attempt for any time.

@@ -55,6 +55,8 @@ class CrossShardRequest final : public AutoUnlinkHook, private PartObserver {
   bool skips_locks() const { return may_skip_locks_ && failed_read_count_ < kMaxFailedReadCount; }
   // Whether its last failure was a conflict or a stale vote.
   bool is_contended() const { return is_contended_; }
+  // Whether no request may follow its decision yet. See ToleranceHistory::HeaderProbe.
+  bool is_header_probe() const { return is_header_probe_; }
   bool has_exports() const { return plan_.has_exports(); }
   MonotonicTime get_retry_time() const { return retry_time_; }
   std::span<const PartCircuit> get_parts() const { return {parts_.data(), parts_.size()}; }
@@ -69,7 +71,10 @@ class CrossShardRequest final : public AutoUnlinkHook, private PartObserver {
   // Both require kIdle, and that no shard is unusable. The first returns false while the attempt
   // waits for its turn.
   bool admit_attempt();
-  void start_attempt();
+  // `is_heavy` is the result of the client's WriteMeter.
+  void start_attempt(bool is_heavy);
+  // Returns about how many bytes the attempt in kDeciding makes its participants log.
+  size_t estimate_participant_bytes() const;
   // Gives up the locks of an attempt in kVoted, whose decision has to wait.
   void suspend_attempt();
   // Changes kVoted to kDeciding. The result is valid until the next part of any request is sent.
@@ -108,6 +113,7 @@ class CrossShardRequest final : public AutoUnlinkHook, private PartObserver {
   void handle_failed_command(size_t part_index);
   void handle_export_limit(ShardIndex shard_index);
   void move_decider_to_expiring_copy();
+  void share_allowance() const;
   void schedule_retry(ShardLinks& shard, std::string_view error);
   std::string translate_error(size_t part_index, std::string_view error) const;
   void fail_request(std::string_view reply);
@@ -156,6 +162,7 @@ class CrossShardRequest final : public AutoUnlinkHook, private PartObserver {
   size_t unanswered_part_count_ = 0;
   size_t reply_bytes_ = 0;  // That the client is charged with.
   bool has_dropped_reply_ = false;
+  bool is_header_probe_ = false;
   ByteBuffer reply_;
 };
 

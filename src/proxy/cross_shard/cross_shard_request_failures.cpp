@@ -122,7 +122,10 @@ bool CrossShardRequest::check_replies() {
       handle_export_limit(part.get_shard().index);
       break;
     case FailureKind::kRetryable:
-      schedule_retry(part.get_shard(), part.get_reply());
+      schedule_retry(has_code(part.get_reply(), kStalledDeciderRefusal)
+                         ? parts_[kDeciderIndex].get_shard()
+                         : part.get_shard(),
+                     part.get_reply());
       break;
   }
   return false;
@@ -199,6 +202,17 @@ void CrossShardRequest::move_decider_to_expiring_copy() {
   }
 }
 
+// A refusal also repeats the later requests of the pipeline. If each of them had to learn its own
+// allowance, the attempts would be quadratic.
+void CrossShardRequest::share_allowance() const {
+  for (const PendingRequest* later = request_.next.get(); later != nullptr;
+       later = later->next.get()) {
+    if (later->cross_shard) {
+      later->cross_shard->tolerances_.adopt_allowance(tolerances_.get_learned_allowance());
+    }
+  }
+}
+
 void CrossShardRequest::schedule_retry(ShardLinks& shard, std::string_view error) {
   const Duration timeout = proxy_.settings.retry_timeout;
   first_failure_time_ = first_failure_time_.value_or(proxy_.now);
@@ -209,24 +223,30 @@ void CrossShardRequest::schedule_retry(ShardLinks& shard, std::string_view error
   if (!is_adapted && has_code(error, kMalformedPartError)) {
     return fail_request(error);
   }
-  const bool is_outage = !error.empty() && concerns_whole_shard(get_error_message(error));
+  if (has_code(error, kAllowanceRefusal)) {
+    share_allowance();
+  }
+  const bool is_outage = has_code(error, kStalledDeciderRefusal) ||
+                         (!error.empty() && concerns_whole_shard(get_error_message(error)));
+  const bool is_contended = is_retryable(error) && !is_outage;
   if (pipeline_.check_attempt_timeout(request_, shard, retry_duration) ||
       (is_outage && shard.is_down)) {
     shard.is_down |= is_outage && retry_duration >= timeout;
     ++proxy_.statistics.timed_out_request_count;
-    const std::string_view cause = error.empty() || has_code(error, "UNKNOWN")
-                                       ? "its primary does not answer"
-                                       : get_error_message(error);
+    const std::string_view cause =
+        error.empty() || has_code(error, "UNKNOWN") || has_code(error, kStalledDeciderRefusal)
+            ? "its primary does not answer"
+            : get_error_message(error);
     return fail_request(encode_error(
-        is_retryable(error)
+        is_contended
             ? format_text("{} The request was not applied: each attempt for {} ms has failed with "
                           "this code (retry-timeout-ms)",
                           cause.substr(0, cause.find(' ')), timeout / 1ms)
             : format_text("CLUSTERDOWN Shard {} accepts no requests: {}",
                           format_identifier(shard.id), cause)));
   }
-  is_contended_ = is_retryable(error);
-  if (has_code(error, kConflictCode)) {
+  is_contended_ = is_contended;
+  if (is_contended && has_code(error, kConflictCode)) {
     contested_shard_index_ = shard.index;
     failed_read_count_ += failed_read_count_ < UINT8_MAX ? 1 : 0;
     if (may_skip_locks_ && !plan_.has_exports() && failed_read_count_ == 1) {

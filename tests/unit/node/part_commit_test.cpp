@@ -371,11 +371,12 @@ TEST_F(PartMemoryTest, DecidersShareTheParticipantsFreeMemory) {
     header.uses_owner_rules = true;
     header.allowance_bytes = value.size() + kMiB / 2;
     BlockingClient circuit = open_circuit(participant);
-    return run_part(circuit, header).vote;
+    return run_part(circuit, header);
   };
-  const std::string seat_vote = export_with_allowance(1, seat, decider_shard.id);
-  const std::string cart_vote = export_with_allowance(2, cart, third_shard.id);
+  const std::string seat_vote = export_with_allowance(1, seat, decider_shard.id).vote;
+  EXPECT_THAT(export_with_allowance(2, cart, third_shard.id).text, StartsWith("-TXCONFLICT"));
   ASSERT_EQ(decide_transaction(1, {seat_vote}, {{"SET", seat, value}}), "[OK]");
+  const std::string cart_vote = export_with_allowance(2, cart, third_shard.id).vote;
 
   PartHeader header = make_header(2, PartKind::kDecide);
   header.votes = {cart_vote};

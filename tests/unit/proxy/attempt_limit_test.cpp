@@ -56,6 +56,71 @@ TEST_F(AttemptLimitTest, QueuedAttemptsFailInTimeOnAShardWithoutAQuorum) {
   EXPECT_LT(world.get_elapsed() - start_time, 9s);
 }
 
+TEST_F(AttemptLimitTest, QueuedAttemptsFailInTimeOnADeciderWithoutAQuorum) {
+  replica.kill_process();
+  other_replica.kill_process();
+  const Duration start_time = world.get_elapsed();
+  send_burst();
+  for (BlockingClient& writer : writers) {
+    for (size_t index = 0; index < kPipelineDepth; ++index) {
+      ASSERT_THAT(writer.receive_text(),
+                  testing::AnyOf(StartsWith("-CLUSTERDOWN"), StartsWith("-UNKNOWN")));
+    }
+  }
+  EXPECT_LT(world.get_elapsed() - start_time, 12s);
+}
+
+TEST_F(AttemptLimitTest, PausedWritesDelayNoRead) {
+  ASSERT_EQ(cluster.connect_to(foreign_primary).run_command({"CLIENT", "PAUSE", "3000", "WRITE"}),
+            "OK");
+  send_burst();
+  world.run_for(100ms);
+  const Duration start_time = world.get_elapsed();
+  EXPECT_EQ(application.run_command({"MGET", make_key(1, "a"), make_key(kForeignSlot, "a")}),
+            "[nil, nil]");
+  EXPECT_LT(world.get_elapsed() - start_time, 100ms);
+}
+
+TEST_F(AttemptLimitTest, PipelineLearnsOneAllowanceForAllItsCopies) {
+  const auto get_source = [](size_t index) { return make_key(1, std::to_string(index)); };
+  for (size_t index = 0; index < kPipelineDepth; ++index) {
+    ASSERT_EQ(client.run_command({"SET", get_source(index), std::string(8000, 'x')}), "OK");
+  }
+  writers.push_back(proxy.connect());
+  for (size_t index = 0; index < kPipelineDepth; ++index) {
+    writers.back().send_command({"RENAME", get_source(index), foreign_key + std::to_string(index)});
+  }
+  expect_burst_replies("OK");
+  EXPECT_LE(get_statistics().cross_shard_retry_count, 2 * kPipelineDepth);
+}
+
+TEST_F(AttemptLimitTest, NoRequestOvertakesAnAllowanceRetryBesideAWatch) {
+  ASSERT_EQ(application.run_command({"MSET", key, std::string(20000, 'x'), foreign_key + "a", "x"}),
+            "OK");
+  ASSERT_EQ(application.run_command({"WATCH", other_key}), "OK");
+  application.send_command({"COPY", key, foreign_key});
+  application.send_command({"DEL", key});
+  EXPECT_EQ(application.receive_text(), "1");
+  EXPECT_EQ(application.receive_text(), "1");
+  EXPECT_EQ(application.run_command({"STRLEN", foreign_key}), "20000");
+  EXPECT_EQ(application.run_transaction({{"SET", other_key, "x"}}), "[OK]");
+}
+
+// A decider of 0.4.0 would refuse the header of that decision, and run the later request.
+TEST_F(AttemptLimitTest, NoRequestFollowsTheFirstDecisionOfALink) {
+  for (const uint64_t expected_request_count : {2, 3}) {
+    const uint64_t old_count = get_statistics().primary_request_count;
+    proxy.hold_link(primary);
+    application.send_command({"MSET", key, "1", foreign_key, "1"});
+    application.send_command({"SET", key, "2"});
+    world.run_for(50ms);
+    EXPECT_EQ(get_statistics().primary_request_count - old_count, expected_request_count);
+    proxy.release_links();
+    EXPECT_EQ(application.receive_text(), "OK");
+    EXPECT_EQ(application.receive_text(), "OK");
+  }
+}
+
 TEST_F(AttemptLimitTest, RequestFailsAtOnceOnAParticipantThatIsKnownToBeDown) {
   kill_foreign_replicas();
   const Command write = {"MSET", key, "x", foreign_key, "x"};

@@ -104,6 +104,23 @@ TEST_P(OwnerRulesTest, ConcurrentWritesStayWithinTheOwnersMemory) {
   EXPECT_LE(primary.get_services().keyspace.get_data_bytes(), kServingBytes + 2 * kMiB);
 }
 
+TEST_F(OwnerRulesTest, AllowancesCauseNoOutOfMemoryError) {
+  constexpr int kScriptCount = 100;
+  set_serving_bytes(2 * kMiB);
+  foreign_primary.stall_disk(50ms);
+  for (int index = 0; index < kScriptCount; ++index) {
+    const std::string suffix = std::to_string(index);
+    application.send_command({"EVAL", "return redis.call('INCR', KEYS[2])", "2",
+                              foreign_key + suffix, key + suffix, std::string(100'000, 'x')});
+  }
+  for (int count = 0; count < 50; ++count) {
+    ASSERT_EQ(client.run_command({"SET", other_key, std::string(100'000 + count, 'x')}), "OK");
+  }
+  for (int index = 0; index < kScriptCount; ++index) {
+    ASSERT_EQ(application.receive_text(), "1");
+  }
+}
+
 TEST_P(OwnerRulesTest, OwnerWithALowDiskAdmitsOnlyRemovals) {
   ASSERT_EQ(client.run_command({"MSET", key, "held", other_key, std::string(100'000, 'x')}), "OK");
   for (const Machine* machine : {&primary, &replica, &other_replica}) {
@@ -132,6 +149,35 @@ TEST_P(OwnerRulesTest, HeavyWriteWaitsForABackloggedCopier) {
     EXPECT_EQ(other_application.run_command({"STRLEN", key}), "4");
   }
   EXPECT_EQ(receive_write(application), "100000");
+}
+
+TEST_P(OwnerRulesTest, HeavyWriterOfSmallValuesWaitsForABackloggedCopier) {
+  constexpr int kWriteCount = 200;
+  auto& keyspace = const_cast<Keyspace&>(primary.get_services().keyspace);
+  {
+    const SlotCopier copier(keyspace, kGiB);
+    for (int count = 0; count < 100 && !keyspace.is_copier_backlogged(); ++count) {
+      ASSERT_EQ(client.run_command({"SET", other_key, std::string(kMiB, 'x')}), "OK");
+    }
+    ASSERT_TRUE(keyspace.is_copier_backlogged());
+    const auto send_writes = [&](const std::string& prefix) {
+      for (int index = 0; index < kWriteCount; ++index) {
+        const std::string suffix = prefix + std::to_string(index);
+        send_write(application, foreign_key + suffix,
+                   {"SET", key + suffix, std::string(11000, 'x')});
+      }
+      world.run_for(50ms);
+    };
+    send_writes("first");
+    send_writes("second");
+    EXPECT_EQ(client.run_command({"EXISTS", key + "second" + std::to_string(kWriteCount - 1)}),
+              "0");
+    send_write(other_application, foreign_key, {"SET", key, "held"});
+    EXPECT_EQ(receive_write(other_application), "OK");
+  }
+  for (int count = 0; count < 2 * kWriteCount; ++count) {
+    ASSERT_EQ(receive_write(application), "OK");
+  }
 }
 
 TEST_P(OwnerRulesTest, OwnerSelectsTheEventClasses) {

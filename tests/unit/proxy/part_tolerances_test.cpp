@@ -7,8 +7,8 @@ namespace {
 
 class PartTolerancesTest : public testing::Test {
  protected:
-  PartHeader make_header(PartTolerances& tolerances) const {
-    tolerances.begin_attempt(history, now);
+  PartHeader make_header(PartTolerances& tolerances) {
+    tolerances.begin_attempt(plan, history, now);
     PartHeader header;
     tolerances.complete_header(plan, TransactionPlan::kDeciderIndex, ShardId{1}, header);
     return header;
@@ -17,7 +17,10 @@ class PartTolerancesTest : public testing::Test {
     RequestList requests;
     requests.get_argument_sink() = {"EXPIRE", "seat", "600"};
     requests.finish_request(KeyHasher(0));
-    return {requests, std::array{KeyPlacement{}}, /*decider=*/0};
+    requests.get_argument_sink().insert(requests.get_argument_sink().end(),
+                                        {"EXPIRE", "cart", "600"});
+    requests.finish_request(KeyHasher(0));
+    return {requests, std::array{KeyPlacement{}, KeyPlacement{.shard_index = 1}}, /*decider=*/0};
   }
 
   const TransactionPlan plan = make_plan();
@@ -47,6 +50,27 @@ TEST_F(PartTolerancesTest, OnlyARecurringTimeSpreadIsAccepted) {
   now += 10s;
   PartTolerances last_request;
   EXPECT_EQ(make_header(last_request).max_time_spread, 20ms);
+}
+
+TEST_F(PartTolerancesTest, OnlyProbesAreRepeatedWhileATimeSpreadLasts) {
+  const std::string refusal = std::string(kTimeSpreadRefusal) + " 45";
+  size_t refusal_count = 0;
+  for (int round = 0; round < 100; ++round, now += 100ms) {
+    std::vector<PartTolerances> requests(30);
+    std::vector<PartTolerances*> refused_requests;
+    for (PartTolerances& tolerances : requests) {
+      if (make_header(tolerances).max_time_spread < 45ms) {
+        refused_requests.push_back(&tolerances);
+      }
+    }
+    refusal_count += round > 0 ? refused_requests.size() : 0;
+    for (PartTolerances* tolerances : refused_requests) {
+      do {
+        ASSERT_TRUE(tolerances->adapt_to_refusal(refusal, history, now));
+      } while (make_header(*tolerances).max_time_spread < 45ms);
+    }
+  }
+  EXPECT_LE(refusal_count, 20);
 }
 
 }  // namespace
