@@ -18,6 +18,8 @@ constexpr size_t kMaxLinkCount = size_t{1} << kIndexBits;
 
 // Circuits take turns above this, which bounds what a small reply waits for.
 constexpr size_t kMaxLinkOutputBytes = 512 * kKiB;
+// The same for a TrackingChannel, whose invalidations must precede the replies on other circuits.
+constexpr size_t kMaxChannelLinkOutputBytes = 16 * kMaxLinkOutputBytes;
 
 bool is_circuit_id(ClientId id) { return (id.value & kCircuitIdBit) != 0; }
 
@@ -248,7 +250,9 @@ size_t LinkServer::send_to_client(ClientId id, std::string_view bytes) {
   }
   const CircuitAddress address = get_address(id);
   Circuit& circuit = address.get_circuit();
-  if (address.link.output.size() >= kMaxLinkOutputBytes) [[unlikely]] {
+  if (address.link.output.size() >= kMaxLinkOutputBytes &&
+      (circuit.connection->session.tracking_channel == nullptr ||
+       address.link.output.size() >= kMaxChannelLinkOutputBytes)) [[unlikely]] {
     if (!std::exchange(circuit.is_blocked, true)) {
       address.link.blocked_circuit_indexes.push_back(address.index);
     }

@@ -1,6 +1,28 @@
 #include "node/commit_pipeline.h"
 
+#include "clients/tracked_reply_releaser.h"
+
 namespace slotkv {
+namespace {
+
+void release_replies(const auto& replies, ClientTable& clients, TrackedReplyReleaser& releaser) {
+  for (auto reply = replies.begin(); reply != replies.end();) {
+    ClientConnection* connection = reply->connection;
+    if (releaser.has_invalidations(*connection)) [[unlikely]] {
+      releaser.release_reply(*connection, reply->size,
+                             /*is_write=*/reply->kind >= ReplyKind::kWrite);
+      ++reply;
+      continue;
+    }
+    size_t byte_count = 0;
+    for (; reply != replies.end() && reply->connection == connection; ++reply) {
+      byte_count += reply->size;
+    }
+    clients.release_replies(*connection, byte_count);
+  }
+}
+
+}  // namespace
 
 CommitPipeline::CommitPipeline(const NodeSettings& settings, NodeStatistics& statistics,
                                ClientTable& clients, PeerSender& peers, ClusterMap& cluster_map)
@@ -91,10 +113,12 @@ bool CommitPipeline::can_release_batch(const ReplicatedLog& log) const {
 void CommitPipeline::resolve_batches(const ReplicatedLog& log, const AdmissionState& state,
                                      MonotonicTime now) {
   now_ = now;
+  TrackedReplyReleaser releaser(clients_);
   for (; !batches_.empty(); batches_.pop_front()) {
     const Batch& batch = batches_.front();
     if (can_release_batch(log)) {
       release_batch(batch);
+      release_replies(batch.replies, clients_, releaser);
     } else if (batch.outcome == Outcome::kPending) {
       break;
     } else {
@@ -125,14 +149,6 @@ void CommitPipeline::release_batch(const Batch& batch) {
   }
   for (const HeldMessage& message : batch.messages) {
     peers_.send_message(message.recipient, message.channel, message.bytes);
-  }
-  for (auto reply = batch.replies.begin(); reply != batch.replies.end();) {
-    ClientConnection* connection = reply->connection;
-    size_t byte_count = 0;
-    for (; reply != batch.replies.end() && reply->connection == connection; ++reply) {
-      byte_count += reply->size;
-    }
-    clients_.release_replies(*connection, byte_count);
   }
 }
 

@@ -56,7 +56,8 @@ class RequestPipeline {
   // Outputs `bytes` after the replies of all submitted requests.
   void append_output(std::string_view bytes);
   // Outputs each of the client's `invalidations` right after the replies to its writes of that key.
-  // Removes those that need not also follow a later read.
+  // Removes those that need not also follow a later read, and with `finished_request` the others
+  // too, which then follow all submitted requests.
   void attach_invalidations(Invalidations& invalidations,
                             const PendingRequest* finished_request = nullptr);
   // The client's input before `offset` is needed only by the submitted requests.
@@ -248,7 +249,9 @@ class RequestPipeline {
   void record_tracked_request(PendingRequest& request);
   void invalidate_untracked_read(const PendingRequest& request);
   void finish_tracked_write(PendingRequest& request, std::string_view reply);
-  void invalidate_written_keys(const PendingRequest& request);
+  // Returns the invalidations for `request` that may not arrive from a node before its reply.
+  Invalidations list_late_invalidations(const PendingRequest& request);
+  void attach_pushes(PendingRequest& request, Invalidations invalidations);
 
   // request_pipeline_cross_shard_pop.cpp
   // Returns whether it has given `request` a CrossShardPop.

@@ -2,13 +2,18 @@
 //
 // A client must not read its cache behind its own write. A node sends the invalidations of an entry
 // before its replies, so the pipeline has them when it outputs such a reply. If another node may
-// track a written key, the pipeline invalidates that key itself.
+// track a written key, or the channel may have a backlog, the pipeline invalidates that key itself.
 
+#include "clients/tracked_reply_releaser.h"
+#include "proxy/invalidation_planner.h"
 #include "proxy/request_pipeline.h"
 #include "proxy/tracking_relay.h"
 
 namespace slotkv {
 namespace {
+
+// Beyond this, an invalidation of all keys replaces those that the pipeline makes for one write.
+constexpr size_t kMaxLateKeyCount = 32768;
 
 // Of the owners of slots, and of the members of shards.
 uint64_t count_route_changes(const RoutingTable& routes) {
@@ -43,6 +48,11 @@ void RequestPipeline::record_tracked_request(PendingRequest& request) {
   }
   const KeyHashSet& keys = request.tracking->read_keys;
   cache_summary_->has_replica_reads |= request.tracks_reads && request.route.allows_replica;
+  if (!keys.is_empty() && !request.tracking->written_keys.has_all_keys) {
+    cache_summary_->last_read_number = request.number;
+  }
+  request.tracking.get_mutable().first_covering_number =
+      std::max(cache_summary_->last_read_number, first_request_->number);
   if (keys.has_all_keys) {
     cache_summary_->key_bits.set();
   }
@@ -56,92 +66,107 @@ void RequestPipeline::finish_tracked_write(PendingRequest& request, std::string_
   if (!cache_summary_ || client.options.skips_own_writes || connection_.session.is_closing) {
     return;
   }
+  attach_invalidations(client.get_pending_invalidations(), &request);
   const bool is_aborted =
       (request.ends_watch || request.may_block) && (reply == "_\r\n" || reply == "*-1\r\n");
   const bool has_failed =
       reply.starts_with('-') && !reply.starts_with("-UNKNOWN") && !request.has_partial_reply;
-  if (request.shard != nullptr && !is_aborted && !has_failed) {
-    invalidate_written_keys(request);
+  if (request.shard == nullptr || is_aborted || has_failed) {
+    return;
   }
-  attach_invalidations(client.get_pending_invalidations(), &request);
+  Invalidations invalidations = list_late_invalidations(request);
+  if (receives_own_pushes(connection_.session)) {
+    return attach_pushes(request, std::move(invalidations));
+  }
+  if (invalidations.covers_all_keys) {
+    client.invalidate_all_keys();
+  }
+  for (const std::string& key : invalidations.keys) {
+    client.invalidate_key(key);
+  }
 }
 
-void RequestPipeline::invalidate_written_keys(const PendingRequest& request) {
-  TrackedClient& client = *connection_.session.tracking;
+Invalidations RequestPipeline::list_late_invalidations(const PendingRequest& request) {
+  const TrackedClient& client = *connection_.session.tracking;
+  const TrackingRelay& relay = *proxy_.tracking_relay;
   const KeyHashSet& written_keys = request.tracking->written_keys;
   // A recovered reply has no circuit, and may precede the invalidations of the failed link.
-  const bool is_tracked_elsewhere =
+  const bool may_be_late =
       cache_summary_->has_replica_reads || request.circuit == nullptr ||
       (count_route_changes(proxy_.routes) > cache_summary_->first_route_change_count &&
-       proxy_.tracking_relay->has_recent_route_change());
-  if (is_tracked_elsewhere && (written_keys.has_all_keys ||
-                               (request.capture != nullptr && request.route.is_keyspace_wide))) {
-    return client.invalidate_all_keys();
+       relay.has_recent_route_change()) ||
+      relay.may_have_backlog(connection_.session, request.circuit->link, request.send_time);
+  if (may_be_late && (written_keys.has_all_keys ||
+                      (request.capture != nullptr && request.route.is_keyspace_wide))) {
+    const uint64_t clear_number = cache_summary_->last_clear_number;
+    return {.covers_all_keys = !written_keys.has_all_keys || clear_number > request.number ||
+                               clear_number < request.tracking->first_covering_number};
   }
-  if (!is_tracked_elsewhere && !request.tracking->has_several_slots) [[likely]] {
-    return;
+  if (!may_be_late && !request.tracking->has_several_slots) [[likely]] {
+    return {};
   }
   RequestParser parser;
   RequestList requests;
   parse_commands(request, parser, requests);
+  Invalidations invalidations;
   for (const SlotKey& key : requests.get_all_keys()) {
     const bool may_be_cached =
         client.options.is_broadcast
             ? client.find_prefix_of(key.get_name()) != nullptr
             : cache_summary_->key_bits.test(key.get_hash() % CacheSummary::kBitCount);
     if (may_be_cached && written_keys.contains(key.get_hash()) &&
-        (is_tracked_elsewhere || proxy_.routes.find_owner(key.get_slot()) != request.shard)) {
-      client.invalidate_key(key.get_name());
+        (may_be_late || proxy_.routes.find_owner(key.get_slot()) != request.shard)) {
+      invalidations.keys.emplace_back(key.get_name());
     }
+  }
+  return invalidations.keys.size() > kMaxLateKeyCount ? Invalidations{.covers_all_keys = true}
+                                                      : invalidations;
+}
+
+void RequestPipeline::attach_pushes(PendingRequest& request, Invalidations invalidations) {
+  if (invalidations.is_empty() || request.tracking->has_pushed_all_keys) {
+    return;
+  }
+  TrackedRequest& tracked = request.tracking.get_mutable();
+  if (invalidations.covers_all_keys) {
+    tracked.has_pushed_all_keys = true;
+    connection_.forwarded_bytes -= std::exchange(tracked.pushes, {}).size();
+    cache_summary_->last_clear_number = request.number;
+  }
+  std::erase_if(invalidations.keys,
+                [&](const std::string& key) { return !tracked.pushed_keys.insert(key).second; });
+  if (!invalidations.is_empty()) {
+    const Session& session = connection_.session;
+    ByteBuffer push;
+    write_invalidations(*session.tracking, std::move(invalidations.keys), session.resp_version,
+                        push);
+    tracked.pushes += push.get_view();
+    connection_.forwarded_bytes += push.size();
   }
 }
 
 void RequestPipeline::attach_invalidations(Invalidations& invalidations,
                                            const PendingRequest* finished_request) {
   const Session& session = connection_.session;
-  if (is_empty() || invalidations.is_empty() || session.tracking->options.redirect_id ||
-      session.resp_version != RespVersion::kResp3 ||
+  if (is_empty() || invalidations.is_empty() || !receives_own_pushes(session) ||
       (has_blocking_request() && finished_request == nullptr)) {
     return;
   }
-  // An invalidation of all keys has one element without a hash.
-  struct Target {
-    std::optional<uint64_t> hash;
-    bool is_attached = false;  // After the last read so far.
-  };
-  std::vector<Target> targets(std::max<size_t>(invalidations.keys.size(), 1));
-  for (size_t index = 0; index < invalidations.keys.size(); ++index) {
-    targets[index].hash = KeyHasher(0).make_key(invalidations.keys[index]).get_hash();
-  }
+  InvalidationPlanner planner(std::exchange(invalidations, {}));
   for (PendingRequest* request = first_request_.get(); request != nullptr;
        request = request->next.get()) {
-    const TrackedRequest& tracked = *request->tracking;
-    Invalidations attached;
-    for (size_t index = 0; request->tracking.is_allocated() && index < targets.size(); ++index) {
-      Target& target = targets[index];
-      target.is_attached &= !tracked.read_keys.contains(target.hash);
-      if (tracked.written_keys.contains(target.hash) && !std::exchange(target.is_attached, true)) {
-        attached.covers_all_keys = !target.hash;
-        if (target.hash) {
-          attached.keys.push_back(invalidations.keys[index]);
-        }
-      }
-    }
-    if (!attached.is_empty()) {
-      ByteBuffer push;
-      write_invalidations(*session.tracking, std::move(attached.keys), session.resp_version, push);
-      request->tracking.get_mutable().pushes += push.get_view();
-      connection_.forwarded_bytes += push.size();
+    if (request->tracking.is_allocated()) {
+      attach_pushes(*request, planner.add_request(*request->tracking));
     }
   }
-  invalidations.covers_all_keys &= !targets.front().is_attached;
-  std::vector<std::string> remaining_keys;
-  for (size_t index = 0; index < invalidations.keys.size(); ++index) {
-    if (!targets[index].is_attached) {
-      remaining_keys.push_back(std::move(invalidations.keys[index]));
-    }
+  invalidations = planner.list_remaining_invalidations();
+  // Otherwise each further reply of this iteration would plan them again.
+  if (finished_request != nullptr && !has_blocking_request() && !invalidations.is_empty()) {
+    ByteBuffer push;
+    write_invalidations(*session.tracking, std::exchange(invalidations, {}).keys,
+                        session.resp_version, push);
+    append_output(push.get_view());
   }
-  invalidations.keys = std::move(remaining_keys);
 }
 
 // Pushes overtake a blocking command, and an exported key is not read on its own shard. So the keys

@@ -2,7 +2,6 @@
 
 #include <bitset>
 #include <boost/unordered/unordered_flat_set.hpp>
-#include <optional>
 #include <string>
 
 #include "commands/command_table.h"
@@ -19,10 +18,7 @@ struct KeyHashSet {
     }
   }
   bool is_empty() const { return !has_all_keys && hashes.empty(); }
-  // Without `hash`, it asks for any key.
-  bool contains(std::optional<uint64_t> hash) const {
-    return hash ? has_all_keys || hashes.contains(*hash) : !is_empty();
-  }
+  bool contains(uint64_t hash) const { return has_all_keys || hashes.contains(hash); }
 
   boost::unordered_flat_set<uint64_t> hashes;
   bool has_all_keys = false;
@@ -34,6 +30,10 @@ struct TrackedRequest {
   KeyHashSet written_keys;         // Empty with NOLOOP.
   bool has_several_slots = false;  // A cross-shard request narrows its route to the decider.
   std::string pushes;              // The invalidations that follow its reply.
+  boost::unordered_flat_set<std::string> pushed_keys;  // Those in `pushes`.
+  bool has_pushed_all_keys = false;
+  // An invalidation of all keys behind a request from this number to its own serves for it too.
+  uint64_t first_covering_number = 0;
 };
 
 // What a client may have cached. It has false positives.
@@ -42,6 +42,8 @@ struct CacheSummary {
 
   uint64_t first_route_change_count = 0;  // At its first request.
   bool has_replica_reads = false;
+  uint64_t last_read_number = 0;    // Of a request that reads keys and is not a writing script.
+  uint64_t last_clear_number = 0;   // Of a request that an invalidation of all keys follows.
   std::bitset<kBitCount> key_bits;  // By the hashes of the keys that it has read.
 };
 

@@ -9,6 +9,7 @@ namespace {
 constexpr Duration kCheckInterval = 250ms;
 constexpr Duration kResponseTimeout = 1s;
 constexpr uint64_t kNoClientId = UINT64_MAX;
+constexpr size_t kBacklogCreditCount = kCircuitWindowBytes / kMinCreditBytes - 1;
 
 std::string encode_relay_command(const RelayRequest& request) {
   return encode_command({"CLIENT", "RELAY", encode_value(request)});
@@ -35,6 +36,15 @@ bool TrackingRelay::has_channel(const Session& session, const NodeLink& link) co
 
 bool TrackingRelay::has_recent_route_change() const {
   return proxy_.now < route_change_time_ + 3 * kResponseTimeout;
+}
+
+// A node receives a request after all earlier credit, so it then lacks less than kMinCreditBytes
+// of the window, apart from the bytes that arrive here after `send_time`.
+bool TrackingRelay::may_have_backlog(const Session& session, const NodeLink& link,
+                                     MonotonicTime send_time) const {
+  const auto entry = channels_.find({link.get_endpoint(), session.credential_index});
+  return entry != channels_.end() && entry->second.credit_times.size() == kBacklogCreditCount &&
+         entry->second.credit_times.front() >= send_time;
 }
 
 std::string TrackingRelay::encode_adoption(const Session& session, NodeLink& link,
@@ -214,6 +224,14 @@ void TrackingRelay::Channel::remove_client(uint64_t client_id) {
 
 void TrackingRelay::Channel::handle_circuit_data(LinkCircuit& /*source*/, std::string_view bytes,
                                                  ReadPosition /*position*/) {
+  const uint64_t old_credit_count = received_bytes / kMinCreditBytes;
+  received_bytes += bytes.size();
+  for (uint64_t count = old_credit_count; count < received_bytes / kMinCreditBytes; ++count) {
+    if (credit_times.size() == kBacklogCreditCount) {
+      credit_times.pop_front();
+    }
+    credit_times.push_back(relay.proxy_.now);
+  }
   while (!bytes.empty()) {
     const size_t byte_count = scanner.scan_reply(bytes);
     reply.append(bytes.substr(0, byte_count));

@@ -29,6 +29,10 @@ class TrackingRelay {
   void handle_route_change() { check_time_ = route_change_time_ = proxy_.now; }
   // Whether a former owner of keys may have yet to invalidate them, or to lose its channel.
   bool has_recent_route_change() const;
+  // Whether the channel of `session` on `link` may have used up its window since a request was
+  // sent at `send_time`, so that the reply can precede the request's invalidations.
+  bool may_have_backlog(const Session& session, const NodeLink& link,
+                        MonotonicTime send_time) const;
   void close_channels();
   // Runs after the requests of each iteration.
   void update_if_due() {
@@ -75,6 +79,9 @@ class TrackingRelay {
     std::deque<SentRequest> sent_requests;  // The unanswered ones.
     ReplyScanner scanner;
     ByteBuffer reply;
+    uint64_t received_bytes = 0;
+    // When `received_bytes` passed the last multiples of kMinCreditBytes, oldest first.
+    std::deque<MonotonicTime> credit_times;
   };
 
   // Returns null if `link` cannot take another circuit.

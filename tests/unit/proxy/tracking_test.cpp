@@ -176,6 +176,85 @@ TEST_F(OwnWriteTest, WriteInvalidatesAKeyThatASilentFormerPrimaryTracks) {
   EXPECT_THAT(reader.take_texts(400ms), ElementsAre("OK", format_invalidation(key)));
 }
 
+TEST_F(OwnWriteTest, PipelinedWritesGetALinearNumberOfInvalidations) {
+  constexpr size_t kKeyCount = 200;
+  const std::string increment = "EVAL \"return redis.call('INCR', KEYS[1])\" 1";
+  for (const auto& [pattern, max_pushes_per_key] :
+       std::map<std::string, size_t>{{increment + " {0}", 2},
+                                     {"GET {0}\r\nINCR {0}", 1},
+                                     {"EVAL_RO return 1 {0}\r\n" + increment + " {0}", 10}}) {
+    std::string reads;
+    std::string writes;
+    for (size_t index = 0; index < kKeyCount; ++index) {
+      const std::string name = format_text("{}:{}", key, index);
+      reads += format_text("GET {}\r\n", name);
+      writes += fmt::format(fmt::runtime(pattern), name) + "\r\n";
+    }
+    RecordingSubscriber reader = start_reader(proxy, "", reads + "PING");
+    reader.send_request(writes + "ECHO end");
+    const std::vector<std::string> texts = reader.take_texts(200ms);
+    EXPECT_THAT(texts, Contains("end"));
+    EXPECT_THAT(texts, Contains(StartsWith("[invalidate"))
+                           .Times(testing::AllOf(testing::Ge(kKeyCount),
+                                                 testing::Le(max_pushes_per_key * kKeyCount))))
+        << pattern;
+  }
+}
+
+TEST_F(OwnWriteTest, ScriptInvalidatesWhatWasReadBehindAnEarlierScript) {
+  const std::string write = format_text("EVAL \"return redis.call('SET', KEYS[1], 1)\" 1 {}", key);
+  for (const std::string_view read : {"EXISTS", "EVAL \"return redis.call('EXISTS', KEYS[1])\" 1",
+                                      "EVAL_RO \"return redis.call('EXISTS', KEYS[1])\" 1"}) {
+    client.run_command({"DEL", key});
+    RecordingSubscriber reader = start_reader(proxy, "", "PING");
+    foreign_primary.pause_process(100ms);
+    reader.send_request(format_text("EVAL \"return 7\" 1 {}\r\n{} {}\r\n{}\r\nINCR {}", other_key,
+                                    read, key, write, foreign_key));
+    std::vector<std::string> texts = reader.take_texts();
+    texts.erase(texts.begin(), std::ranges::find(texts, "0"));
+    EXPECT_THAT(texts, ElementsAre("0", "OK", format_invalidation(key))) << read;
+    world.run_for(200ms);
+  }
+}
+
+TEST_F(OwnWriteTest, InvalidationPrecedesALargeReplyOnANode) {
+  for (const size_t byte_count : {8 * kKiB, 200 * kKiB}) {
+    const std::string page(byte_count, 'x');
+    client.run_command({"SET", other_key, page});
+    client.run_command({"SET", key, "old"});
+    RecordingSubscriber reader = start_reader(primary, "", "PING");
+    reader.send_request(format_text("GET {0}\r\nSET {0} new\r\nGET {1}", key, other_key));
+    EXPECT_THAT(reader.take_texts(),
+                ElementsAre("old", "OK", format_invalidation(key), page, format_invalidation(key)));
+  }
+}
+
+TEST_F(OwnWriteTest, InvalidationDoesNotAwaitThoseOfOtherClients) {
+  const std::string prefix = key + ":";
+  RecordingSubscriber listener = start_reader(proxy, "BCAST PREFIX " + prefix, "PING");
+  const std::string bulk_write =
+      "EVAL \"for index = 1, 90 do redis.call('SET', KEYS[1] .. index .. "
+      "string.rep('x', 10000), 1) end\" 1 " +
+      prefix;
+  for (const std::string& write :
+       {format_text("SET {} new", key),
+        format_text("EVAL \"return redis.call('SET', ARGV[1], 1)\" 1 {} {}", other_key, key)}) {
+    RecordingSubscriber reader = start_reader(proxy, "", "GET " + key);
+    // The proxy cannot return credit before both writes have committed.
+    proxy.set_link_reading(primary, false);
+    const RecordingSubscriber bulk_writer(world, primary, bulk_write);
+    reader.send_request(write);
+    world.run_for(20ms);
+    proxy.set_link_reading(primary, true);
+    // The network may split the send. The backlog takes three round trips of 500 us.
+    ASSERT_TRUE(world.run_until([&] { return reader.count_texts() > 0; }, 2s, 1us));
+    EXPECT_THAT(reader.take_texts(500us),
+                ElementsAre("OK", testing::AnyOf(format_invalidation(key), full_invalidation)))
+        << write;
+    world.run_for(100ms);
+  }
+}
+
 TEST_F(TrackingTest, BroadcastWithASuppressedReplyDelaysNoRequest) {
   RecordingSubscriber reader(world, proxy, "HELLO 3");
   reader.send_request("CLIENT REPLY SKIP\r\nCLIENT TRACKING ON BCAST\r\nINCR " + key);
