@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "node/topology_publisher.h"
+#include "placement/maintenance_rule.h"
 #include "placement/repair_planner.h"
 #include "util/features.h"
 #include "util/log.h"
@@ -20,10 +21,8 @@ constexpr Duration kMinLearnerTimeout = 3s;
 constexpr Duration kMaxLearnerTimeout = 30s;
 // The loss of a zone with two members stops the shard, so this repair waits longer.
 constexpr int kZoneDelayFactor = 3;
-// Present from a repair out of a lost zone until each voter has its own zone.
-constexpr std::string_view kSharedZoneRecordName = "topology/shared-zone";
-// Its value while the shard has no running voter in a second zone. Otherwise it is empty, and the
-// SecondZoneRule applies.
+// The value of kSharedZoneRecordName while the shard has no running voter in a second zone.
+// Otherwise it is empty, and the SecondZoneRule applies.
 constexpr std::string_view kSingleZoneValue = "single-zone";
 
 std::string format_node(const NodeRecord& node) {
@@ -31,7 +30,7 @@ std::string format_node(const NodeRecord& node) {
 }
 
 // Whether the voters other than `excluded_id` are in several zones.
-bool spans_zones(const ShardRecord& shard, NodeId excluded_id = {}) {
+bool spans_zones(const ShardRecord& shard, NodeId excluded_id) {
   return std::ranges::any_of(shard.nodes, [&](const NodeRecord& node) {
     return node.is_voter && node.id != excluded_id &&
            node.get_zone() != shard.get_primary().get_zone();
@@ -52,6 +51,28 @@ void ShardRepairer::update_zone_rule() {
     }
   }
   log_.set_other_zone_members(std::move(ids));
+}
+
+// Independent of auto-repair and of the other members. A voter that is being replaced does not
+// count, because its next failure would stop that replacement.
+void ShardRepairer::end_zone_waiver(const ShardRecord& shard) {
+  const auto record = keyspace_.get_records().find(kSharedZoneRecordName);
+  if (record == keyspace_.get_records().end() || record->second.empty()) {
+    return;
+  }
+  const Membership& membership = log_.get_committed_membership();
+  const auto is_other_zone_voter = [&](const MemberProgress& progress) {
+    const NodeRecord* node = shard.find_node(progress.member.id);
+    // After an election, the map can still list a dead member as up.
+    return node != nullptr && node->is_up() && progress.profile && progress.silence < kMinSilence &&
+           membership.has_voter(node->id) &&
+           (!membership.replacement || membership.replacement->old_id != node->id) &&
+           node->get_zone() != shard.get_primary().get_zone();
+  };
+  if (std::ranges::any_of(log_.list_member_progress(), is_other_zone_voter)) {
+    keyspace_.set_record(kSharedZoneRecordName, "");
+    update_zone_rule();
+  }
 }
 
 void ShardRepairer::handle_message(const Endpoint& sender, const GossipMessage::Body& body) {
@@ -272,9 +293,6 @@ void ShardRepairer::leave_shared_zone(const ShardRecord& shard) {
       !std::ranges::all_of(shard.nodes, is_current)) {
     return;
   }
-  if (spans_zones(shard) && !keyspace_.get_records().find(kSharedZoneRecordName)->second.empty()) {
-    keyspace_.set_record(kSharedZoneRecordName, "");
-  }
   const auto voter = std::ranges::find_if(shard.nodes, [&](const NodeRecord& node) {
     return node.id != log_.get_node_id() &&
            std::ranges::count(shard.nodes, node.get_zone(), &NodeRecord::get_zone) > 1;
@@ -363,6 +381,7 @@ void ShardRepairer::run_timers(bool is_confirmed_primary) {
   if (is_confirmed_primary) {
     pace_copy(*shard);
     remove_used_spares(*shard);
+    end_zone_waiver(*shard);
     status = advance_repair(*shard);
   } else if (observed_repair_ && log_.get_serving_role() == ServingRole::kPrimary) {
     // The confirmation can need the spare's answer as a member, and it joins only under a claim.

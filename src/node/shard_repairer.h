@@ -67,6 +67,7 @@ class ShardRepairer {
   Result<const NodeRecord*> start_replacement(const ShardRecord& shard, NodeId old_id,
                                               std::span<const SpareRecord* const> spares);
   void update_zone_rule();
+  void end_zone_waiver(const ShardRecord& shard);
   void leave_shared_zone(const ShardRecord& shard);
   Status claim_spare(const ShardRecord& shard, std::span<const SpareRecord* const> spares);
   void supervise_replacement(const ShardRecord& shard, const MemberReplacement& replacement,

@@ -1,5 +1,7 @@
 #include "placement/maintenance_rule.h"
 
+#include <set>
+
 #include "placement/shard_planner.h"
 
 namespace slotkv {
@@ -32,6 +34,25 @@ Status check_safe_to_stop(const ShardRecord& shard, NodeId node_id) {
     }
   }
   return {};
+}
+
+Status check_second_zone_remains(const ShardRecord& shard, NodeId node_id) {
+  const NodeRecord* stopped_node = shard.find_node(node_id);
+  std::set<std::string_view> remaining_zones;
+  for (const NodeRecord& node : shard.nodes) {
+    if (node.is_voter && node.id != node_id) {
+      remaining_zones.insert(node.get_zone());
+    }
+  }
+  if (stopped_node == nullptr || remaining_zones.size() != 1 ||
+      remaining_zones.contains(stopped_node->get_zone())) {
+    return {};
+  }
+  return make_error(
+      "member {} is the only one outside zone '{}', and a shard that was repaired out of a lost "
+      "zone stops without it; first add a spare in a third zone, or replace a member of zone '{}'",
+      format_endpoint(stopped_node->address.get_client_endpoint()), *remaining_zones.begin(),
+      *remaining_zones.begin());
 }
 
 }  // namespace slotkv

@@ -179,14 +179,11 @@ def test_shards_leave_a_lost_zone_and_return_to_it(cluster, start_load):
     load.finish()
 
 
-def test_recovery_restarts_a_repaired_shard_that_has_lost_its_other_zone(cluster, start_proxy):
-    proxy = start_proxy(cluster, "--retry-timeout-ms=20000")
+def repair_into_zone_a(cluster: Cluster) -> None:
+    """Cuts the power of zone c, and waits until spares of zone a have replaced its nodes."""
     run_operation(cluster, "add-spare", *(node.address for node in start_hosts(cluster, "aaa")))
     for node in cluster.nodes:
         node.execute("CONFIG", "SET", "repair-delay-ms", 1000)
-    keys = [make_key(shard.get_slots()[0], "seat") for shard in cluster.shards]
-    seed = list_zone_nodes(cluster, "a")[0]
-    other_nodes = list_zone_nodes(cluster, "b")
     cut_power(list_zone_nodes(cluster, "c"))
     wait_until(
         lambda: (
@@ -197,6 +194,26 @@ def test_recovery_restarts_a_repaired_shard_that_has_lost_its_other_zone(cluster
         "no shard uses zone c",
         60,
     )
+
+
+def test_maintenance_refuses_to_stop_the_only_member_of_a_second_zone(cluster):
+    other_node = list_zone_nodes(cluster, "b")[0]
+    repair_into_zone_a(cluster)
+
+    for subcommand in ("drain", "restart"):
+        result = run_operation(cluster, subcommand, "--host", other_node.address, check=False)
+        assert result.returncode != 0
+        assert "is the only one outside zone 'a'" in result.stderr
+
+    run_operation(cluster, "drain", "--host", list_zone_nodes(cluster, "a")[0].address)
+
+
+def test_recovery_restarts_a_repaired_shard_that_has_lost_its_other_zone(cluster, start_proxy):
+    proxy = start_proxy(cluster, "--retry-timeout-ms=20000")
+    keys = [make_key(shard.get_slots()[0], "seat") for shard in cluster.shards]
+    seed = list_zone_nodes(cluster, "a")[0]
+    other_nodes = list_zone_nodes(cluster, "b")
+    repair_into_zone_a(cluster)
     with proxy.connect() as client:
         for key in keys:
             client.execute("SET", key, "sold")

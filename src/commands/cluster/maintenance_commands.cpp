@@ -55,6 +55,10 @@ Status end_drain(ServerContext& context) {
              : Status();
 }
 
+bool requires_two_zones(const NodeServices& node) {
+  return node.keyspace.get_records().contains(kSharedZoneRecordName);
+}
+
 // One primary at a time publishes the shard's record, so of two members that both see themselves
 // draining in it, at least one sees the other.
 Status check_can_restart(const NodeServices& node) {
@@ -67,7 +71,8 @@ Status check_can_restart(const NodeServices& node) {
       node.log.get_serving_role() != ServingRole::kReplica) {
     return make_error("this node is not a drained replica");
   }
-  return check_safe_to_stop(*shard, id);
+  SLOTKV_RETURN_IF_ERROR(check_safe_to_stop(*shard, id));
+  return requires_two_zones(node) ? check_second_zone_remains(*shard, id) : Status();
 }
 
 // A replacement removes a member only after its successor has all committed entries.
@@ -148,7 +153,7 @@ void execute_processstate(ServerContext& context, ReplyWriter& reply) {
     return reply.write_error(kNoProcessError);
   }
   const MonotonicTime now = node.now.monotonic;
-  reply.write_map_header(9);
+  reply.write_map_header(10);
   write_field(reply, "run_id", format_identifier(node.statistics.run_id));
   write_field(reply, "agent_run_id", node.process->read_agent_run_id());
   write_field(reply, "uptime_ms", (now - node.statistics.start_time) / 1ms);
@@ -158,6 +163,7 @@ void execute_processstate(ServerContext& context, ReplyWriter& reply) {
   write_field(reply, "redirect_count", node.statistics.redirect_count);
   write_field(reply, "commit_problem", describe_commit_problem(node));
   write_field(reply, "server_id", format_identifier(node.control.read_process_usage().server_id));
+  write_field(reply, "requires_two_zones", requires_two_zones(node));
 }
 
 // clang-format off

@@ -421,6 +421,47 @@ TEST_F(ZoneRepairTest, OneZoneAcknowledgesNoWriteAlone) {
       "OK");
 }
 
+TEST_F(ZoneRepairTest, WaiverEndsWithoutAutomaticRepair) {
+  for (const Shard* repaired : {&shard, &foreign_shard}) {
+    repaired->machines[2]->lose_power();
+  }
+  ASSERT_TRUE(wait_until_zones(shard, "001", 25s));
+  std::vector<Machine*> inside_members = cluster.list_members(*Cluster::find_primary(shard));
+  Machine& outside_member = *shard.machines[1];
+  std::erase(inside_members, &outside_member);
+  const auto run_in_shared_zone = [&](const Command& command) {
+    return std::ranges::any_of(inside_members, [&](Machine* machine) {
+      return cluster.connect_to(*machine).run_command(command) == "OK";
+    });
+  };
+  for (Machine* machine : cluster.list_members(*Cluster::find_primary(shard))) {
+    machine->get_settings().repair.is_enabled = false;
+    machine->get_services().settings.repair.is_enabled = false;
+  }
+  outside_member.lose_power();
+  world.run_for(3s);
+  ASSERT_TRUE(world.run_until(
+      [&] {
+        const auto waiting_leader = std::ranges::find_if(inside_members, [](Machine* machine) {
+          return machine->get_services().log.describe_unavailability().find("in another zone") !=
+                 std::string::npos;
+        });
+        return waiting_leader != inside_members.end() &&
+               cluster.connect_to(**waiting_leader).run_command({"CLUSTER", "RECOVER"}) == "OK";
+      },
+      5s, 100ms));
+  world.run_for(3s);
+  ASSERT_TRUE(run_in_shared_zone({"SET", key, "waived"}));
+  outside_member.start_process();
+  world.run_for(5s);
+
+  outside_member.lose_power();
+
+  EXPECT_FALSE(run_in_shared_zone({"SET", key, "enforced"}));
+  world.run_for(3s);
+  EXPECT_FALSE(run_in_shared_zone({"SET", key, "enforced"}));
+}
+
 TEST_F(ZoneRepairTest, ShardStaysInAZoneThatHasARunningHost) {
   shard.machines[2]->lose_power();
   EXPECT_FALSE(wait_until_zones(shard, "001", 30s));

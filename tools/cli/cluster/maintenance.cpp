@@ -58,7 +58,8 @@ ProcessState parse_process_state(const Endpoint& endpoint, const client::Reply& 
                                   ? std::optional(mark_age)
                                   : std::nullopt,
           .redirect_count = static_cast<uint64_t>(reply.get_field("redirect_count").integer),
-          .commit_problem = reply.get_field("commit_problem").text};
+          .commit_problem = reply.get_field("commit_problem").text,
+          .requires_two_zones = reply.get_field("requires_two_zones").integer != 0};
 }
 
 client::Command make_drain_command(std::string name, DrainReason reason) {
@@ -180,14 +181,20 @@ Status wait_for_precondition(const ClusterClient& cluster, const std::function<S
 
 Status check_nodes_can_stop(ClusterClient& cluster, std::span<const NodeRecord> nodes) {
   std::vector<NodeRecord> peers;
+  std::vector<Status> zone_statuses;  // Parallel to `peers`.
   SLOTKV_RETURN_IF_ERROR(
       check_each_member(cluster, nodes, [&](const ShardRecord& shard, const NodeRecord& node) {
         std::ranges::remove_copy(shard.nodes, std::back_inserter(peers), node.id, &NodeRecord::id);
+        zone_statuses.resize(peers.size(), check_second_zone_remains(shard, node.id));
         return check_safe_to_stop(shard, node.id);
       }));
   SLOTKV_ASSIGN_OR_RETURN(const std::vector<ProcessState> states,
                           fetch_process_states(cluster, peers));
-  for (const ProcessState& state : states) {
+  for (size_t index = 0; index < states.size(); ++index) {
+    const ProcessState& state = states[index];
+    if (state.requires_two_zones) {
+      SLOTKV_RETURN_IF_ERROR(zone_statuses[index]);
+    }
     if (!state.commit_problem.empty()) {
       return make_error("{}: {}", format_endpoint(state.endpoint), state.commit_problem);
     }

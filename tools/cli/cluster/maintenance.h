@@ -22,7 +22,8 @@ struct ProcessState {
   bool is_drained_for_restart = false;
   std::optional<Duration> restart_mark_age;
   uint64_t redirect_count = 0;
-  std::string commit_problem;  // Empty if its shard's commits can depend on the node.
+  std::string commit_problem;       // Empty if its shard's commits can depend on the node.
+  bool requires_two_zones = false;  // Its shard has kSharedZoneRecordName.
 };
 
 // The results are parallel to `nodes`.
