@@ -11,6 +11,10 @@ from typing import TextIO
 
 from harness import Node, ReplyError
 
+# A settled sample counts the sockets that stay open for this time, as every leaked one does. The
+# sampler and the background clients keep opening connections that last a few milliseconds.
+MIN_SOCKET_LIFETIME_SECONDS = 0.25
+
 
 @dataclass(frozen=True)
 class Sample:
@@ -42,12 +46,19 @@ class ResourceSampler:
 
     def finish_round(self) -> list[Sample]:
         """Takes and returns the settled sample of each node."""
-        samples = [self._sample_node(node, is_settled=True) for node in self._nodes]
+        earlier_targets = [_list_descriptor_targets(node) for node in self._nodes]
+        time.sleep(MIN_SOCKET_LIFETIME_SECONDS)
+        samples = [
+            self._sample_node(node, is_settled=True, earlier_targets=targets)
+            for node, targets in zip(self._nodes, earlier_targets, strict=True)
+        ]
         self._round_index += 1
         return samples
 
-    def _sample_node(self, node: Node, is_settled: bool) -> Sample:
-        values = _read_resource_usage(node)
+    def _sample_node(
+        self, node: Node, is_settled: bool, earlier_targets: list[str] | None = None
+    ) -> Sample:
+        values = _read_resource_usage(node, earlier_targets)
         with self._lock:
             elapsed_seconds = round(time.monotonic() - self._start_time, 3)
             sample = Sample(
@@ -58,14 +69,16 @@ class ResourceSampler:
         return sample
 
 
-def _read_resource_usage(node: Node) -> dict[str, int]:
+def _read_resource_usage(node: Node, earlier_targets: list[str] | None) -> dict[str, int]:
+    """With `earlier_targets`, socket_count covers only the sockets that are also in that list."""
     memory = node.get_info("memory")
     # The Lua heap grows to 8 MiB and is then discarded. That would hide a smaller leak.
     lua_bytes = memory["used_memory_lua"]
     process_directory = Path(f"/proc/{node.pid}")
     file_sizes = _list_file_sizes(node.data_directory)
-    descriptor_targets = _list_descriptor_targets(process_directory)
-    socket_count = sum(target.startswith("socket:") for target in descriptor_targets)
+    descriptor_targets = _list_descriptor_targets(node)
+    sockets = [target for target in descriptor_targets if target.startswith("socket:")]
+    socket_count = sum(earlier_targets is None or target in earlier_targets for target in sockets)
     return {
         "rss_bytes": memory["used_memory_rss"],
         "used_memory_bytes": memory["used_memory"] - lua_bytes,
@@ -73,7 +86,7 @@ def _read_resource_usage(node: Node) -> dict[str, int]:
         "lua_bytes": lua_bytes,
         "dataset_bytes": memory["used_memory_dataset"],
         "socket_count": socket_count,
-        "file_descriptor_count": len(descriptor_targets) - socket_count,
+        "file_descriptor_count": len(descriptor_targets) - len(sockets),
         "thread_count": len(os.listdir(process_directory / "task")),
         "data_directory_bytes": sum(file_sizes),
         "data_file_count": len(file_sizes),
@@ -81,9 +94,9 @@ def _read_resource_usage(node: Node) -> dict[str, int]:
     }
 
 
-def _list_descriptor_targets(process_directory: Path) -> list[str]:
+def _list_descriptor_targets(node: Node) -> list[str]:
     targets = []
-    for path in (process_directory / "fd").iterdir():
+    for path in Path(f"/proc/{node.pid}/fd").iterdir():
         with contextlib.suppress(FileNotFoundError):
             targets.append(os.readlink(path))
     return targets
