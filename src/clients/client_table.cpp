@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "commands/scripts/script_catalog.h"
 #include "protocol/link_frame.h"
 #include "util/byte_parts.h"
 #include "util/log.h"
@@ -343,6 +344,9 @@ void ClientTable::update_connection(ClientConnection& connection,
                                     std::vector<ClientId>& closed_sources) {
   const ClientId id = connection.session.id;
   if (connection.has_hung_up) [[unlikely]] {
+    if (connection.session.catalog_change) {
+      connection.session.catalog_change->has_client_hung_up = true;
+    }
     if (const Status status = import_flow_.admit_hangup(connection); !status) {
       // Flapping sources cause thousands of these each second. It schedules another update.
       return evict_without_warning(connection, status.get_error().message);

@@ -66,6 +66,7 @@ class CatalogReplicator {
     std::shared_ptr<CatalogChange> change;
     std::optional<Term> primary_term;  // Present if a primary has admitted an awaited change.
     MonotonicTime deadline;
+    uint64_t initial_sequenced_digest = 0;  // This node's, when the change was submitted.
     Phase phase = Phase::kQueued;
     uint64_t id = 0;  // New in each phase.
     std::map<ShardId, ShardCall> calls;

@@ -49,7 +49,8 @@ void CatalogReplicator::advance_rounds() {
       const bool has_term =
           node_.serving_state == ServingState::kPrimary && !change->skips_silent_shards;
       rounds_.push_back({std::move(change),
-                         has_term ? std::optional(node_.log.get_term()) : std::nullopt, deadline});
+                         has_term ? std::optional(node_.log.get_term()) : std::nullopt, deadline,
+                         catalog_.get_sequenced_digest()});
     }
   }
   sent_bytes_ = 0;
@@ -241,13 +242,23 @@ State CatalogReplicator::finish_read_phase(Round& round) {
     repair_divergent_shards(round);
     return restart_round(round);
   }
-  // An unchanged setting needs a new version too, which overrides each node's CONFIG SET. So does a
-  // proxy's unchanged library, which invalidates the preconditions of the client's earlier changes.
+  // An unchanged setting needs a new version too, which overrides each node's CONFIG SET. So does
+  // an unchanged library, which invalidates the preconditions of earlier changes that got UNKNOWN.
+  // Any change since its submission has done that too, so a cluster client's concurrent copies
+  // share one.
+  const bool has_intervening_change =
+      round.initial_sequenced_digest != round.precondition.sequenced_digest;
+  const bool has_invalidated_preconditions =
+      !change.is_proxied && round.primary_term && has_intervening_change;
   const bool has_contents = std::ranges::all_of(change.entries, [&](const CatalogEntry& entry) {
     return entry.get_prefix() != kSettingKeyPrefix && catalog_.has_content(entry);
   });
-  if (has_contents && (uses_sequencer ? !change.is_proxied : has_equal_digests)) {
+  if (has_contents && (uses_sequencer ? has_invalidated_preconditions : has_equal_digests)) {
     return acknowledge_change(change);
+  }
+  // A close looks like a half-close, and the intervening change may be that client's next one.
+  if (uses_sequencer && has_intervening_change && change.has_client_hung_up) {
+    return State::kUnknown;
   }
   assign_version(change, max_sequence + 1, /*salt=*/round.id);
   begin_phase(round, uses_sequencer ? Phase::kCompareAndSet : Phase::kStore);

@@ -69,6 +69,7 @@ struct CatalogChange {
   Validator validate_entries;
   std::deque<std::string> uncompiled_sources;  // Libraries that are not in `entries` yet.
   bool is_proxied = false;
+  bool has_client_hung_up = false;  // It has closed or half-closed its connection.
   State state = State::kPending;
   Status validation_status;  // The error of kRefused.
 };

@@ -112,6 +112,51 @@ TEST_F(CatalogOrderTest, DelayedChangeOfADeposedPrimaryNeverFollowsALaterOne) {
   expect_version(2);
 }
 
+TEST_F(CatalogOrderTest, UnknownChangeDoesNotUndoItsRollback) {
+  const Command rollback{"FUNCTION", "LOAD", "REPLACE", make_library("seats", 0)};
+  ASSERT_EQ(foreign_client.run_command(rollback), "seats");
+  std::vector<std::pair<Endpoint, std::string>> delayed_messages;
+  network.set_message_filter([&](const Endpoint& recipient, PeerChannel, std::string& message) {
+    const bool is_delayed = message.find("return 1 end") != std::string::npos;
+    if (is_delayed) {
+      delayed_messages.emplace_back(recipient, message);
+    }
+    return !is_delayed;
+  });
+  ASSERT_THAT(foreign_client.run_command({"FUNCTION", "LOAD", "REPLACE", make_library("seats", 1)}),
+              StartsWith("-UNKNOWN"));
+  ASSERT_EQ(client.run_command(rollback), "seats");
+
+  network.set_message_filter({});
+  for (const auto& [recipient, message] : delayed_messages) {
+    network.send_message(foreign_primary, recipient, PeerChannel::kGossip, message);
+  }
+  world.run_for(5s);
+
+  expect_version(0);
+}
+
+TEST_F(CatalogOrderTest, ChangeOfAHalfClosedConnectionRunsUnlessALaterOneOvertakesIt) {
+  const Command rollback{"FUNCTION", "LOAD", "REPLACE", make_library("seats", 0)};
+  BlockingClient first_client = cluster.connect_to(primary);
+  first_client.send_command(rollback);
+  first_client.get_socket().end_output();
+  ASSERT_EQ(first_client.receive_text(), "seats");
+  network.set_message_filter([](const Endpoint&, PeerChannel, std::string& message) {
+    return message.find("return 1 end") == std::string::npos;
+  });
+  foreign_client.send_command({"FUNCTION", "LOAD", "REPLACE", make_library("seats", 1)});
+  world.run_for(500ms);
+  foreign_client.get_socket().end_output();
+  ASSERT_EQ(client.run_command(rollback), "seats");
+
+  network.set_message_filter({});
+
+  EXPECT_THAT(foreign_client.receive_text(), StartsWith("-UNKNOWN"));
+  world.run_for(5s);
+  expect_version(0);
+}
+
 TEST_F(CatalogOrderTest, ChangesOfAnIsolatedPrimaryEndWithItsTerm) {
   const std::vector<Command> commands{
       {"FUNCTION", "FLUSH"}, {"SCRIPT", "FLUSH"}, {"CLUSTER", "SETCONFIG", "maxclients", "55"}};

@@ -147,40 +147,6 @@ TEST_F(PacketLossTest, UniformStallCausesNoElection) {
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(election_count, 0), "election_count");
 }
 
-using DelayedLibraryTest = ShardTest;
-
-Command make_library_load(int version) {
-  return {"FUNCTION", "LOAD", "REPLACE",
-          format_text("#!lua name=seats\nredis.register_function{{function_name='get', "
-                      "flags={{'no-writes'}}, callback=function() return {} end}}",
-                      version)};
-}
-
-// The rollback leaves the catalog's digest unchanged, so the delayed request's precondition holds.
-TEST_F(DelayedLibraryTest, UnknownChangeDoesNotUndoItsRollback) {
-  BlockingClient foreign_client = cluster.connect_to(foreign_primary);
-  ASSERT_EQ(foreign_client.run_command(make_library_load(0)), "seats");
-  std::vector<std::pair<Endpoint, std::string>> delayed_messages;
-  network.set_message_filter([&](const Endpoint& recipient, PeerChannel, std::string& message) {
-    const bool is_delayed = message.find("return 1 end") != std::string::npos;
-    if (is_delayed) {
-      delayed_messages.emplace_back(recipient, message);
-    }
-    return !is_delayed;
-  });
-  ASSERT_THAT(foreign_client.run_command(make_library_load(1)), StartsWith("-UNKNOWN"));
-  ASSERT_EQ(client.run_command(make_library_load(0)), "seats");
-
-  network.set_message_filter({});
-  for (const auto& [recipient, message] : delayed_messages) {
-    network.send_message(foreign_primary, recipient, PeerChannel::kGossip, message);
-  }
-  world.run_for(5s);
-
-  const std::string version = client.run_command({"FCALL", "get", "0"});
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(version, "0"), "version");
-}
-
 // Scan cursors show the keys' hashes, and the shard's ID is public.
 TEST(ClusterSecretTest, KeyHashesDoNotConfirmAGuess) {
   const std::string guess = "secret";
