@@ -233,3 +233,33 @@ def test_rewritten_log_with_producer_records_is_imported(cluster, start_referenc
     run_import(cluster, source.directory)
 
     assert cluster.execute("XLEN", "events") == 1
+
+
+def test_unselected_common_key_shows_a_stale_file(cluster, start_reference):
+    old_source, new_source = start_reference("valkey"), start_reference("valkey")
+    old_source.execute_script("SET user:1 ann; SET hold:1 ann")
+    new_source.execute_script("SET user:1 ann; SET hold:2 bo")
+    paths = old_source.save_snapshot(), new_source.save_snapshot()
+
+    assert "which file is newer" in run_failing_import(cluster, *paths, "--match", "hold:*")
+
+
+def test_eviction_behind_the_fence_does_not_fail_the_cutover(
+    cluster, start_reference, start_following, cutover_path
+):
+    source = start_reference("valkey")
+    source.execute("SET", "cached", "value")
+    run = start_following(cluster, source)
+    primary = cluster.shards[0].wait_for_primary()
+    source.execute("CONFIG", "SET", "maxmemory-policy", "allkeys-lru")
+    primary.execute("CLIENT", "PAUSE", 600_000, "WRITE")
+    cutover_path.touch()
+    wait_until(lambda: "min_slaves_good_slaves" in source.execute("INFO"), "the source is fenced")
+
+    source.execute("CONFIG", "SET", "maxmemory", 1)
+    wait_until(lambda: source.execute("DBSIZE") == 0, "the key is evicted")
+    source.execute("CONFIG", "SET", "maxmemory", 0)
+    primary.execute("CLIENT", "UNPAUSE")
+
+    run.wait_for_exit()
+    assert cluster.execute("GET", "cached") == "value"

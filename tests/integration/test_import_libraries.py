@@ -126,3 +126,30 @@ def test_partial_restore_leaves_libraries_and_groups_alone(cluster, tmp_path, fl
     assert list_libraries(cluster) == [make_library("replaced", 2)]
     assert "'deleted' is not restored" in result.stderr
     assert "tour" not in run_program("slotkv", "cluster", "group", "list", *seed).stdout
+
+
+@pytest.mark.parametrize("flags, status", [([], 1), (["--merge"], 0)], ids=str)
+def test_cutover_keeps_a_library_that_the_target_has_gained(
+    cluster, start_reference, start_following, cutover_path, flags, status
+):
+    source = start_reference("valkey")
+    source.execute("FUNCTION", "LOAD", make_library("seats"))
+    run = start_following(cluster, source, *flags)
+    run_function_command(cluster, "LOAD", make_library("seats", 2))
+
+    cutover_path.touch()
+
+    run.wait_for_exit(status)
+    assert list_libraries(cluster) == [make_library("seats", 2)]
+
+
+def test_shared_function_name_fails_the_dry_run(cluster, start_reference):
+    source = start_reference("valkey")
+    source.execute("FUNCTION", "LOAD", make_library("seats"))
+    other_library = make_library("seats").replace("name=seats", "name=tickets")
+    run_function_command(cluster, "LOAD", other_library)
+
+    error = run_failing_import(cluster, source.url, "--dry-run")
+
+    assert "Function seats already exists" in error
+    assert list_libraries(cluster) == [other_library]

@@ -44,6 +44,19 @@ class DuplicateKeyFinder {
     return {};
   }
 
+  // A common key shows that one file is stale, whichever keys the run selects. Only the first keys
+  // are stored, because any common key suffices.
+  void check_unselected_key(std::string_view key) {
+    constexpr size_t kMaxStoredHashCount = 3'000'000;
+    const uint64_t hash = hasher_.hash_bytes(key);
+    if (unselected_hashes_.contains(hash)) {
+      ++duplicates_.key_count;
+      duplicates_.add_sample(key);
+    } else if (unselected_hashes_.size() < kMaxStoredHashCount) {
+      unselected_hashes_.insert(hash);
+    }
+  }
+
   const SlotBits& get_shared_slots() const { return indexed_slots_; }
   MergeConflicts take_duplicates() { return std::exchange(duplicates_, {}); }
   // The slots in which a checked key was no duplicate.
@@ -55,13 +68,15 @@ class DuplicateKeyFinder {
   SlotBits indexed_slots_;
   SlotBits extended_slots_;
   boost::unordered_flat_set<uint64_t> hashes_;
+  boost::unordered_flat_set<uint64_t> unselected_hashes_;
   MergeConflicts duplicates_;
 };
 
 // Spools the keys that each source's server owned, and checks that the sources fit together.
 class SourceMerger final : public RdbKeyRouter {
  public:
-  explicit SourceMerger(ImportContext& context) : context_(context) {}
+  SourceMerger(ImportContext& context, bool has_several_sources)
+      : context_(context), has_several_sources_(has_several_sources) {}
 
   Status spool_source(FileSource& source) {
     earlier_slots_ = populated_slots_;
@@ -83,6 +98,7 @@ class SourceMerger final : public RdbKeyRouter {
     SLOTKV_RETURN_IF_ERROR(report_duplicates(source));
     possible_cluster_node_count_ += source.is_append_only || may_be_cluster_snapshot() ? 1 : 0;
     has_read_log_ |= source.is_append_only;
+    context_.is_backup &= !source.is_append_only && !version_;  // Every server writes its version.
     return report_divided_slots(source);
   }
 
@@ -117,9 +133,14 @@ class SourceMerger final : public RdbKeyRouter {
   Status begin_value(const RdbKey& key, ValueType type) override {
     has_keys_ = true;
     const Slot slot = compute_slot(key.name);
-    if (earlier_slots_[slot.value] && !importing_slots_.contains(slot) &&
-        context_.options.keys.contains_key(key.database_index, key.name)) {
-      SLOTKV_RETURN_IF_ERROR(duplicate_finder_.check_key(key.name, slot));
+    const KeySelection& selection = context_.options.keys;
+    if (has_several_sources_ && !importing_slots_.contains(slot) &&
+        key.database_index == selection.get_database_index()) {
+      if (!selection.matches_name(key.name) || !context_.options.slots.contains(slot)) {
+        duplicate_finder_.check_unselected_key(key.name);
+      } else if (earlier_slots_[slot.value]) {
+        SLOTKV_RETURN_IF_ERROR(duplicate_finder_.check_key(key.name, slot));
+      }
     }
     return RdbKeyRouter::begin_value(key, type);
   }
@@ -208,6 +229,7 @@ class SourceMerger final : public RdbKeyRouter {
   }
 
   ImportContext& context_;
+  bool has_several_sources_;
   SlotSet all_slots_{{kAllSlots}};
   ValueSpooler appending_spooler_{context_, all_slots_, DuplicateKeys::kImpossible};
   ValueSpooler overwriting_spooler_{context_, all_slots_, DuplicateKeys::kPossible};
@@ -236,7 +258,8 @@ Status spool_file_sources(ImportContext& context, std::span<FileSource> sources)
     context.counters.total_file_bytes += source.is_append_only ? count_replayed_bytes(source.files)
                                                                : source.files.front().get_size();
   }
-  SourceMerger merger(context);
+  context.is_backup = true;
+  SourceMerger merger(context, sources.size() > 1);
   for (FileSource& source : sources) {
     SLOTKV_RETURN_IF_ERROR(merger.spool_source(source));
   }

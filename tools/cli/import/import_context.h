@@ -59,6 +59,7 @@ struct ImportContext {
   ImportCounters counters;
   ConflictReport conflicts;
   SourceLibraries libraries;
+  bool is_backup = false;  // The sources are files that slotkv has written. Set once they are read.
   // Held exclusively while the source has counted a synchronization, but not yet its marker.
   std::shared_mutex synchronization_mutex;
   TaskGroup tasks;

@@ -4,6 +4,7 @@
 #include "cli/import/source_commands.h"
 #include "cli/import/source_fence.h"
 #include "cli/retry.h"
+#include "cli/import/source_replicas.h"
 
 namespace slotkv::cli {
 namespace {
@@ -259,7 +260,17 @@ Status ShardReader::verify_no_writes_since(const FinishedSlots& finished, Target
   return deletions.verify_expired(context_, node_, target);
 }
 
+Result<int64_t> ShardReader::fetch_write_call_count() {
+  SLOTKV_ASSIGN_OR_RETURN(const client::Reply info, run_command({"INFO", "commandstats"}));
+  return count_write_calls(info.text);
+}
+
+// The target is the weaker evidence: it cannot excuse an eviction, and its clients change keys.
 Status ShardReader::verify_late_deletions(TargetCluster& target) {
+  SLOTKV_ASSIGN_OR_RETURN(const int64_t write_call_count, fetch_write_call_count());
+  if (write_call_count == final_write_call_count_) {
+    return {};
+  }
   const std::scoped_lock lock(stream_mutex_, node_mutex_);
   return stream_.get_late_deletions().verify_expired(context_, node_, target);
 }
@@ -292,6 +303,7 @@ bool ShardReader::is_source_fenced() {
 
 Status ShardReader::spool_final_state() {
   is_final_state_fenced_ = is_source_fenced();
+  SLOTKV_ASSIGN_OR_RETURN(final_write_call_count_, fetch_write_call_count());
   // The offset is read first, so that the spool has every write up to it.
   SLOTKV_ASSIGN_OR_RETURN(const auto current, fetch_replication_offset());
   final_offset_ = current.second;

@@ -63,6 +63,7 @@ class ShardReader {
   Status check_not_replaced();
   Status check_follow_support();
   bool is_source_fenced();
+  Result<int64_t> fetch_write_call_count();
   Result<client::Reply> run_command(const client::Command& command);
 
   ImportContext& context_;
@@ -80,6 +81,7 @@ class ShardReader {
   WriteCounts final_counts_;
   bool is_final_state_fenced_ = false;  // The fence has preceded the reading of `final_counts_`.
   int64_t final_offset_ = 0;
+  int64_t final_write_call_count_ = 0;
 };
 
 }  // namespace slotkv::cli

@@ -1,6 +1,7 @@
 #include "cli/import/source_libraries.h"
 
 #include <ranges>
+#include <utility>
 
 #include "cli/console.h"
 #include "cli/import/import_context.h"
@@ -33,10 +34,11 @@ Result<client::Reply> run_library_command(const ImportContext& context, TargetCl
 }
 
 Result<client::Reply> restore_libraries(const ImportContext& context, TargetCluster& target,
-                                        const std::vector<std::string>& sources) {
+                                        const std::vector<std::string>& sources,
+                                        const char* policy = "REPLACE") {
   return run_library_command(
       context, target,
-      {"FUNCTION", "RESTORE", std::string(encode_function_payload(sources).get_view()), "REPLACE"});
+      {"FUNCTION", "RESTORE", std::string(encode_function_payload(sources).get_view()), policy});
 }
 
 Result<std::map<std::string, std::string>> fetch_libraries(const ImportContext& context,
@@ -60,6 +62,50 @@ Result<std::string> find_load_error(const ImportContext& context, TargetCluster&
   SLOTKV_ASSIGN_OR_RETURN(const client::Reply reply,
                           restore_libraries(context, target, {source, source}));
   return reply.text == format_text("ERR Library {} already exists", name) ? "" : reply.text;
+}
+
+// Fails if the target would refuse `sources` together, as for a shared function name. It checks
+// the functions in the order of their libraries' names, and always refuses the two last ones here.
+Status check_function_names(const ImportContext& context, TargetCluster& target,
+                            std::vector<std::string> sources) {
+  for (const char* name : {"zzzzzzzz_import_probe_1", "zzzzzzzz_import_probe_2"}) {
+    sources.push_back(format_text(
+        "#!lua name={}\nredis.register_function('slotkv_import_probe', function() end)", name));
+  }
+  SLOTKV_ASSIGN_OR_RETURN(const client::Reply reply, restore_libraries(context, target, sources));
+  if (reply.text != "ERR Function slotkv_import_probe already exists") {
+    return make_error("the target cannot load the function libraries together: {}",
+                      sanitize_text(reply.text));
+  }
+  return {};
+}
+
+bool is_partial_run(const ImportOptions& options) {
+  return !options.keys.patterns.empty() || options.slots.count_slots() < kSlotCount;
+}
+
+// Whether the run overwrites the target's different version of the library `name`.
+Result<bool> should_replace_library(const ImportOptions& options, std::string_view name) {
+  if (is_partial_run(options)) {
+    print_warning("the function library '{}' is not replaced, because --match or --slots is given",
+                  name);
+    return false;
+  }
+  if (!options.replaces_keys && !options.merges_imports) {
+    return make_error(
+        "the target has another version of the function library '{}'. --replace overwrites "
+        "it, and --merge keeps it",
+        name);
+  }
+  if (!options.replaces_keys) {
+    print_warning("the target keeps its version of the function library '{}'", name);
+  }
+  return options.replaces_keys;
+}
+
+std::vector<std::string> list_sources(const std::map<std::string, std::string>& libraries) {
+  const auto sources = std::views::values(libraries);
+  return {sources.begin(), sources.end()};
 }
 
 }  // namespace
@@ -90,77 +136,88 @@ bool SourceLibraries::has_library(std::string_view source) {
   return library != sources_.end() && library->second == source;
 }
 
-Status SourceLibraries::plan_libraries(ImportContext& context, TargetCluster& target,
-                                       bool is_backup) {
+Status SourceLibraries::plan_libraries(ImportContext& context, TargetCluster& target) {
   std::unique_lock lock(mutex_);
-  const Libraries sources = sources_;
+  planned_libraries_ = sources_;
   lock.unlock();
-  if (sources.empty()) {
-    return {};
-  }
-  const ImportOptions& options = context.options;
-  const bool is_partial =
-      !options.keys.patterns.empty() || options.slots.count_slots() < kSlotCount;
-  SLOTKV_ASSIGN_OR_RETURN(const Libraries existing, fetch_libraries(context, target));
-  for (const auto& [name, source] : sources) {
-    const auto library = existing.find(name);
-    const bool exists = library != existing.end();
-    if (exists && library->second == source) {
-      continue;
-    }
-    if (is_partial && (exists || is_backup)) {
-      print_warning("the function library '{}' is not {}, because --match or --slots is given",
-                    name, exists ? "replaced" : "restored");
-      continue;
-    }
-    if (exists && !options.replaces_keys) {
-      if (!options.merges_imports) {
-        return make_error(
-            "the target has another version of the function library '{}'. --replace overwrites "
-            "it, and --merge keeps it",
-            name);
-      }
-      print_warning("the target keeps its version of the function library '{}'", name);
+  SLOTKV_RETURN_IF_ERROR(update_plan(context, target));
+  for (const auto& [name, source] : std::exchange(planned_libraries_, {})) {
+    if (context.is_backup && is_partial_run(context.options)) {
+      print_warning(
+          "the function library '{}' is not restored, because --match or --slots is given", name);
       continue;
     }
     SLOTKV_ASSIGN_OR_RETURN(const std::string error,
                             find_load_error(context, target, name, source));
-    if (!error.empty()) {
+    if (error.empty()) {
+      planned_libraries_.emplace(name, source);
+    } else {
       SLOTKV_RETURN_IF_ERROR(context.report_unsupported(
           "the source", format_text("the function library '{}' ({})", name, sanitize_text(error))));
+    }
+  }
+  SLOTKV_RETURN_IF_ERROR(update_plan(context, target));
+  return planned_libraries_.empty()
+             ? Status{}
+             : check_function_names(context, target, list_sources(planned_libraries_));
+}
+
+Status SourceLibraries::update_plan(const ImportContext& context, TargetCluster& target) {
+  if (planned_libraries_.empty()) {
+    return {};
+  }
+  SLOTKV_ASSIGN_OR_RETURN(const Libraries existing, fetch_libraries(context, target));
+  replaced_libraries_.clear();
+  for (const auto& [name, source] : existing) {
+    const auto planned = planned_libraries_.find(name);
+    if (planned == planned_libraries_.end()) {
       continue;
     }
-    planned_libraries_.emplace(name, source);
-    if (exists) {
-      replaced_libraries_.insert(*library);
+    SLOTKV_ASSIGN_OR_RETURN(const bool replaces,
+                            planned->second == source
+                                ? Result<bool>(false)
+                                : should_replace_library(context.options, name));
+    if (replaces) {
+      replaced_libraries_.emplace(name, source);
+    } else {
+      planned_libraries_.erase(planned);
     }
   }
   return {};
 }
 
-Status SourceLibraries::publish_libraries(const ImportContext& context, TargetCluster& target) {
-  if (planned_libraries_.empty()) {
-    return {};
-  }
-  const auto load_libraries = [&]() -> Status {
-    std::vector<std::string> sources;
-    std::ranges::copy(std::views::values(planned_libraries_), std::back_inserter(sources));
-    SLOTKV_ASSIGN_OR_RETURN(const client::Reply reply, restore_libraries(context, target, sources));
-    if (reply.is_error()) {
+// APPEND refuses a library that a client has added since update_plan, which then runs again.
+Status SourceLibraries::load_libraries(const ImportContext& context, TargetCluster& target) {
+  SLOTKV_RETURN_IF_ERROR(update_plan(context, target));
+  while (!planned_libraries_.empty()) {
+    may_have_loaded_ = true;
+    SLOTKV_ASSIGN_OR_RETURN(const client::Reply reply,
+                            restore_libraries(context, target, list_sources(planned_libraries_),
+                                              replaced_libraries_.empty() ? "APPEND" : "REPLACE"));
+    if (!reply.is_error()) {
+      break;
+    }
+    may_have_loaded_ = false;
+    const auto refused_plan = std::pair{planned_libraries_.size(), replaced_libraries_.size()};
+    SLOTKV_RETURN_IF_ERROR(update_plan(context, target));
+    if (refused_plan == std::pair{planned_libraries_.size(), replaced_libraries_.size()}) {
       return make_error("cannot load the function libraries: {}", sanitize_text(reply.text));
     }
-    for (const std::string& name : std::views::keys(planned_libraries_)) {
-      print_line("Loaded the function library '{}'", name);
-    }
-    return {};
-  };
-  std::call_once(publication_flag_, [&] { publication_status_ = load_libraries(); });
-  return *publication_status_;
+  }
+  for (const std::string& name : std::views::keys(planned_libraries_)) {
+    print_line("Loaded the function library '{}'", name);
+  }
+  return {};
+}
+
+Status SourceLibraries::publish_libraries(const ImportContext& context, TargetCluster& target) {
+  std::call_once(publication_flag_, [&] { publication_status_ = load_libraries(context, target); });
+  return publication_status_;
 }
 
 // The run is cancelled, so each command gets one attempt.
 void SourceLibraries::revert_libraries(const ImportContext& context, TargetCluster& target) {
-  if (!publication_status_) {
+  if (!may_have_loaded_) {
     return;
   }
   const Result<Libraries> existing = fetch_libraries(context, target);

@@ -2,7 +2,6 @@
 
 #include <map>
 #include <mutex>
-#include <optional>
 
 #include "util/result.h"
 
@@ -23,7 +22,9 @@ class SourceLibraries {
   // Selects the libraries to publish, and changes nothing. Reports those that the target cannot
   // load. One that differs there needs --replace or --merge. A run that selects keys or slots
   // replaces no library, and adds none of a backup.
-  Status plan_libraries(ImportContext& context, TargetCluster& target, bool is_backup);
+  Status plan_libraries(ImportContext& context, TargetCluster& target);
+  // Applies these rules to the libraries that the target has gained since plan_libraries.
+  Status update_plan(const ImportContext& context, TargetCluster& target);
   // Precedes each commit. Only the first call has an effect.
   Status publish_libraries(const ImportContext& context, TargetCluster& target);
   // Follows a failure that has published no slot.
@@ -32,13 +33,16 @@ class SourceLibraries {
  private:
   using Libraries = std::map<std::string, std::string>;  // Sources by name.
 
+  Status load_libraries(const ImportContext& context, TargetCluster& target);
+
   std::mutex mutex_;
   Libraries sources_;
   // Not under `mutex_`, which would stop the followers of the source while the target is silent.
   Libraries planned_libraries_;
   Libraries replaced_libraries_;  // The target's versions of `planned_libraries_`.
   std::once_flag publication_flag_;
-  std::optional<Status> publication_status_;
+  Status publication_status_;
+  bool may_have_loaded_ = false;
 };
 
 }  // namespace slotkv::cli

@@ -25,14 +25,6 @@ std::pair<std::string, int64_t> get_replication_position(const FileSource& sourc
           parse_int64(fields["repl-offset"]).value_or(0)};
 }
 
-// Every server writes its version, and a backup has none.
-bool is_backup_file(const FileSource& source) {
-  const SourceFile& file = source.files.front();
-  const auto fields = file.read_auxiliary_fields();
-  return !source.is_append_only && !file.is_pipe() && !fields.contains("redis-ver") &&
-         !fields.contains("valkey-ver");
-}
-
 class SourceLister {
  public:
   explicit SourceLister(const ImportContext& context) : context_(context) {}
@@ -45,11 +37,9 @@ class SourceLister {
     }
     SLOTKV_RETURN_IF_ERROR(omit_superseded_snapshots());
     SLOTKV_ASSIGN_OR_RETURN(std::string restore_point, describe_restore_point());
-    const bool is_backup = std::ranges::all_of(sources_, is_backup_file);
     return SourceListing{.sources = std::move(sources_),
                          .slot_groups = std::move(slot_groups_),
-                         .restore_point = std::move(restore_point),
-                         .is_backup = is_backup};
+                         .restore_point = std::move(restore_point)};
   }
 
  private:
@@ -212,7 +202,7 @@ Result<SourceListing> open_archive(const ImportOptions& options) {
     SLOTKV_ASSIGN_OR_RETURN(
         BackupManifest manifest,
         write_restored_files(options.sources.front(), point, options.slots, directory));
-    SourceListing listing{{}, std::move(manifest.slot_groups), point.description, true, true};
+    SourceListing listing{{}, std::move(manifest.slot_groups), point.description, true};
     for (const std::string& name : manifest.file_names) {
       FileSource& source = listing.sources.emplace_back(FileSource{.path = Path(directory) / name});
       SLOTKV_ASSIGN_OR_RETURN(source.files.emplace_back(), SourceFile::open_file(source.path));

@@ -18,7 +18,6 @@ struct SourceListing {
   std::vector<SlotGroup> slot_groups;  // Of the backups among them.
   std::string restore_point;           // Names the selected state of a source that has several.
   bool is_generated = false;           // The files order their keys differently in each run.
-  bool is_backup = false;              // slotkv has written all of the files.
 };
 
 // Opens options.sources: RDB files, backup directories, one continuous backup, and append-only

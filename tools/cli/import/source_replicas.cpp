@@ -88,34 +88,32 @@ int64_t parse_info_counter(std::string_view info, std::string_view field_name,
   return parse_int64(parse_named_values(field, ',')[counter]).value_or(0);
 }
 
-// DEBUG POPULATE adds keys too.
-bool has_run_write_command(std::string_view info) {
-  constexpr std::string_view kPrefix = "cmdstat_";
+// Sums `counter` over the fields whose name is `prefix` and a suffix that `is_selected` accepts.
+int64_t sum_info_counters(std::string_view info, std::string_view prefix,
+                          const std::string& counter, bool (*is_selected)(std::string_view)) {
+  int64_t sum = 0;
   std::istringstream lines{std::string(info)};
   for (std::string line; std::getline(lines, line);) {
-    if (line.starts_with(kPrefix)) {
-      const std::string name = line.substr(kPrefix.size(), line.find(':') - kPrefix.size());
-      const CommandSpec* command = find_command(name);
-      if (name == "debug" || (command != nullptr && command->is_write())) {
-        return true;
-      }
+    const std::string_view name = std::string_view(line).substr(0, line.find(':'));
+    if (name.starts_with(prefix) && is_selected(name.substr(prefix.size()))) {
+      sum += parse_info_counter(line, name, counter);
     }
   }
-  return false;
+  return sum;
 }
 
 // Redis 6.2 does not count loaded keys, and no version counts those of an append-only file's
 // commands. Other keys need a write command, and each counts as a change until the first save.
 bool has_loaded_keys(std::string_view info) {
   using client::find_info_field;
-  const int64_t key_count = parse_info_counter(info, "db0", "keys");
+  const int64_t key_count = sum_info_counters(info, "db", "keys", [](std::string_view) { return true; });
   if (parse_info_integer(info, "rdb_last_load_keys_loaded") > 0) {
     return true;
   }
   if (find_info_field(info, "rdb_last_load_keys_loaded") ||
       parse_info_integer(info, "total_forks") > 0 || find_info_field(info, "cmdstat_save") ||
       find_info_field(info, "cmdstat_debug")) {
-    return key_count > 0 && !has_run_write_command(info);
+    return key_count > 0 && count_write_calls(info) == 0;
   }
   return key_count > parse_info_integer(info, "rdb_changes_since_last_save") ||
          (parse_info_integer(info, "aof_base_size") > 0 &&
@@ -179,6 +177,15 @@ int64_t count_replica_synchronizations(std::string_view info) {
                              parse_info_counter(info, "cmdstat_sync", "failed_calls");
   return parse_info_integer(info, "sync_full") - sync_count +
          parse_info_integer(info, "sync_partial_ok") - std::max<int64_t>(import_count, 0);
+}
+
+// The list has the commands that add or delete keys, and that slotkv lacks or does not call writes.
+int64_t count_write_calls(std::string_view info) {
+  return sum_info_counters(info, "cmdstat_", "calls", [](std::string_view name) {
+    const CommandSpec* command = find_command(name);
+    return (command != nullptr && command->is_write()) ||
+           is_one_of(name, {"debug", "delex", "delifeq", "migrate", "move"});
+  });
 }
 
 std::string_view find_statistics_gap(std::string_view info) {

@@ -30,7 +30,10 @@ client::Command make_sync_marker();
 // Counts the synchronizations that a server has served to replicas other than imports, from its
 // reply to INFO ALL.
 int64_t count_replica_synchronizations(std::string_view info);
-// Returns why that count may not cover the whole history of the server's data, or an empty text.
+// Of clients. Expiries, evictions and refused commands do not count.
+int64_t count_write_calls(std::string_view info);
+// Returns why the count of synchronizations may not cover the whole history of the server's data, or
+// an empty text.
 std::string_view find_statistics_gap(std::string_view info);
 
 // Returns the primary and the replicas, even disconnected ones, that a Sentinel of `node` knows.

@@ -68,7 +68,7 @@ class Importer {
       status = check_conflicts();
     }
     if (status) {
-      status = context_.libraries.plan_libraries(context_, target_, is_backup_);
+      status = context_.libraries.plan_libraries(context_, target_);
     }
     if (options_.is_dry_run) {
       context_.tasks.report_status(status);
@@ -149,7 +149,6 @@ class Importer {
       source_location_ += " " + listing.restore_point;
     }
     has_generated_files_ = listing.is_generated;
-    is_backup_ = listing.is_backup;
     return options_.keys.patterns.empty() ? select_backup_groups(listing.slot_groups) : Status{};
   }
 
@@ -412,6 +411,7 @@ class Importer {
       SLOTKV_RETURN_IF_ERROR(wait_for_cutover(progress));
       // A run that fails from the pause on can leave its source fenced.
       SLOTKV_RETURN_IF_ERROR(check_conflicts());
+      SLOTKV_RETURN_IF_ERROR(context_.libraries.update_plan(context_, target_));
       SLOTKV_RETURN_IF_ERROR(claims_->verify_claims(context_.slots));
       SLOTKV_RETURN_IF_ERROR(cutover_->pause_and_drain());
     }
@@ -472,7 +472,6 @@ class Importer {
   std::string source_location_;  // Its address or its paths.
   std::vector<FileSource> file_sources_;
   bool has_generated_files_ = false;
-  bool is_backup_ = false;
   size_t file_count_ = 0;
   uint64_t file_bytes_ = 0;
   SourceTopology topology_;
