@@ -159,6 +159,7 @@ code of its time, and the [manual](../docs/README.md) describes the present prod
 
 ## Measurements
 
+- [Where the time goes](where-the-time-goes.md)
 - [Baseline](baseline.md)
 - [Roofline of the on-sale](roofline.md)
 - [A fair comparison with Valkey and Redis](peer-comparison.md)
@@ -189,6 +190,7 @@ code of its time, and the [manual](../docs/README.md) describes the present prod
 - [How the load generator finds a new primary](load-generator-failover.md)
 - [The soak test](soak.md)
 - [Independent promise check](promise-check.md)
+- [Review of the tests and promises that 0.5.0 changed](review-tests-of-0.5.0.md)
 - [Tests that failed on correct behaviour](test-setup-corrections.md)
 - [The duration of CI](ci-duration.md)
 
