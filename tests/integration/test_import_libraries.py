@@ -1,7 +1,5 @@
 """An import validates the function libraries first, and publishes them with its first commit."""
 
-import signal
-
 import pytest
 
 from harness import convert_to_dict, make_key, run_program, wait_until
@@ -78,12 +76,11 @@ def test_refused_first_commit_restores_the_libraries(
     primary = cluster.shards[0].wait_for_primary()
     with primary.connect() as client:
         client.execute("CLIENT", "PAUSE", 600_000, "WRITE")
+        client.send("SET", "seat", "sold")  # It runs before the commit, which finds the conflict.
         cutover_path.touch()
-        wait_for_fence(source)
-        run.process.send_signal(signal.SIGSTOP)
-        client.execute("CLIENT", "UNPAUSE")
-        client.execute("SET", "seat", "sold")  # The commit finds this conflict.
-    run.resume()
+        run.wait_for_output("Loaded the function library")
+        primary.execute("CLIENT", "UNPAUSE")
+        assert client.read_reply() == "OK"
 
     output = run.wait_for_exit(1)
     assert "Loaded the function library" in output and "Stopped with 0 of" in output

@@ -3,8 +3,8 @@
 #include "cli/console.h"
 #include "cli/import/source_commands.h"
 #include "cli/import/source_fence.h"
-#include "cli/retry.h"
 #include "cli/import/source_replicas.h"
+#include "cli/retry.h"
 
 namespace slotkv::cli {
 namespace {

@@ -6,6 +6,7 @@
 
 #include "commands/command_table.h"
 #include "util/text.h"
+#include "cli/import/source_commands.h"
 
 namespace slotkv::cli {
 namespace {
@@ -106,7 +107,8 @@ int64_t sum_info_counters(std::string_view info, std::string_view prefix,
 // commands. Other keys need a write command, and each counts as a change until the first save.
 bool has_loaded_keys(std::string_view info) {
   using client::find_info_field;
-  const int64_t key_count = sum_info_counters(info, "db", "keys", [](std::string_view) { return true; });
+  const int64_t key_count =
+      sum_info_counters(info, "db", "keys", [](std::string_view) { return true; });
   if (parse_info_integer(info, "rdb_last_load_keys_loaded") > 0) {
     return true;
   }

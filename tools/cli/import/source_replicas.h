@@ -32,8 +32,8 @@ client::Command make_sync_marker();
 int64_t count_replica_synchronizations(std::string_view info);
 // Of clients. Expiries, evictions and refused commands do not count.
 int64_t count_write_calls(std::string_view info);
-// Returns why the count of synchronizations may not cover the whole history of the server's data, or
-// an empty text.
+// Returns why the count of synchronizations may not cover the whole history of the server's data,
+// or an empty text.
 std::string_view find_statistics_gap(std::string_view info);
 
 // Returns the primary and the replicas, even disconnected ones, that a Sentinel of `node` knows.
