@@ -76,7 +76,7 @@ def test_refused_first_commit_restores_the_libraries(
     primary = cluster.shards[0].wait_for_primary()
     with primary.connect() as client:
         client.execute("CLIENT", "PAUSE", 600_000, "WRITE")
-        client.send("SET", "seat", "sold")  # It runs before the commit, which finds the conflict.
+        client.send_commands([("SET", "seat", "sold")])  # The later commit finds this conflict.
         cutover_path.touch()
         run.wait_for_output("Loaded the function library")
         primary.execute("CLIENT", "UNPAUSE")
