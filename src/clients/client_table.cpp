@@ -454,6 +454,14 @@ void ClientTable::release_capacity(ByteBuffer& buffer, size_t expected_bytes) co
   }
 }
 
+void ClientTable::evict_receiver(ClientConnection& connection) {
+  log_warning("closing client {} at {}, whose waiting replies exceed max-output-memory",
+              connection.session.id.value, connection.session.remote_address);
+  ++statistics_.evicted_connection_count;
+  abort_connection(connection.session.id);
+  discard_output(connection);
+}
+
 void ClientTable::evict_subscriber(ClientConnection& connection) {
   ++statistics_.pubsub.evicted_subscriber_count;
   evict_connection(connection, "subscriber output",

@@ -58,10 +58,9 @@ class ClientTable final : private ConnectionControl {
   // Discards the connection's unexecuted requests and unsent replies, and closes it at the next
   // flush.
   void abort_connection(ClientId id);
-  // Closes a connection whose replies cannot wait within max-output-memory.
-  void evict_receiver(ClientConnection& connection) {
-    evict_connection(connection, "output", "ERR buffered replies exceed max-output-memory");
-  }
+  // Closes a connection whose replies cannot wait within max-output-memory. Its input stays until
+  // the next flush, because the replies that arrive before then refer to their requests.
+  void evict_receiver(ClientConnection& connection);
   // See ClientDirectory::unblock_client.
   bool unblock_connection(ClientId id, UnblockReason reason);
 

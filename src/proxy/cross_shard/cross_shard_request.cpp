@@ -267,7 +267,7 @@ bool CrossShardRequest::admit_reply_bytes(size_t byte_count) {
   reply_bytes_ += byte_count;
   has_dropped_reply_ |= !pipeline_.charge_part_reply(request_, byte_count, reply_bytes_);
   if (reply_bytes_ >= kSmallBufferBytes && !has_dropped_reply_) [[unlikely]] {
-    has_dropped_reply_ = !reservation_.extend_to(reply_bytes_, parts_.size());
+    has_dropped_reply_ = !reservation_.extend_to(reply_bytes_, parts_.size(), !watches_.empty());
   }
   return !has_dropped_reply_;
 }
@@ -430,6 +430,10 @@ void CrossShardRequest::run_timers() {
     if (is_header_probe_ && proxy_.now - vote_time_ >= ToleranceHistory::kMaxHeaderProbeDuration) {
       is_header_probe_ = false;
       pipeline_.defer_advance();
+    }
+    // The decision may wait behind a reply that its client does not read.
+    if (proxy_.now - vote_time_ >= kMaxVotedDuration) {
+      reservation_.release_bytes();
     }
     update_running_parts();
   } else if (phase_ == Phase::kIdle && !ticket_.is_linked()) {

@@ -181,6 +181,43 @@ TEST_F(ProxyMemoryTest, ClientsWhoseRepliesCannotBeDiscardedAreClosedAtTheLimit)
   EXPECT_LT(measure_peak_bytes(), 6 * kMiB);
 }
 
+TEST_F(ProxyMemoryTest, RepliesForAnEvictedClientLeaveTheProxyRunning) {
+  const std::string value(70 * kKiB, 'v');
+  ASSERT_EQ(application.run_command({"SET", foreign_key, value}), "OK");
+  hold_seed_links();
+  std::string requests = format_text("GET {}\r\n", key);
+  for (int index = 0; index < 8; ++index) {
+    requests += format_text("GET {}\r\n", foreign_key);
+  }
+  requests += format_text("INCR {{{}}}:counter\r\n", foreign_key);
+  for (int index = 0; index < 100; ++index) {
+    applications.emplace_back(proxy.connect()).send_bytes(requests, 10);
+  }
+  EXPECT_LT(measure_peak_bytes(), 6 * kMiB);
+  proxy.release_links();
+  EXPECT_TRUE(application.run_command({"GET", foreign_key}) == value);
+}
+
+TEST_F(ProxyMemoryTest, WatchedTransactionCommitsWhileLargeReadsWaitInTurn) {
+  const std::string large_value(500 * kKiB, 'v');
+  const std::string value(100 * kKiB, 'v');
+  const std::string watched_key = format_text("{{{}}}:watched", key);
+  const std::string foreign_watched_key = format_text("{{{}}}:watched", foreign_key);
+  ASSERT_EQ(application.run_command({"SET", key, large_value}), "OK");
+  ASSERT_EQ(application.run_command({"SET", foreign_key, large_value}), "OK");
+  ASSERT_EQ(application.run_command({"SET", watched_key, value}), "OK");
+  ASSERT_EQ(application.run_command({"SET", foreign_watched_key, value}), "OK");
+  ASSERT_EQ(application.run_command({"WATCH", watched_key, foreign_watched_key}), "OK");
+  ASSERT_EQ(application.run_command({"MULTI"}), "OK");
+  ASSERT_EQ(application.run_command({"GET", watched_key}), "QUEUED");
+  ASSERT_EQ(application.run_command({"GET", foreign_watched_key}), "QUEUED");
+  for (int index = 0; index < 40; ++index) {
+    applications.emplace_back(proxy.connect()).send_command({"MGET", key, foreign_key});
+  }
+  application.send_command({"EXEC"});
+  EXPECT_TRUE(application.receive_text() == format_text("[{0}, {0}]", value));
+}
+
 TEST_F(ProxyTest, PipelineWithoutRepliesTakesTurnsWithOtherClients) {
   std::string requests = "CLIENT REPLY OFF\r\n";
   for (int index = 0; index < 500; ++index) {
