@@ -8,6 +8,7 @@ import time
 import pytest
 
 from harness import convert_to_dict, get_error_code, make_key, wait_until
+from harness.command_relay import run_relay
 from harness.datasets import read_cluster_contents
 from harness.imports import run_failing_import, run_import, unfence_source
 from harness.ports import HOST
@@ -244,22 +245,15 @@ def test_unselected_common_key_shows_a_stale_file(cluster, start_reference):
     assert "which file is newer" in run_failing_import(cluster, *paths, "--match", "hold:*")
 
 
-def test_eviction_behind_the_fence_does_not_fail_the_cutover(
-    cluster, start_reference, start_following, cutover_path
-):
+def test_eviction_behind_the_fence_does_not_fail_the_cutover(cluster, start_reference):
     source = start_reference("valkey")
     source.execute("SET", "cached", "value")
-    run = start_following(cluster, source)
-    primary = cluster.shards[0].wait_for_primary()
     source.execute("CONFIG", "SET", "maxmemory-policy", "allkeys-lru")
-    primary.execute("CLIENT", "PAUSE", 600_000, "WRITE")
-    cutover_path.touch()
-    wait_until(lambda: "min_slaves_good_slaves" in source.execute("INFO"), "the source is fenced")
 
-    source.execute("CONFIG", "SET", "maxmemory", 1)
-    wait_until(lambda: source.execute("DBSIZE") == 0, "the key is evicted")
-    source.execute("CONFIG", "SET", "maxmemory", 0)
-    primary.execute("CLIENT", "UNPAUSE")
+    with run_relay(
+        source.port, "UNPAUSE", lambda: source.execute("CONFIG", "SET", "maxmemory", 1)
+    ) as url:
+        run_import(cluster, url, "--follow")
 
-    run.wait_for_exit()
+    assert source.execute("DBSIZE") == 0
     assert cluster.execute("GET", "cached") == "value"

@@ -2,7 +2,8 @@
 
 import pytest
 
-from harness import convert_to_dict, make_key, run_program, wait_until
+from harness import convert_to_dict, make_key, run_program
+from harness.command_relay import run_relay
 from harness.imports import run_failing_import, run_import
 
 
@@ -22,11 +23,6 @@ def run_function_command(cluster, *arguments):
 def list_libraries(cluster):
     libraries = run_function_command(cluster, "LIST", "WITHCODE")
     return [convert_to_dict(library)["library_code"] for library in libraries]
-
-
-def wait_for_fence(source):
-    """The import loads the libraries next."""
-    wait_until(lambda: "min_slaves_good_slaves" in source.execute("INFO"), "the source is fenced")
 
 
 def test_scan_fails_if_the_libraries_are_unreadable(cluster, start_reference):
@@ -66,41 +62,29 @@ def test_unloadable_library_fails_the_dry_run_and_changes_nothing(cluster, start
     assert list_libraries(cluster) == [make_library("checkout", 2)]
 
 
-def test_refused_first_commit_restores_the_libraries(
-    cluster, start_reference, start_following, cutover_path
-):
+def test_refused_first_commit_restores_the_libraries(cluster, start_reference):
     source = start_reference("valkey")
     source.execute("SET", "seat", "free")
     source.execute("FUNCTION", "LOAD", make_library("seats"))
-    run = start_following(cluster, source)
-    primary = cluster.shards[0].wait_for_primary()
-    with primary.connect() as client:
-        client.execute("CLIENT", "PAUSE", 600_000, "WRITE")
-        client.send_commands([("SET", "seat", "sold")])  # The later commit finds this conflict.
-        cutover_path.touch()
-        run.wait_for_output("Loaded the function library")
-        primary.execute("CLIENT", "UNPAUSE")
-        assert client.read_reply() == "OK"
 
-    output = run.wait_for_exit(1)
-    assert "Loaded the function library" in output and "Stopped with 0 of" in output
+    # Only the commit finds a conflict that arises behind the fence.
+    with run_relay(source.port, "UNPAUSE", lambda: cluster.execute("SET", "seat", "sold")) as url:
+        result = run_import(cluster, url, "--follow", check=False)
+
+    assert result.returncode == 1
+    assert "Loaded the function library" in result.stdout and "Stopped with 0 of" in result.stdout
     assert list_libraries(cluster) == []
 
 
-def test_libraries_are_loaded_through_a_failover(
-    cluster, start_reference, start_following, cutover_path
-):
+def test_libraries_are_loaded_through_a_failover(cluster, start_reference):
     source = start_reference("valkey")
     source.execute("FUNCTION", "LOAD", make_library("seats"))
-    run = start_following(cluster, source)
     primary = cluster.shards[0].wait_for_primary()
-    primary.execute("CLIENT", "PAUSE", 600_000, "WRITE")
-    cutover_path.touch()
-    wait_for_fence(source)
 
-    primary.kill()
+    # The pause ends behind the fence, and the import loads the libraries next.
+    with run_relay(source.port, "UNPAUSE", primary.kill) as url:
+        run_import(cluster, url, "--follow")
 
-    run.wait_for_exit()
     assert list_libraries(cluster) == [make_library("seats")]
 
 

@@ -4,9 +4,9 @@
 #include <thread>
 #include <utility>
 
+#include "cli/import/source_commands.h"
 #include "commands/command_table.h"
 #include "util/text.h"
-#include "cli/import/source_commands.h"
 
 namespace slotkv::cli {
 namespace {
