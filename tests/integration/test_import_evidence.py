@@ -12,7 +12,7 @@ from harness.command_relay import run_relay
 from harness.datasets import read_cluster_contents
 from harness.imports import run_failing_import, run_import, unfence_source
 from harness.ports import HOST
-from harness.programs import find_optional_program
+from harness.programs import find_optional_program, run_program
 from harness.transfers import ImportSource
 
 VOLATILE_FLAG = "--allow-volatile-fence"
@@ -57,6 +57,58 @@ def test_former_primary_without_statistics_needs_a_confirmation(
 
     assert "does not know its earlier replicas" in error and "--confirm-primary" in error
     run_import(cluster, primary.url, "--follow", VOLATILE_FLAG, "--confirm-primary")
+
+
+@pytest.mark.parametrize(
+    ("name", "event"),
+    [("valkey", "empty_restart"), ("redis", "log_restart"), ("redis6", "resetstat")],
+)
+def test_former_primary_without_a_trace_of_its_replica_is_refused(
+    cluster, start_reference, name, event
+):
+    flags = ["--appendonly", "yes", "--appendfsync", "always"] if event == "log_restart" else []
+    primary, replica = start_pair(start_reference, name, *flags)
+    promote_replica(primary, replica)
+    replica.execute("SET", "seat", "sold")
+    command = ["slotkv", "import", "--to", cluster.get_seed().address, "--from", primary.url]
+    if event == "resetstat":
+        primary.execute("CONFIG", "RESETSTAT")
+        run_program(*command, "--dry-run")
+    else:
+        primary.restart()
+    primary.execute("SET", "seat", "free")
+
+    result = run_program(*command, "--follow", VOLATILE_FLAG, check=False)
+
+    assert result.returncode == 1 and "--source-replicas" in result.stderr, result
+    error = run_failing_import(
+        cluster, primary.url, "--follow", VOLATILE_FLAG, "--source-replicas", replica.address
+    )
+    assert replica.address in error
+    assert cluster.execute("GET", "seat") is None
+    assert primary.execute("SET", "seat", "held") == "OK"
+
+
+def test_listed_replicas_may_be_chained_and_include_the_primary(cluster, start_reference):
+    primary, replica = start_pair(start_reference)
+    chained_replica = start_reference("valkey")
+    chained_replica.replicate_from(replica)
+    addresses = f"{chained_replica.address},{replica.address},localhost:{primary.port}"
+
+    result = run_import(cluster, primary.url, "--follow", "--source-replicas", addresses)
+
+    assert chained_replica.address in result.stdout and not result.stderr
+
+
+@pytest.mark.parametrize("addresses", ["", "none,host:1", "host:1,", "host"])
+def test_malformed_replica_list_is_refused(addresses):
+    arguments = ["--to", f"{HOST}:1", "--from", f"{HOST}:1", "--follow"]
+
+    result = run_program(
+        "slotkv", "import", *arguments, "--source-replicas", addresses, check=False
+    )
+
+    assert result.returncode != 0 and "--source-replicas" in result.stderr
 
 
 def test_resumed_run_detects_a_promotion(cluster, start_reference):

@@ -4,6 +4,7 @@
 
 #include "cli/backup/restore_time.h"
 #include "cli/cluster/selector.h"
+#include "cli/import/source_replicas.h"
 #include "cli/import/source_url.h"
 #include "cli/subcommands/subcommands.h"
 #include "client/credential_flags.h"
@@ -608,6 +609,10 @@ class CommandLine {
         ->transform(normalize_decimal)
         ->check(CLI::Range(int64_t{1}, kMaxSeconds).description(""))
         ->capture_default_str()
+        ->needs(follow);
+    add_parsed_option(command, "--source-replicas", import_.source_replicas, parse_replica_list,
+                      "All servers that have replicated a standalone source without Sentinel")
+        ->type_name("HOST:PORT,...|none")
         ->needs(follow);
     command
         .add_flag(

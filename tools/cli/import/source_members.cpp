@@ -41,11 +41,18 @@ SourceMembers::SourceMembers(ImportContext& context, const SourceTopology& topol
       followed_shards_.push_back(shard);
     }
   }
+  if (!is_cluster_ && context.options.source_replicas) {
+    for (const Endpoint& endpoint : *context.options.source_replicas) {
+      members_.try_emplace(endpoint, Member{.upstream = topology.shards.front().endpoint,
+                                            .is_listed_by_operator = true});
+    }
+  }
 }
 
 Status SourceMembers::prepare_cutover() {
   SLOTKV_RETURN_IF_ERROR(add_sentinel_servers());
   SLOTKV_RETURN_IF_ERROR(verify_topology());
+  SLOTKV_RETURN_IF_ERROR(check_replicas_listed());
   if (context_.options.skips_fence) {
     return {};
   }
@@ -80,6 +87,21 @@ Status SourceMembers::add_sentinel_servers() {
                          Member{.upstream = primary.get_endpoint(), .is_listed_by_sentinel = true});
   }
   return {};
+}
+
+// A server that has restarted empty reports the same as a new one, so its statistics can reveal a
+// former replica, but cannot rule one out.
+Status SourceMembers::check_replicas_listed() const {
+  const ImportOptions& options = context_.options;
+  if (is_cluster_ || has_sentinel_ || options.source_replicas || options.is_primary_confirmed ||
+      options.allows_incomplete_files) {
+    return {};
+  }
+  return make_error(
+      "{} has no Sentinel, and forgets its replicas at a restart, so a former one may have been "
+      "promoted. Name all servers that have replicated it with --source-replicas HOST:PORT,... or "
+      "--source-replicas none. --confirm-primary also skips the check of unreachable replicas",
+      sanitize_text(format_endpoint(followed_shards_.front().endpoint)));
 }
 
 Status SourceMembers::check_no_former_replica(const Endpoint& endpoint, std::string_view info) {
@@ -154,8 +176,8 @@ Result<SourceMembers::Inspection> SourceMembers::inspect_member(const Endpoint& 
 Status SourceMembers::verify_member(const Endpoint& endpoint,
                                     const Result<Inspection>& inspection) {
   Member& member = members_[endpoint];
-  // Sentinel may know the primary by another address.
-  if (member.is_listed_by_sentinel && inspection &&
+  // Sentinel or the operator may know the primary by another address.
+  if ((member.is_listed_by_sentinel || member.is_listed_by_operator) && inspection &&
       client::find_info_field(inspection->topology.info, "run_id") ==
           client::find_info_field(primary_info_, "run_id")) {
     member.is_ignored = true;
@@ -247,7 +269,10 @@ void SourceMembers::add_cluster_nodes(const std::vector<SourceClusterNode>& node
 void SourceMembers::add_connected_replicas(const Endpoint& upstream,
                                            const SourceTopology& topology) {
   for (const Endpoint& endpoint : list_unlisted_replicas(topology)) {
-    members_.try_emplace(endpoint, Member{.upstream = upstream});
+    Member& member = members_.try_emplace(endpoint, Member{.upstream = upstream}).first->second;
+    if (member.is_listed_by_operator) {
+      member.upstream = upstream;  // It may be a chained replica.
+    }
   }
 }
 

@@ -43,6 +43,7 @@ class SourceMembers {
     Endpoint upstream;  // The node that listed it as a connected replica.
     bool is_followed = false;
     bool is_listed_by_sentinel = false;
+    bool is_listed_by_operator = false;
     bool is_ignored = false;        // It could not be asked, and the options allow that.
     bool hides_migrations = false;  // The same, for its atomic migrations only.
     bool needs_fence = false;
@@ -63,6 +64,8 @@ class SourceMembers {
   // Fails if the server at the member's address may be an unrelated one.
   Status check_membership(const Member& member, const SourceTopology& topology) const;
   Status check_reported_topology(const Member& member, const Inspection& inspection) const;
+  // Fails unless the cluster, a Sentinel or the operator lists the disconnected replicas.
+  Status check_replicas_listed() const;
   // `info` is the reply of a standalone member to INFO ALL.
   Status check_no_former_replica(const Endpoint& endpoint, std::string_view info);
   bool has_left_primary(std::string_view info) const;

@@ -133,6 +133,19 @@ std::map<std::string, std::string> parse_named_values(std::string_view text, cha
   return values;
 }
 
+Result<std::vector<Endpoint>> parse_replica_list(std::string_view text) {
+  std::vector<Endpoint> endpoints;
+  if (text == "none") {
+    return endpoints;
+  }
+  // The appended comma makes an empty address an error.
+  std::istringstream addresses(std::string(text) + ',');
+  for (std::string address; std::getline(addresses, address, ',');) {
+    SLOTKV_ASSIGN_OR_RETURN(endpoints.emplace_back(), parse_endpoint(address));
+  }
+  return endpoints;
+}
+
 std::set<Endpoint> list_unlisted_replicas(const SourceTopology& topology) {
   std::set<Endpoint> endpoints;
   for (auto& link : parse_replication_links(topology.info)) {

@@ -12,6 +12,9 @@ namespace slotkv::cli {
 // Parses pairs of the form NAME=VALUE, as in INFO and CLIENT LIST.
 std::map<std::string, std::string> parse_named_values(std::string_view text, char separator);
 
+// Parses "none", or addresses that are separated by commas.
+Result<std::vector<Endpoint>> parse_replica_list(std::string_view text);
+
 // Returns the replicas that are connected to the node of `topology`, except those among its cluster
 // nodes. CLUSTER NODES lists a new replica only after gossip.
 std::set<Endpoint> list_unlisted_replicas(const SourceTopology& topology);
