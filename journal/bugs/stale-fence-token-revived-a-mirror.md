@@ -13,9 +13,6 @@ One that has lost the token without a restart shows that the fence was lifted. U
 
 **Cost.** After two failovers that the mirror did not observe, it needs all recorded servers, or a new `--dir`. A removed replica needs `--source-fenced --skip-refused`.
 
-**Open.** A replica is disconnected without a restart during `unfence`, reconnects, and replaces a primary that then stays down. Its replication IDs equal those after an
-ordinary failover, and Redis replicates no setting. Refusing that state would stop the mirror after every crash of a primary. The same holds for a one-shard
-Redis cluster, whose servers are not recorded, but there `unfence` fails while a node is unreachable.
+A direct successor needed [another fix](replica-that-missed-unfence.md).
 
-**Tests.** `test_token_of_a_server_that_missed_unfence_is_not_trusted`, `test_promotion_fails_while_a_replica_keeps_the_fence`, and the expected failure
-`test_token_of_a_replica_that_was_disconnected_during_unfence_is_not_trusted`.
+**Tests.** `test_token_of_a_server_that_missed_unfence_is_not_trusted` and `test_promotion_fails_while_a_replica_keeps_the_fence`.

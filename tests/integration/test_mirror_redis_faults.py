@@ -4,6 +4,7 @@ import pytest
 
 from harness import get_error_code, wait_until
 from harness.imports import run_import, unfence_source
+from harness.programs import run_program
 from harness.reference_servers import REFERENCE_NAMES
 
 LIBRARY = "#!lua name=orders\nredis.register_function('get_one', function() return 1 end)"
@@ -57,8 +58,10 @@ def test_token_of_a_server_that_missed_unfence_is_not_trusted(
     assert "newer writes" in mirror.wait_for_failure()
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="see README.md#known-issues")
-def test_token_of_a_replica_that_was_disconnected_during_unfence_is_not_trusted(replicated_target):
+@pytest.mark.parametrize("is_backlog_freed", [False, True])
+def test_token_of_a_replica_that_was_disconnected_during_unfence_is_not_trusted(
+    replicated_target, is_backlog_freed
+):
     _, primary, replica, mirror = replicated_target
     mirror.kill()
     replica.execute("REPLICAOF", "NO", "ONE")
@@ -68,11 +71,53 @@ def test_token_of_a_replica_that_was_disconnected_during_unfence_is_not_trusted(
     replica.replicate_from(primary)
     primary.kill()
     replica.execute("REPLICAOF", "NO", "ONE")
+    if is_backlog_freed:
+        replica.execute("CONFIG", "SET", "repl-backlog-ttl", 1)
+        wait_until(lambda: "repl_backlog_active:0" in replica.execute("INFO"), "it is freed")
     mirror.set_target_address(replica.address)
+    mirror.flags = ("--timeout", 1)
 
     mirror.start()
 
     assert_mirror_keeps_order(mirror, replica)
+    assert "newer writes" in mirror.wait_for_failure()
+
+
+@pytest.mark.parametrize("name", REFERENCE_NAMES)
+def test_replica_continues_after_unfence(start_cluster, start_reference, start_mirror, name):
+    primary, replica = start_reference(name), start_reference(name)
+    replica.replicate_from(primary)
+    mirror = start_mirror(start_cluster(1), primary)
+    mirror.wait_until_current()
+
+    unfence_source(primary)
+
+    primary.execute("SET", "order", 1)
+    wait_until(lambda: replica.execute("GET", "order") == "1", "the replica has the key")
+    assert "sync_full:1\r" in primary.execute("INFO")
+    assert replica.execute("CONFIG", "GET", "min-replicas-to-write")[1] == "0"
+    assert "no longer fenced" in mirror.wait_for_failure()
+
+
+def test_unfence_without_replicaof_leaves_the_fence(replicated_target):
+    _, primary, _, _ = replicated_target
+    primary.execute("ACL", "SETUSER", "default", "-replicaof")
+
+    result = run_program("slotkv", "unfence", "--from", primary.url, check=False)
+
+    assert result.returncode == 1 and "REPLICAOF" in result.stderr
+    assert get_write_error(primary) == "NOREPLICAS"
+
+
+def test_mirror_continues_after_the_backlog_of_a_dead_replica_is_freed(replicated_target):
+    source, primary, replica, mirror = replicated_target
+    replica.kill()
+    primary.execute("CONFIG", "SET", "repl-backlog-ttl", 1)
+    wait_until(lambda: "all keys are sent again" in mirror.read_output(), "the ID has changed")
+
+    source.execute("SET", "seat", "sold")
+
+    wait_until(lambda: primary.execute("GET", "seat") == "sold", "the mirror continues")
 
 
 def test_mirror_follows_the_replica_of_a_dead_primary(replicated_target):

@@ -207,6 +207,37 @@ bool is_node_fenced(SourceNode& node) {
   return is_fenced && *is_fenced;
 }
 
+Status revoke_fence_token(SourceNode& node, std::string_view info) {
+  // Without a backlog, the next synchronization changes the replication ID.
+  if (client::find_info_field(info, "role") != "master" ||
+      client::find_info_field(info, "repl_backlog_active") != "1" ||
+      !client::find_info_field(info, kGoodReplicasField)) {
+    return {};
+  }
+  const char* const name = kFenceSettings.front();
+  const Result<int64_t> value = fetch_setting(node, name);
+  if (!value || decode_fence_token(*value) == 0) {
+    return {};  // Without CONFIG GET, unfence_node cannot lift the fence either.
+  }
+  SLOTKV_RETURN_IF_ERROR(disconnect_held_clients(node));
+  // No server listens on port 0, and no client observes the role inside the transaction.
+  const std::vector<client::Command> transaction{
+      {"MULTI"},
+      {"REPLICAOF", "127.0.0.1", "0"},
+      {"REPLICAOF", "NO", "ONE"},
+      {"CONFIG", "SET", name, std::to_string(get_unfenced_value(*value) + kFenceOffset)},
+      {"EXEC"}};
+  SLOTKV_ASSIGN_OR_RETURN(client::Connection* const connection, node.get_connection());
+  SLOTKV_ASSIGN_OR_RETURN(auto replies, connection->run_pipeline(transaction));
+  std::ranges::copy(std::vector(replies.back().elements), std::back_inserter(replies));
+  if (const auto error = std::ranges::find_if(replies, &client::Reply::is_error);
+      error != replies.end()) {
+    return make_error("cannot change the replication ID with REPLICAOF, so the fence stays: {}",
+                      sanitize_text(error->text));
+  }
+  return {};
+}
+
 Status unfence_node(SourceNode& node) {
   const std::string address = format_endpoint(node.get_endpoint());
   if (const Status status = disconnect_held_clients(node); !status) {

@@ -8,6 +8,8 @@
 namespace slotkv::cli {
 namespace {
 
+constexpr const char* kReplicatedBytesField = "total_net_repl_input_bytes";
+
 std::string get_info_text(std::string_view info, const char* name) {
   return std::string(client::find_info_field(info, name).value_or(""));
 }
@@ -21,6 +23,9 @@ void FencedServers::record_server(const Endpoint& endpoint, std::string_view inf
   std::erase_if(servers_, [&](const FencedServer& other) {
     return other.endpoint == endpoint || other.run_id == server.run_id;
   });
+  if (is_primary) {
+    replicated_bytes_ = get_info_text(info, kReplicatedBytesField);
+  }
   servers_.insert(is_primary ? servers_.begin() : servers_.end(), std::move(server));
 }
 
@@ -28,15 +33,15 @@ Result<bool> FencedServers::verify_primary(const Endpoint& primary, std::string_
   const std::string run_id = get_info_text(info, "run_id");
   if (servers_.empty() ||
       (servers_.front().run_id == run_id &&
-       servers_.front().replication_id == get_info_text(info, "master_replid"))) {
+       (servers_.front().replication_id == get_info_text(info, "master_replid") ||
+        replicated_bytes_ == get_info_text(info, kReplicatedBytesField)))) {
     return true;
   }
-  // It is the last recorded primary, or has replaced that one without a restart, and no other
-  // primary came in between.
-  const std::string previous_id = get_info_text(info, "master_replid2");
+  // It is the last recorded primary, or has replaced that one without a restart, and neither
+  // another primary nor revoke_fence_token came in between. A server forgets its previous ID with
+  // its backlog.
   const bool is_direct_successor =
-      (previous_id == servers_.front().replication_id ||
-       previous_id.find_first_not_of('0') == std::string::npos) &&
+      get_info_text(info, "master_replid2") == servers_.front().replication_id &&
       (servers_.front().endpoint == primary ||
        std::ranges::count(servers_, run_id, &FencedServer::run_id) > 0);
   Result<bool> verdict = true;
