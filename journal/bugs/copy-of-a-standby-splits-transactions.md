@@ -1,12 +1,28 @@
-# A copy of a standby can keep part of a transaction
+# A reader or a copy of a standby got part of a transaction
 
 **Found by** an independent tester (a model).
 
-**Symptom.** Without a fault, 2 of 12 backups of a standby and 5 of 12 promoted mirrors of it had part of a transaction that spans slots.
+**Symptom.** Without a fault, 2 of 12 backups of a standby and 5 of 12 promoted mirrors of it had part of a transaction that spans slots. Its readers saw such parts too.
 
-**Cause.** A mirror applies a position to each shard on its own, and a copy can end between them.
+**Cause.** A mirror applied a position to each shard on its own, and a read or a copy could fall between them.
 
-**Open.** A fix needs a cross-shard commit of each position on the standby, or a cut that waits for the mirror, which may be dead. Neither was attempted. A refusal would
-remove the only way to save a standby's keys without promoting it. `backup`, `backup --follow` and `mirror` now warn at their start.
+**Fix.** The mirror coordinates each position as one cross-shard transaction, with the requests of a proxy. Readers then meet its locks, and the cut of a copy already keeps such
+transactions whole. The mirror clears the expiry dependency of each vote: its commands replace whole values, and any key that expired during the prepare would otherwise abort the position.
+It stores a shard's position only after that shard has applied its part.
 
-**Tests.** `test_copy_of_a_standby_warns_until_its_promotion`, and the expected failure `test_promoted_copy_of_a_standby_has_whole_transactions`.
+A position of over 8 MiB for one shard, or with a refused key, cannot be one transaction. The mirror then sets the cluster setting `mirror-incomplete` around its pieces. Reads
+are refused meanwhile, and a cut is valid only if all shards have the same change of that setting and it is unset. A setting, unlike a record, reaches the shards that are added meanwhile.
+
+| Not built | Reason |
+|---|---|
+| The setting alone, for every position | A busy standby would refuse most reads, and a killed mirror would usually leave it unreadable |
+| One transaction for each of the source's | A position has the latest value of each key, so transactions that share a key merge |
+| Refuse all reads and copies of a standby | It removes a documented use |
+
+**Cost.** An unavailable shard of the standby stops the positions of all. A killed mirror's locks delay readers for 1 s. A standby is unreadable during its first copy, while
+all keys are sent again, and while a key is refused. Every request tests one more setting. The lag p99 at 75,000 operations/s went from 81-82 ms to 85 ms (two runs each, `benchmarks.measure_mirror`, on a shared machine).
+
+**Open.** A Redis target has neither transactions across nodes nor a way to refuse only other clients' reads, so its readers can still see such a part.
+
+**Tests.** `test_mirror_transactions.py` and `test_standby_shows_no_half_of_a_transaction_across_its_shards`. Two tests had waited for half of a position, and now wait for the
+timeout of the paused shard: `test_promotion_completes_the_position_of_a_killed_mirror` and `test_restarted_mirror_reports_no_unapplied_position`.

@@ -101,7 +101,8 @@ struct NodeSettings {
   Duration busy_timeout = 60s;
 
   KeyEventFlags keyspace_event_flags = 0;
-  bool is_read_only = false;  // See util/mirror_names.h for these two.
+  bool is_read_only = false;  // See util/mirror_names.h for these three.
+  bool is_mirror_incomplete = false;
   std::string mirror_owner;
 
   MemoryLimits memory;

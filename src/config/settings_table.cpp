@@ -348,6 +348,8 @@ std::vector<SettingSpec> build_settings_table() {
           "Refuse all writes except those of slotkv mirror"),
       define_setting<LocationCodec>("mirror-owner", kClusterOnly, FIELD(mirror_owner),
           "The ID of the mirror that has claimed this standby"),
+      define_setting<BooleanCodec>("mirror-incomplete", kClusterOnly, FIELD(is_mirror_incomplete),
+          "Refuse reads and copies of this standby, which has only part of a mirror's position"),
       define_setting<EventFlagsCodec>("notify-keyspace-events", kRuntime,
           FIELD(keyspace_event_flags),
           "The keyspace events that this node publishes, such as Ex for expiries (default: none)"),

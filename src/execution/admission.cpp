@@ -228,6 +228,14 @@ bool needs_throttled_slot(const AdmissionState& state, const AdmissionRequiremen
                              [&](const SlotKey& key) { return slots.contains(key.get_slot()); });
 }
 
+// A listing is no snapshot of the cluster, and a new mirror needs one before it owns the fence.
+bool reads_incomplete_standby(const NodeSettings& settings,
+                              const AdmissionRequirements& requirements) {
+  return settings.is_mirror_incomplete && !settings.mirror_owner.empty() &&
+         !requirements.is_from_mirror && !requirements.keys.empty() && !requirements.changes_keys &&
+         (requirements.is_transaction || !requirements.is_keyspace_wide);
+}
+
 // See TransferManager::get_publishing_slots.
 Admission admit_write_beside_publication(const AdmissionState& state,
                                          const AdmissionRequirements& requirements,
@@ -322,6 +330,9 @@ Admission admit_request(const AdmissionState& state, const AdmissionRequirements
   if (!state.is_catalog_complete && (!requirements.keys.empty() || requirements.changes_keys))
       [[unlikely]] {
     return await_complete_catalog(state, progress);
+  }
+  if (reads_incomplete_standby(state.settings, requirements)) [[unlikely]] {
+    return refuse_request(format_text("TRYAGAIN {}", kIncompleteStandbyReason));
   }
   if (needs_recovery_plan(state, requirements)) [[unlikely]] {
     return progress.waited < state.settings.unavailable_timeout

@@ -1,6 +1,7 @@
 // Runs this shard's part of a cross-shard transaction as a variant of EXEC. See
 // transaction/part_protocol.h and docs/internals/cross-shard-protocol.md.
 
+#include "commands/mirror_session.h"
 #include "execution/executor.h"
 #include "execution/memory_admission.h"
 #include "execution/transaction_part.h"
@@ -96,7 +97,10 @@ ExecutionResult Executor::execute_part(const Request& request, Attempt& attempt)
     transaction_requests_.clear();
     return refuse_before_admission(request, attempt, error);
   };
-  if (!session.is_proxied) {
+  if (!session.is_proxied && !is_mirror_session(session, node_.settings, node_.log.get_term())) {
+    if (session.name.starts_with(kMirrorClientPrefix)) {
+      return refuse_part(Error{std::string(kReadOnlyClusterError)});
+    }
     return refuse_part(Error{"ERR TXN is reserved for slotkv-proxy"});
   }
   if (writer_ && !kCrossShardFeature.is_enabled(format_version_)) {
@@ -173,7 +177,8 @@ ExecutionResult Executor::execute_part(const Request& request, Attempt& attempt)
   ExecutionResult result = execute_unit(unit, attempt);
   // The requests behind a decision must not overtake its next attempt.
   if (const std::string_view reply = attempt.output.get_view().substr(reply_offset);
-      result.is_refused && kind == PartKind::kDecide && session.transaction.count_watches() == 0 &&
+      result.is_refused && kind == PartKind::kDecide && session.is_proxied &&
+      session.transaction.count_watches() == 0 &&
       (reply.substr(1).starts_with(kConflictCode) || reply.substr(1).starts_with(kStaleVoteCode))) {
     mark_refusal(attempt, reply_offset, {});
   }

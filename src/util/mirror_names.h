@@ -13,6 +13,11 @@ inline constexpr std::string_view kMirrorClientPrefix = "slotkv-mirror-";
 inline constexpr std::string_view kMirrorOwnerClientPrefix = "slotkv-mirror-owner-";
 // The change that ends read-only=yes also unsets it.
 inline constexpr std::string_view kMirrorOwnerSetting = "mirror-owner";
+// A standby has it while it may have only part of a position, and then serves no key and no copy.
+// It counts only beside kMirrorOwnerSetting, and ends with that.
+inline constexpr std::string_view kMirrorIncompleteSetting = "mirror-incomplete";
+inline constexpr std::string_view kIncompleteStandbyReason =
+    "the standby has the setting mirror-incomplete=yes, so it may have part of a transaction";
 inline constexpr std::string_view kReadOnlyClusterError =
     "READONLY The cluster has the setting read-only=yes";
 

@@ -177,7 +177,7 @@ def test_promotion_completes_the_position_of_a_killed_mirror(
         node.execute("CLIENT", "PAUSE", 600_000, "WRITE")
     with start_proxy(source).connect() as client:
         client.execute("MSET", keys[0], 1, keys[1], 1)
-    wait_until(lambda: target.execute("GET", keys[0]), "half of the position is applied")
+    wait_until(lambda: "timed out" in mirror.read_output(), "the paused shard times out")
     mirror.kill()
     for node in target.shards[1].nodes:
         node.restart()

@@ -214,14 +214,15 @@ def test_restarted_mirror_reports_no_unapplied_position(start_cluster, start_mir
     for node in target.shards[1].nodes:
         node.execute("CLIENT", "PAUSE", 600_000, "WRITE")
     source.execute("MSET", keys[0], 1, keys[1], 1)
-    wait_until(lambda: target.execute("GET", keys[0]), "half of the position is applied")
+    wait_until(lambda: "timed out" in mirror.read_output(), "the paused shard times out")
     mirror.kill()
     position_time = mirror.read_position_time()
     source.execute("SET", keys[0], 2)
+    output_length = len(mirror.read_output())
 
     mirror.start()
 
-    wait_until(lambda: target.execute("GET", keys[0]) == "2", "the mirror has restarted")
+    wait_until(lambda: "timed out" in mirror.read_output()[output_length:], "it has restarted")
     assert mirror.read_position_time() <= position_time
 
 

@@ -54,13 +54,19 @@ Status check_zone_has_member(const ClusterMap& map, std::string_view zone) {
 
 // A mirror's claim ends with the fence, so that it cannot overwrite the writes that follow.
 Status update_mirror_owner(std::vector<CatalogEntry>& entries, FormatVersion format_version) {
-  if (std::ranges::count(entries, kMirrorOwnerSetting, &CatalogEntry::get_name) > 0) {
+  const auto has_entry = [&](std::string_view name) {
+    return std::ranges::count(entries, name, &CatalogEntry::get_name) > 0;
+  };
+  if (has_entry(kMirrorOwnerSetting)) {
     return kMirrorOwnersFeature.check_enabled(format_version);
   }
   const auto fence = std::ranges::find(entries, "read-only", &CatalogEntry::get_name);
   if (fence != entries.end() && get_setting_value(*fence) != "yes" &&
       kMirrorOwnersFeature.is_enabled(format_version)) {
     entries.push_back(make_setting_entry(kMirrorOwnerSetting, std::nullopt));
+    if (!has_entry(kMirrorIncompleteSetting)) {
+      entries.push_back(make_setting_entry(kMirrorIncompleteSetting, std::nullopt));
+    }
   }
   return {};
 }

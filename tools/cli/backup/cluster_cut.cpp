@@ -1,11 +1,13 @@
 #include "cli/backup/cluster_cut.h"
 
 #include "cli/cluster/node_state.h"
+#include "commands/cluster/cluster_settings.h"
 #include "rdb/rdb_writer.h"
 #include "storage/key_reader.h"
 #include "transfer/control_records.h"
 #include "transfer/group_records.h"
 #include "transfer/job_table.h"
+#include "util/mirror_names.h"
 #include "util/serialization.h"
 
 namespace slotkv::cli {
@@ -146,9 +148,37 @@ Result<ClusterCut> take_cluster_cut(ShardCopies& copies, Milliseconds max_pause)
   return cut;
 }
 
+// A mirror changes kMirrorIncompleteSetting on all shards before and after the writes that it
+// cannot apply as one transaction. So none of those lies between shards that have the same change.
+Status check_standby_complete(const ControlStates& states) {
+  const auto read_setting = [](const Keyspace& state, std::string_view name) {
+    const auto record = state.get_records().find(
+        format_text("{}{}{}", kCatalogRecordPrefix, kSettingKeyPrefix, name));
+    return record == state.get_records().end()
+               ? CatalogEntry{}
+               : decode_value<CatalogEntry>(record->second).value_or(CatalogEntry{});
+  };
+  bool is_standby = false;
+  bool is_incomplete = false;
+  std::set<CatalogVersion> versions;
+  for (const auto& [shard_id, state] : states) {
+    if (state->count_slots(SlotState::kAbsent) < kSlotCount) {
+      const CatalogEntry entry = read_setting(*state, kMirrorIncompleteSetting);
+      is_standby |=
+          !get_setting_value(read_setting(*state, kMirrorOwnerSetting)).value_or("").empty();
+      is_incomplete |= get_setting_value(entry) == "yes";
+      versions.insert(entry.version);
+    }
+  }
+  return is_standby && (is_incomplete || versions.size() > 1)
+             ? Error{std::string(kIncompleteStandbyReason)}
+             : Status{};
+}
+
 Status assign_cut_slots(const ControlStates& states, const std::set<ShardId>& removed_shard_ids,
                         ClusterCut& cut, std::set<ShardId>& required_shard_ids,
                         const SlotSet& required_slots) {
+  SLOTKV_RETURN_IF_ERROR(check_standby_complete(states));
   std::vector<SlotLocation> locations(kSlotCount);
   const auto catalog = std::make_shared<ScriptCatalog>();
   for (const auto& [shard_id, state] : states) {

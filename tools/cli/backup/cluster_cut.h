@@ -31,9 +31,13 @@ using ClusterCut = std::map<ShardId, ShardCut>;
 // instant. Every copy must have caught up. Leaves the slots of the result empty.
 Result<ClusterCut> take_cluster_cut(ShardCopies& copies, Milliseconds max_pause);
 
+// Fails if `states` are those of a standby that may have part of a mirror's position.
+Status check_standby_complete(const ControlStates& states);
+
 // Gives each slot to its owner at the cut, of which `states` are the control states. Fails if one
 // of `required_slots` has none among them, or if a prepare's decider is neither among them nor in
-// `removed_shard_ids`, and adds the absent shards to `required_shard_ids`.
+// `removed_shard_ids`, and adds the absent shards to `required_shard_ids`. Includes
+// check_standby_complete.
 Status assign_cut_slots(const ControlStates& states, const std::set<ShardId>& removed_shard_ids,
                         ClusterCut& cut, std::set<ShardId>& required_shard_ids,
                         const SlotSet& required_slots = {{kAllSlots}});

@@ -290,6 +290,10 @@ Status ClusterFeed::visit_position(const PositionVisitor& visitor) {
       position_.time = std::min(position_.time, batches.front().time - 1ms);
     }
   }
+  const Status completeness = check_standby_complete(states_);
+  if (std::exchange(is_source_complete_, static_cast<bool>(completeness)) && !completeness) {
+    print_warning("waiting for the source's own mirror: {}", completeness.get_error().message);
+  }
   // A failed check means that a shard has yet to catch up with another's copy.
   if (std::set<ShardId> absent_shard_ids;
       position_.time < min_position_time_ || !check_causal_cut(timelines_, states_) ||

@@ -84,7 +84,8 @@ class ClusterFeed {
   std::set<ShardId> replaced_shard_ids_;  // Any of their keys may have changed.
   size_t changed_key_bytes_ = 0;
   bool has_current_import_records_ = false;
-  FeedPosition position_;  // The next one.
+  bool is_source_complete_ = true;  // The last result of check_standby_complete.
+  FeedPosition position_;           // The next one.
 };
 
 }  // namespace slotkv::cli

@@ -1,6 +1,5 @@
 #include "cli/mirror/cluster_fence.h"
 
-#include "cli/console.h"
 #include "cli/subcommands/subcommands.h"
 #include "util/mirror_names.h"
 
@@ -46,21 +45,8 @@ Result<ClusterFence> fetch_cluster_fence(ClusterClient& cluster) {
   const StoredSetting& fence = newest["read-only"];
   const bool is_set = fence.value == "yes";
   return ClusterFence{is_set, fence.sequence,
-                      is_set ? newest[std::string(kMirrorOwnerSetting)].value.value_or("") : ""};
-}
-
-void warn_if_standby(ClusterClient& cluster) {
-  const std::string owner_setting(kMirrorOwnerSetting);
-  for (const auto& [shard_id, shard] : cluster.get_map().get_shards()) {
-    if (const auto reply = cluster.run_on_primary(shard_id, {"CONFIG", "GET", owner_setting})) {
-      if (!reply->get_field(owner_setting).text.empty()) {
-        print_warning(
-            "--seed names a standby, so its copy can permanently have part of a transaction that "
-            "spans slots. Copy the standby's source instead");
-      }
-      return;
-    }
-  }
+                      is_set ? newest[std::string(kMirrorOwnerSetting)].value.value_or("") : "",
+                      newest[std::string(kMirrorIncompleteSetting)].value == "yes"};
 }
 
 Result<bool> fence_source(const client::Credentials& credentials, ClusterId source_id,

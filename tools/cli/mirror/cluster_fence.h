@@ -8,15 +8,14 @@
 namespace slotkv::cli {
 
 struct ClusterFence {
-  bool is_set = false;    // read-only=yes.
-  uint64_t sequence = 0;  // Of the last change of read-only.
-  std::string owner;      // Empty unless the cluster is a standby.
+  bool is_set = false;         // read-only=yes.
+  uint64_t sequence = 0;       // Of the last change of read-only.
+  std::string owner;           // Empty unless the cluster is a standby.
+  bool is_incomplete = false;  // See kMirrorIncompleteSetting.
 };
 
 // Returns the newest settings among the primaries of the present map. All of them must answer.
 Result<ClusterFence> fetch_cluster_fence(ClusterClient& cluster);
-// For a command that copies `cluster`. Asks the first primary that answers.
-void warn_if_standby(ClusterClient& cluster);
 
 // Sets read-only=yes. Returns false and changes nothing if the source is a standby, whose own
 // mirror may have writes for it.

@@ -1,6 +1,14 @@
 #include "cli/mirror/command_groups.h"
 
+#include <algorithm>
+#include <array>
+
 namespace slotkv::cli {
+
+bool is_transient_error(std::string_view text) {
+  return std::ranges::none_of(std::array{"ERR", "OOM", "NOPERM", "CROSSSLOT", "WRONGTYPE"},
+                              [&](const char* code) { return text.starts_with(code); });
+}
 
 size_t measure_group_bytes(CommandGroup group) {
   constexpr size_t kArgumentOverheadBytes = 16;

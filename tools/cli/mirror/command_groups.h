@@ -27,6 +27,8 @@ enum class GroupScope : uint8_t { kShard, kSlot, kKey };
 inline constexpr size_t kMaxShardGroupBytes = 2 * kMiB;
 inline constexpr size_t kMaxSlotGroupBytes = 32 * kMiB;
 
+// Whether the error reply `text` depends on the state of the node, and not on the commands.
+bool is_transient_error(std::string_view text);
 // Includes the target's overhead for each argument.
 size_t measure_group_bytes(CommandGroup group);
 // `commands` are sorted by slot, and those of a key are adjacent. Appends to `groups`.

@@ -5,6 +5,7 @@
 #include "cli/concurrency.h"
 #include "cli/import/source_replicas.h"
 #include "cli/import/source_url.h"
+#include "cli/mirror/position_transaction.h"
 #include "util/mirror_names.h"
 
 namespace slotkv::cli {
@@ -13,12 +14,6 @@ namespace {
 client::ConnectionOptions limit_reply_timeout(client::ConnectionOptions options) {
   options.reply_timeout = 10s;
   return options;
-}
-
-// Whether the error reply `text` depends on the state of the node, and not on the commands.
-bool is_transient_error(std::string_view text) {
-  return std::ranges::none_of(std::array{"ERR", "OOM", "NOPERM", "CROSSSLOT", "WRONGTYPE"},
-                              [&](const char* code) { return text.starts_with(code); });
 }
 
 }  // namespace
@@ -141,9 +136,16 @@ Status MirrorTarget::apply_commands(MirrorState& state, std::vector<RefusedKey>&
     const Slot slot = compute_slot(command.at(1));
     tasks.at(*primaries_by_slot_[slot.value]).commands.push_back({slot, &command});
   }
+  bool is_applied = false;
+  if (state.refused_keys.empty() && accepts_position_transaction()) {
+    SLOTKV_ASSIGN_OR_RETURN(is_applied, apply_atomically(tasks));
+  }
+  SLOTKV_RETURN_IF_ERROR(is_applied ? Status{} : set_incomplete(true));
   run_concurrently(endpoints.size(), [&](size_t index) {
     PrimaryTask& task = tasks.at(endpoints[index]);
-    if (Status status = run_primary_task(endpoints[index], state.position_number, task); !status) {
+    Status status = is_applied ? Status{} : run_primary_task(endpoints[index], task);
+    status = status ? store_shard_position(endpoints[index], state.position_number, task) : status;
+    if (!status) {
       task.status = std::move(status);
       task.failed_groups = {task.commands};
       task.refused_keys.clear();
@@ -166,11 +168,32 @@ Status MirrorTarget::apply_commands(MirrorState& state, std::vector<RefusedKey>&
     status = status ? task.status : status;
   }
   state.commands = std::move(failed_commands);
-  return status;
+  return status && state.commands.empty() && state.refused_keys.empty() ? set_incomplete(false)
+                                                                        : status;
 }
 
-Status MirrorTarget::run_primary_task(const Endpoint& primary, uint64_t position_number,
-                                      PrimaryTask& task) {
+Result<bool> MirrorTarget::apply_atomically(const std::map<Endpoint, PrimaryTask>& tasks) {
+  std::vector<PositionPart> parts;
+  for (const auto& [endpoint, task] : tasks) {
+    if (measure_group_bytes(task.commands) > kMaxPositionPartBytes) {
+      return false;
+    }
+    // A new connection ends the earlier ones, on which a decision could still be unread.
+    SLOTKV_ASSIGN_OR_RETURN(client::Connection* const connection, get_connection(endpoint));
+    if (!task.commands.empty()) {
+      parts.push_back({task.position.shard_id, connection, task.commands});
+    }
+  }
+  Result<bool> is_applied = parts.empty() ? true : run_position_transaction(std::move(parts));
+  if (!is_applied) {
+    for (const Endpoint& endpoint : std::views::keys(tasks)) {
+      close_connection(endpoint);
+    }
+  }
+  return is_applied;
+}
+
+Status MirrorTarget::run_primary_task(const Endpoint& primary, PrimaryTask& task) {
   std::ranges::stable_sort(task.commands, {}, &SlotCommand::slot);
   SLOTKV_ASSIGN_OR_RETURN(client::Connection* const connection, get_connection(primary));
   std::vector<CommandGroup> groups;
@@ -198,7 +221,14 @@ Status MirrorTarget::run_primary_task(const Endpoint& primary, uint64_t position
     groups = std::move(next_groups);
     scope = next_scope;
   }
+  return {};
+}
+
+Status MirrorTarget::store_shard_position(const Endpoint& primary, uint64_t position_number,
+                                          PrimaryTask& task) {
   if (task.position.shard_id && !task.commands.empty()) {
+    // A new connection could reach a later term, which may lack the commands.
+    client::Connection* const connection = &primaries_.at(primary).connection.value();
     const uint64_t value =
         std::max(position_number << ShardPosition::kAttemptBitCount, task.position.value + 1);
     SLOTKV_RETURN_IF_ERROR(connection->run_checked_command({"CLUSTER", "SETMIRRORPOSITION",

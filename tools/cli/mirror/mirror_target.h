@@ -37,7 +37,8 @@ class MirrorTarget {
   Result<std::vector<std::string>> list_keys();
   // Runs `state.commands`, and erases those of each key that succeeds. Appends the keys that the
   // target has refused to `refused_keys`, and fails if any other remains. Afterwards no command of
-  // an earlier connection can run, even if its process was killed.
+  // an earlier connection can run, even if its process was killed. The readers and copies of a
+  // slotkv cluster get the whole position or none of it.
   Status apply_commands(MirrorState& state, std::vector<RefusedKey>& refused_keys);
   // Does nothing unless the target is a slotkv cluster. See FeedPosition for `records`.
   virtual Status replace_import_records(const std::string& /*records*/) { return {}; }
@@ -56,6 +57,10 @@ class MirrorTarget {
   static void apply_argument_limit(const client::Reply& reply, TargetLimits& limits);
 
   virtual GroupScope get_widest_scope() const { return GroupScope::kShard; }
+  // Whether the target has cross-shard transactions, and may be serving readers.
+  virtual bool accepts_position_transaction() const { return false; }
+  // See kMirrorIncompleteSetting. Does nothing unless the target is a slotkv cluster.
+  virtual Status set_incomplete(bool /*is_incomplete*/) { return {}; }
   // Queues the requests that run each of `groups`, and returns the reply count of each.
   virtual Result<std::vector<size_t>> queue_groups(client::Connection& connection,
                                                    std::span<const CommandGroup> groups) = 0;
@@ -96,8 +101,11 @@ class MirrorTarget {
     Status status;
   };
 
-  // Fails if no command of `task` counts as applied.
-  Status run_primary_task(const Endpoint& primary, uint64_t position_number, PrimaryTask& task);
+  // See run_position_transaction for the result.
+  Result<bool> apply_atomically(const std::map<Endpoint, PrimaryTask>& tasks);
+  // If either fails, no command of `task` counts as applied.
+  Status run_primary_task(const Endpoint& primary, PrimaryTask& task);
+  Status store_shard_position(const Endpoint& primary, uint64_t position_number, PrimaryTask& task);
   // Returns the first error reply of each group, or an empty text.
   Result<std::vector<std::string>> send_groups(client::Connection& connection,
                                                std::span<const CommandGroup> groups);

@@ -55,6 +55,9 @@ class SlotkvTarget final : public MirrorTarget {
     SLOTKV_ASSIGN_OR_RETURN(const ClusterFence fence, fetch_cluster_fence(cluster_));
     identity.legacy_generation = std::to_string(fence.sequence);
     identity.fenced_count = fence.is_set ? 1 : 0;
+    if (is_incomplete_ != fence.is_incomplete) {
+      is_incomplete_.reset();
+    }
     if (!fence.owner.empty()) {
       ++(fence.owner == owner_id_ ? identity.owned_count : identity.foreign_count);
     }
@@ -88,6 +91,28 @@ class SlotkvTarget final : public MirrorTarget {
   }
 
  private:
+  bool accepts_position_transaction() const override { return is_incomplete_ != true; }
+
+  Status set_incomplete(bool is_incomplete) override {
+    if (is_incomplete_ == is_incomplete) {
+      return {};
+    }
+    is_incomplete_.reset();
+    client::Command command{"CLUSTER", is_incomplete ? "SETCONFIG" : "UNSETCONFIG",
+                            std::string(kMirrorIncompleteSetting)};
+    if (is_incomplete) {
+      command.emplace_back("yes");
+    }
+    SLOTKV_ASSIGN_OR_RETURN(const client::Reply reply,
+                            run_behind_fence(primaries_.begin()->first, command));
+    if (reply.is_error()) {
+      return make_error("cannot change {}: {}", kMirrorIncompleteSetting,
+                        sanitize_text(reply.text));
+    }
+    is_incomplete_ = is_incomplete;
+    return {};
+  }
+
   Status scan_keys(std::vector<std::string>& keys) override {
     return scan_with_cursor(
         "CLUSTERSCAN",
@@ -164,6 +189,7 @@ class SlotkvTarget final : public MirrorTarget {
   }
 
   ClusterClient cluster_;
+  std::optional<bool> is_incomplete_ = false;  // Absent while the shards may differ.
 };
 
 }  // namespace

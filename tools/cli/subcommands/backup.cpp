@@ -8,7 +8,6 @@
 #include "cli/backup/cluster_cut.h"
 #include "cli/backup/cluster_follower.h"
 #include "cli/console.h"
-#include "cli/mirror/cluster_fence.h"
 #include "cli/subcommands/subcommands.h"
 #include "cli/task_group.h"
 #include "util/retry_backoff.h"
@@ -288,7 +287,6 @@ Status run_backup(ClusterClient& cluster, const BackupOptions& options) {
   if (std::ranges::count(names, kBackupManifestName) > 0) {
     return make_error("{} already holds a complete backup", options.output_directory);
   }
-  warn_if_standby(cluster);
   if (options.follows_writes) {
     return follow_cluster(cluster, *directory, options);
   }

@@ -274,7 +274,6 @@ Status run_mirror(ClusterClient& source, const MirrorOptions& options) {
   if (!state.time || !has_mirror_metrics(options.directory)) {
     SLOTKV_RETURN_IF_ERROR(write_mirror_metrics(options.directory, {}));
   }
-  warn_if_standby(source);
   client::install_stop_signal_handler();
   Mirror mirror(source, options, *target, *directory, std::move(state));
   Status status = mirror.follow_source();

@@ -177,7 +177,8 @@ class Promotion {
   // Leaves the stored redo log whole.
   Result<std::vector<RefusedKey>> apply_commands(std::vector<client::Command> commands) {
     MirrorState progress{.commands = std::move(commands),
-                         .position_number = state_.position_number};
+                         .position_number = state_.position_number,
+                         .refused_keys = state_.refused_keys};
     std::vector<RefusedKey> refused_keys;
     SLOTKV_RETURN_IF_ERROR(run_on_verified_target([&] {
       refused_keys.clear();

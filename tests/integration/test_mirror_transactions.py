@@ -1,0 +1,117 @@
+"""No reader and no copy of a standby gets part of a transaction that spans its shards."""
+
+import itertools
+
+import pytest
+
+from harness import ReplyError, make_key, wait_until
+from harness.background import repeat_in_background
+from harness.imports import run_failing_import, run_import
+from harness.programs import run_program
+
+KEYS = [make_key(0), make_key(16383)]
+OVERSIZED_VALUE = "x" * (9 << 20)  # Its position exceeds the limit of one transaction.
+INCOMPLETE_TEXT = "mirror-incomplete=yes"
+
+
+def run_backup(cluster, directory, *flags, check=True):
+    arguments = ["--seed", cluster.get_seed().address, "--dir", directory, *flags]
+    return run_program("slotkv", "backup", *arguments, check=check)
+
+
+def read_keys(cluster):
+    return [cluster.execute("GET", key) for key in KEYS]
+
+
+@pytest.fixture
+def mirrored_pair(start_cluster, start_mirror):
+    """The source, its standby, and a current mirror."""
+    source, standby = start_cluster(1), start_cluster(2)
+    source.execute("MSET", KEYS[0], 0, KEYS[1], 0)
+    mirror = start_mirror(source, standby)
+    mirror.wait_until_current()
+    return source, standby, mirror
+
+
+@pytest.mark.parametrize("paused_index", [0, 1])
+def test_promoted_copy_of_a_standby_has_whole_transactions(
+    mirrored_pair, start_cluster, start_mirror, paused_index
+):
+    source, standby, mirror = mirrored_pair
+    paused_nodes = standby.shards[paused_index].nodes
+    for node in paused_nodes:
+        node.execute("CLIENT", "PAUSE", 600_000, "WRITE")
+    source.execute("MSET", KEYS[0], 1, KEYS[1], 1)
+    wait_until(lambda: "timed out" in mirror.read_output(), "the paused shard times out")
+    mirror.kill()
+    for node in paused_nodes:
+        node.execute("CLIENT", "KILL", "TYPE", "normal")
+        node.execute("CLIENT", "UNPAUSE")
+    target = start_cluster(1)
+    second_mirror = start_mirror(standby, target)
+    second_mirror.wait_until_current()
+
+    second_mirror.promote_unplanned()
+
+    assert read_keys(target) == read_keys(standby) == ["0", "0"]
+    mirror.promote_unplanned()
+    assert read_keys(standby) == ["1", "1"]
+
+
+def test_readers_and_backups_get_whole_transactions_under_load(
+    mirrored_pair, start_cluster, start_proxy, tmp_path
+):
+    source, standby, mirror = mirrored_pair
+    target, counter, values = start_cluster(1), itertools.count(1), set()
+    delaying_keys = [make_key(16383, index) for index in range(5000)]
+
+    def write_keys():
+        value = next(counter)
+        source.execute("MSET", *(item for key in KEYS + delaying_keys for item in (key, value)))
+        source.execute("SET", make_key(value % 2 * 16383, "hold"), value, "PX", 1 + value % 200)
+
+    with repeat_in_background(write_keys), start_proxy(standby).connect() as client:
+
+        def read_values():
+            values.update(tuple(client.execute("MGET", *KEYS)) for _ in range(100))
+            return len(values) >= 30
+
+        wait_until(read_values, "the standby has had 30 states")
+        assert all(first_value == second_value for first_value, second_value in values)
+        for index in range(6):
+            run_backup(standby, tmp_path / f"backup-{index}")
+            run_import(target, tmp_path / f"backup-{index}", "--replace", "--restart")
+            assert len(set(read_keys(target))) == 1
+
+    mirror.wait_until_current()
+    assert read_keys(standby) == read_keys(source)
+
+
+def test_part_of_an_oversized_position_is_neither_served_nor_copied(
+    mirrored_pair, start_cluster, start_mirror, start_follower, tmp_path
+):
+    source, standby, mirror = mirrored_pair
+    mirrored_copy, restored_copy = start_cluster(1), start_cluster(1)
+    second_mirror = start_mirror(standby, mirrored_copy)
+    second_mirror.wait_until_current()
+    follower = start_follower(standby)
+    follower.wait_until_current()
+    limited_primary = standby.shards[1].wait_for_primary()
+    limited_primary.execute("CONFIG", "SET", "proto-max-bulk-len", "1mb")
+
+    source.execute("MSET", KEYS[0], 1, KEYS[1], OVERSIZED_VALUE)
+
+    wait_until(lambda: "refuses keys" in mirror.read_output(), "half of it is applied")
+    follower.wait_until_current()
+    with pytest.raises(ReplyError, match=f"TRYAGAIN.*{INCOMPLETE_TEXT}"):
+        standby.shards[0].wait_for_primary().execute("GET", KEYS[0])
+    backup = run_backup(standby, tmp_path / "backup", "--timeout", 2, check=False)
+    assert backup.returncode == 1 and INCOMPLETE_TEXT in backup.stderr
+    assert INCOMPLETE_TEXT in run_failing_import(restored_copy, follower.directory)
+    wait_until(lambda: INCOMPLETE_TEXT in second_mirror.read_output(), "the second mirror waits")
+    assert read_keys(mirrored_copy) == ["0", "0"]
+
+    limited_primary.execute("CONFIG", "SET", "proto-max-bulk-len", "64mb")
+    mirror.wait_until_current()
+    second_mirror.wait_until_current()
+    assert read_keys(standby) == read_keys(mirrored_copy) == ["1", OVERSIZED_VALUE]
