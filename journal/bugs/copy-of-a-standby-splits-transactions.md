@@ -20,7 +20,7 @@ are refused meanwhile, and a cut is valid only if all shards have the same chang
 | Refuse all reads and copies of a standby | It removes a documented use |
 
 **Cost.** An unavailable shard of the standby stops the positions of all. A killed mirror's locks delay readers for 1 s. A standby is unreadable during its first copy, while
-all keys are sent again, and while a key is refused. Every request tests one more setting. The lag p99 at 75,000 operations/s went from 81-82 ms to 85 ms (two runs each, `benchmarks.measure_mirror`, on a shared machine).
+all keys are sent again, and while a key is refused. Every request tests one more setting. At 150,000 operations/s, the lag p99 went from 84-86 ms to 89-91 ms, and only the first copy was applied in pieces (`benchmarks.measure_mirror`, two alternating runs each, on a shared machine).
 
 **Open.** A Redis target has neither transactions across nodes nor a way to refuse only other clients' reads, so its readers can still see such a part.
 
