@@ -19,6 +19,22 @@ prove a cut only while no write commits between them, and a follower must not de
 two writes only if that exceeds a commit plus the client's round trip. Streams of 0.4.0 have no commit times.
 `ClockMappingTest.OneWayDelayToAShardKeepsTheOrderOfWrites` shows the first as an expected failure.
 
+**No exact fix exists while a follower delays no write.** Let two shards each commit a write every δ, for clients that connect directly and so carry nothing from one shard to the other.
+Shift all of one shard's events by s, with its clocks, and change the delays of its links by s in one direction and by -s in the other. While s is below the one-way delay d, this is a valid
+execution in which every node and the tool observe the same. For any cut inside the busy period, take a write that it has on one shard and the first that it lacks on the other. If δ plus
+a write's latency is below d, one of the two shifts makes the lacking write precede the other's request, and one client may have sent both. So a tool either restores nothing from
+that period or can be wrong. Only a pause of all shards excludes the shift, as in an ordinary backup, and it lasts a round trip.
+
+A cut could still move back to a gap between writes that exceeds the uncertainty. A model with twelve shards and Poisson commits gives the median distance, over 200 cuts:
+
+| Commits per second | Round trip 0.2 ms | 2 ms | 20 ms |
+|---|---|---|---|
+| 100 | 0 | 0 | 7 ms |
+| 1,000 | 0 | 0.6 ms | Over 5 s |
+| 10,000 | 0.1 ms | Over 5 s | Over 5 s |
+
+Under load it finds a gap only where the error is already below a commit's latency. On an idle cluster it would work, and would drop acknowledged writes from before the chosen time. It was not built.
+
 **Cost.** About 10 bytes for each entry, and two requests for each chunk. A shard whose clock is behind ends earlier, by the offset.
 
 **Tests.** `CausalCutTest`, `CommitOrderTest` (random histories under wrong clocks), `tests/faults/test_restore_order.py`.

@@ -8,6 +8,7 @@ from harness import ReplyError, make_key, wait_until
 from harness.background import repeat_in_background
 from harness.imports import run_failing_import, run_import
 from harness.programs import run_program
+from harness.reference_servers import form_reference_cluster
 
 KEYS = [make_key(0), make_key(16383)]
 OVERSIZED_VALUE = "x" * (9 << 20)  # Its position exceeds the limit of one transaction.
@@ -115,3 +116,18 @@ def test_part_of_an_oversized_position_is_neither_served_nor_copied(
     mirror.wait_until_current()
     second_mirror.wait_until_current()
     assert read_keys(standby) == read_keys(mirrored_copy) == ["1", OVERSIZED_VALUE]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="see README.md#known-issues")
+def test_redis_cluster_shows_no_half_of_a_transaction(start_cluster, start_reference, start_mirror):
+    source = start_cluster(1)
+    servers = [start_reference("valkey", "--cluster-enabled", "yes") for _ in KEYS]
+    form_reference_cluster(servers)
+    mirror = start_mirror(source, servers[0])
+    mirror.wait_until_current()
+    servers[1].execute("CLIENT", "PAUSE", 600_000, "WRITE")
+
+    source.execute("MSET", KEYS[0], 1, KEYS[1], 1)
+
+    wait_until(lambda: "timed out" in mirror.read_output(), "the paused node times out")
+    assert servers[0].execute("GET", KEYS[0]) == servers[1].execute("GET", KEYS[1])
