@@ -6,107 +6,111 @@
 namespace slotkv {
 namespace {
 
-constexpr Duration kPeriod = 128ms;
-constexpr Duration kProbeDuration = 6ms;
+constexpr Duration kPeriod = 48ms;
+constexpr int64_t kPeriodsPerRegularTrial = 32;
+// After this long without a request, the next ones are probably from other clients.
+constexpr Duration kMaxIdleDuration = 1s;
 
-// Random arrivals stay within this share of the probe's rate, apart from a bounded shortfall.
-constexpr double kMinRateShare = 0.9;
-constexpr Duration kMaxMissingTime = 4ms;
-constexpr double kMaxMissingRequests = 64;
-// After repeated failures, pacing is tried in one of every 2^kMaxBackoffExponent periods.
-constexpr int kMaxBackoffExponent = 3;
-// After this many successes, a period has a probe only if the rate has fallen to kMinSteadyShare of
-// the previous period's, or if it is one of those in which pacing is always tried.
-constexpr int kStableSuccessCount = 3;
-constexpr double kMinSteadyShare = 0.75;
-// A fall to this share also discards the successes. The end of a burst causes a smaller one.
-constexpr double kMinStableShare = 0.5;
-// With this many requests in each interval, only a stall leaves a probe with few batches.
-constexpr uint64_t kMinBusyRequestCount = 8;
+constexpr Duration kWindowDuration = 12ms;
+// The start of a window is not counted. It covers the last tick, the proxies' reaction and the
+// difference between the servers' clocks.
+constexpr Duration kSettlingDuration = 4ms;
+
+// Ticks throttle the clients if the rate without them is higher by this factor.
+constexpr double kMaxRateRatio = 1.125;
+// The *excess* of a trial is what its unpaced window has beyond that factor. A unit of evidence
+// needs this many requests of excess or shortfall, so a trial with few requests has little weight.
+constexpr double kRequestsPerEvidence = 40;
+// An excess must also be this share of both windows. Behind busy proxies, the requests of an open
+// loop arrive in clumps, and a third of its trials have a small excess.
+constexpr double kExcessSharePerEvidence = 0.15;
+// A burst or a stall can falsify a trial by any amount, so none decides alone.
+constexpr double kMaxOpenLoopEvidence = 1;
+constexpr double kMaxClosedLoopEvidence = 2.5;
+constexpr double kEvidenceToStartTicks = 2.5;
+constexpr double kEvidenceToStopTicks = 5;
+// After a change of the load or of the mode.
+constexpr double kInitialEvidence = 0.75;
 
 }  // namespace
 
 void BatchPacer::record_batch(const BatchSummary& batch, Duration interval) {
-  interval_ = interval;
-  const Duration elapsed = batch.start_time - std::exchange(last_batch_time_, batch.start_time);
-  period_request_count_ += batch.request_count;
-  period_lockstep_count_ += batch.lockstep_request_count;
-  if (batch.gossip_time / kPeriod > period_index_) {
-    begin_period(batch.gossip_time / kPeriod);
-  } else if (phase_ == Phase::kVerifying) {
-    check_request_rate(elapsed, batch.request_count);
-  } else if (phase_ == Phase::kProbing) {
-    probe_request_count_ += batch.request_count;
-    ++probe_batch_count_;
-    if (batch.gossip_time % kPeriod >= kProbeDuration) {
-      finish_probe();
+  // The durations above are multiplied, so that an interval never exceeds kSettlingDuration.
+  const int64_t scale = 1 + std::max<Duration>(interval - 1us, {}) / kSettlingDuration;
+  const Duration time = batch.gossip_time / scale;
+  const Duration elapsed =
+      (batch.start_time - std::exchange(last_batch_time_, batch.start_time)) / scale;
+  // The GossipClock can step back by a few milliseconds.
+  if (const int64_t index = time / kPeriod; index > period_index_ || index < period_index_ - 1) {
+    begin_period(index, elapsed, interval / scale);
+  }
+  ++period_counts_.batch_count;
+  period_counts_.request_count += batch.request_count;
+  period_counts_.lockstep_request_count += batch.lockstep_request_count;
+
+  const Duration offset = time - period_index_ * kPeriod;
+  if (trial_) {
+    record_arrivals(offset - std::max<Duration>(elapsed, 1us), offset, batch.request_count);
+    if (offset >= 2 * kWindowDuration) {
+      finish_trial();
     }
   }
-  should_delay_ = (phase_ == Phase::kVerifying || phase_ == Phase::kPacing) && !batch.is_full() &&
-                  interval > Duration{};
+  should_delay_ =
+      (trial_ ? offset >= kWindowDuration : is_paced_) && !batch.is_full() && interval > Duration{};
 }
 
-void BatchPacer::begin_period(int64_t period_index) {
-  // After a pause, the requests may come from other clients.
-  const bool follows_pause = period_index != std::exchange(period_index_, period_index) + 1;
-  const uint64_t request_count = std::exchange(period_request_count_, 0);
-  const auto previous_count =
-      static_cast<double>(std::exchange(previous_period_request_count_, request_count));
-  is_in_lockstep_ = 2 * std::exchange(period_lockstep_count_, 0) > request_count;
-  if (phase_ == Phase::kVerifying || follows_pause) {
-    failure_count_ = 0;
+void BatchPacer::begin_period(int64_t period_index, Duration idle_duration, Duration interval) {
+  period_index_ = period_index;
+  const PeriodCounts counts = std::exchange(period_counts_, {});
+  const uint64_t previous_count =
+      std::exchange(previous_period_request_count_, counts.request_count);
+  const bool has_load_changed = idle_duration > kPeriod ||
+                                counts.request_count > 2 * previous_count ||
+                                2 * counts.request_count < previous_count;
+  // Ticks cannot merge the requests of one sequential client, or fewer than two in an interval.
+  const bool can_merge_requests =
+      counts.request_count > counts.batch_count &&
+      static_cast<int64_t>(counts.request_count) * interval >= 2 * kPeriod;
+  const bool is_in_lockstep = 2 * counts.lockstep_request_count > counts.request_count;
+  // A stall can leave a period with a single request, so that alone does not end the pacing.
+  if (is_in_lockstep || idle_duration > kMaxIdleDuration ||
+      (!can_merge_requests && !has_load_changed)) {
+    is_paced_ = false;
+    contrary_evidence_ = kInitialEvidence;
+  } else if (has_load_changed) {
+    contrary_evidence_ = std::max(contrary_evidence_, kInitialEvidence);
   }
-  if (follows_pause || is_in_lockstep_ || phase_ == Phase::kSuspended ||
-      (phase_ == Phase::kVerifying && has_shortfall()) ||
-      static_cast<double>(request_count) < kMinStableShare * previous_count) {
-    success_count_ = 0;
-  } else if (phase_ == Phase::kVerifying) {
-    success_count_ = std::min(success_count_ + 1, kStableSuccessCount);
-  }
-  if (success_count_ == kStableSuccessCount && period_index % (1 << kMaxBackoffExponent) != 0 &&
-      static_cast<double>(request_count) >= kMinSteadyShare * previous_count) {
-    phase_ = Phase::kPacing;
-    return;
-  }
-  phase_ = Phase::kProbing;
-  previous_probe_request_count_ = std::exchange(probe_request_count_, 0);
-  probe_batch_count_ = 0;
+  const bool is_trial_due = contrary_evidence_ > 0 || period_index % kPeriodsPerRegularTrial == 0;
+  trial_ =
+      is_trial_due && can_merge_requests && !is_in_lockstep ? std::optional(Trial{}) : std::nullopt;
 }
 
-void BatchPacer::finish_probe() {
-  const bool has_concurrency = probe_request_count_ > probe_batch_count_;
-  const bool can_merge_batches = probe_batch_count_ * interval_ > kProbeDuration;
-  const bool is_rate_steady = probe_request_count_ <= 4 * previous_probe_request_count_;
-  const bool is_attempt_due = period_index_ % (1 << std::max(failure_count_ - 1, 0)) == 0;
-  const bool is_busy = previous_period_request_count_ * interval_ >= kMinBusyRequestCount * kPeriod;
-  if (has_concurrency && can_merge_batches && is_rate_steady && is_attempt_due &&
-      !is_in_lockstep_) {
-    phase_ = Phase::kVerifying;
-  } else {
-    phase_ = success_count_ == kStableSuccessCount && is_busy ? Phase::kPacing : Phase::kSuspended;
-  }
-  missing_request_count_ = 0;
+// The requests count as evenly spread over that time, so the backlog of a stall counts for the
+// windows in which it has accumulated.
+void BatchPacer::record_arrivals(Duration start_offset, Duration end_offset,
+                                 uint64_t request_count) {
+  const auto count_requests = [&](Duration window_offset) {
+    const Duration overlap = std::min(end_offset, window_offset + kWindowDuration) -
+                             std::max(start_offset, window_offset + kSettlingDuration);
+    return static_cast<double>(request_count) * std::max(overlap, {}) / (end_offset - start_offset);
+  };
+  trial_->unpaced_request_count += count_requests({});
+  trial_->paced_request_count += count_requests(kWindowDuration);
 }
 
-// The lower of two probes is not misled by a burst.
-double BatchPacer::count_expected_requests(Duration duration) const {
-  const uint64_t probe_count = std::min(probe_request_count_, previous_probe_request_count_);
-  return kMinRateShare * static_cast<double>(probe_count) * duration / kProbeDuration;
-}
-
-bool BatchPacer::has_shortfall() const {
-  return missing_request_count_ > kMaxMissingRequests + count_expected_requests(kMaxMissingTime);
-}
-
-void BatchPacer::check_request_rate(Duration elapsed, uint64_t request_count) {
-  missing_request_count_ += count_expected_requests(elapsed) - static_cast<double>(request_count);
-  missing_request_count_ = std::max(missing_request_count_, 0.0);
-  // After many matches, a shortfall is more likely a stall of the clients, whose backlog follows.
-  // It then counts only if it remains at the end of the period.
-  if (success_count_ < kStableSuccessCount && has_shortfall()) {
-    success_count_ = 0;
-    phase_ = Phase::kSuspended;
-    failure_count_ = std::min(failure_count_, kMaxBackoffExponent) + 1;
+void BatchPacer::finish_trial() {
+  const auto [unpaced_count, paced_count] = *trial_;
+  trial_.reset();
+  const double excess = unpaced_count - kMaxRateRatio * paced_count;
+  const double throttling_evidence = std::clamp(
+      excess / std::max(kRequestsPerEvidence,
+                        excess > 0 ? kExcessSharePerEvidence * (unpaced_count + paced_count) : 0),
+      -kMaxOpenLoopEvidence, kMaxClosedLoopEvidence);
+  contrary_evidence_ =
+      std::max(contrary_evidence_ + (is_paced_ ? throttling_evidence : -throttling_evidence), 0.0);
+  if (contrary_evidence_ >= (is_paced_ ? kEvidenceToStopTicks : kEvidenceToStartTicks)) {
+    is_paced_ = !is_paced_;
+    contrary_evidence_ = kInitialEvidence;
   }
 }
 

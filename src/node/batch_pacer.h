@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <optional>
 
 #include "util/byte_size.h"
 #include "util/clock.h"
@@ -23,11 +24,14 @@ struct BatchSummary {
 // lets more requests share each wake-up, peer message and log write.
 //
 // A delay also lowers the throughput of clients that send only after a reply. So there is none
-// while most requests come from connections in lockstep. For other closed loops, each period begins
-// with a short probe, which measures the request rate without delays, and pacing stops as soon as
-// the rate falls below that. After several matches, only one period in a second has a probe.
-// Periods follow the GossipClock, because a probe would show nothing while other nodes delay the
-// same clients. See journal/batch-pacing.md.
+// while most requests come from connections in lockstep. Other closed loops are recognized by a
+// *trial*, which counts the requests of a window without ticks and of the next window with ticks.
+// The mode changes once several trials contradict it.
+//
+// A client's requests accumulate at any server that delays them. So all servers run their trials
+// at the same times of the GossipClock, and the windows do not depend on a server's mode. There is
+// a trial every 1.5 s, and in each period while the mode is in doubt. See
+// journal/pacing-trials.md.
 class BatchPacer {
  public:
   // Reports a non-empty batch. An `interval` of zero disables pacing.
@@ -37,31 +41,31 @@ class BatchPacer {
   bool should_delay() const { return should_delay_; }
 
  private:
-  enum class Phase : uint8_t { kProbing, kVerifying, kPacing, kSuspended };
+  struct PeriodCounts {
+    uint64_t batch_count = 0;
+    uint64_t request_count = 0;
+    uint64_t lockstep_request_count = 0;
+  };
+  struct Trial {
+    double unpaced_request_count = 0;
+    double paced_request_count = 0;
+  };
 
-  void begin_period(int64_t period_index);
-  void finish_probe();
-  double count_expected_requests(Duration duration) const;
-  bool has_shortfall() const;
-  void check_request_rate(Duration elapsed, uint64_t request_count);
+  void begin_period(int64_t period_index, Duration idle_duration, Duration interval);
+  // Takes requests that have arrived between two offsets from the start of the period.
+  void record_arrivals(Duration start_offset, Duration end_offset, uint64_t request_count);
+  void finish_trial();
 
-  Duration interval_{};
-  MonotonicTime last_batch_time_;
   bool should_delay_ = false;
-  Phase phase_ = Phase::kSuspended;
+  bool is_paced_ = false;  // The mode outside of trials.
+  // How much the trials contradict the mode, as a cumulative sum that is at least 0.
+  double contrary_evidence_ = 0;
+  std::optional<Trial> trial_;
+
+  MonotonicTime last_batch_time_;
   int64_t period_index_ = 0;
-
-  uint64_t period_request_count_ = 0;
+  PeriodCounts period_counts_;
   uint64_t previous_period_request_count_ = 0;
-  uint64_t period_lockstep_count_ = 0;
-  bool is_in_lockstep_ = false;  // As of the previous period.
-
-  uint64_t probe_request_count_ = 0;
-  uint64_t previous_probe_request_count_ = 0;
-  uint64_t probe_batch_count_ = 0;
-  double missing_request_count_ = 0;  // A cumulative sum that never falls below zero.
-  int success_count_ = 0;             // Consecutive probes that the paced rate has matched.
-  int failure_count_ = 0;             // Consecutive periods in which the rate fell.
 };
 
 }  // namespace slotkv

@@ -2,6 +2,9 @@
 
 #include <gtest/gtest.h>
 
+#include <deque>
+#include <functional>
+
 #include "util/byte_size.h"
 #include "util/random.h"
 
@@ -17,8 +20,10 @@ class BatchPacerTest : public testing::Test {
   // Returns the number of batches. `count_requests` receives the time since the previous poll.
   int64_t run_load(const std::function<uint64_t(Duration)>& count_requests) {
     int64_t batch_count = 0;
+    unpaced_duration_ = {};
     for (const MonotonicTime end_time = now_ + kRunDuration; now_ < end_time;) {
       const Duration elapsed = pacer_.should_delay() ? interval_ : kRoundTrip;
+      unpaced_duration_ += pacer_.should_delay() ? Duration{} : elapsed;
       now_ += elapsed;
       if (const uint64_t request_count = count_requests(elapsed); request_count > 0) {
         pacer_.record_batch({.start_time = now_,
@@ -37,12 +42,12 @@ class BatchPacerTest : public testing::Test {
     return run_load([=](Duration) { return client_count; });
   }
 
-  // A request arrives in each microsecond with probability 0.1.
-  int64_t run_open_loop() {
-    return run_load([this](Duration elapsed) {
+  // In each microsecond, `group_size` requests arrive with `probability`.
+  int64_t run_open_loop(double probability = 0.1, uint64_t group_size = 1) {
+    return run_load([&](Duration elapsed) {
       uint64_t request_count = 0;
       for (; elapsed > 0us; --elapsed) {
-        request_count += random_.draw_boolean(0.1) ? 1 : 0;
+        request_count += random_.draw_boolean(probability) ? group_size : 0;
       }
       return request_count;
     });
@@ -53,16 +58,16 @@ class BatchPacerTest : public testing::Test {
   // without delays.
   double run_open_loop_with_stalls(Duration stall_duration, Duration stall_period) {
     uint64_t backlog_count = 0;
-    Duration unpaced_duration{};
     run_load([&](Duration elapsed) {
       const Duration time = now_.time_since_epoch();
-      unpaced_duration += elapsed == kRoundTrip ? elapsed : Duration{};
       backlog_count += elapsed * (time % 1s < 100ms ? 150 : 100) / 1ms;
       return time % stall_period < stall_duration ? 0 : std::exchange(backlog_count, 0);
     });
-    return 1.0 * unpaced_duration / kRunDuration;
+    return get_unpaced_share();
   }
 
+  // Of the time of the last run.
+  double get_unpaced_share() const { return 1.0 * unpaced_duration_ / kRunDuration; }
   void set_interval(Duration interval) { interval_ = interval; }
   void set_request_bytes(uint64_t request_bytes) { request_bytes_ = request_bytes; }
   void set_lockstep_percent(uint64_t percent) { lockstep_percent_ = percent; }
@@ -72,10 +77,10 @@ class BatchPacerTest : public testing::Test {
   MonotonicTime now_{1h};
   Random random_{1};
   Duration interval_ = 1ms;
+  Duration unpaced_duration_{};
   uint64_t request_bytes_ = 100;
   uint64_t lockstep_percent_ = 0;
 };
-
 TEST_F(BatchPacerTest, NeverDelaysOneSequentialClient) {
   EXPECT_EQ(run_closed_loop(1), kUnpacedBatchCount);
 }
@@ -121,6 +126,88 @@ TEST_F(BatchPacerTest, DoesNotDelayAfterLargeBatches) {
 TEST_F(BatchPacerTest, IsDisabledByZeroInterval) {
   set_interval(0us);
   EXPECT_EQ(run_closed_loop(8), kUnpacedBatchCount);
+}
+
+TEST_F(BatchPacerTest, KeepsPacingAnOpenLoopThroughLongStalls) {
+  set_request_bytes(1);
+  run_open_loop();
+  EXPECT_LT(run_open_loop_with_stalls(300ms, 1100ms), 0.05);
+}
+
+TEST_F(BatchPacerTest, PacesAnOpenLoopWithFewRequestsInEachTrial) {
+  set_interval(2ms);
+  run_open_loop(0.004, 3);
+  run_open_loop(0.004, 3);
+  EXPECT_LT(get_unpaced_share(), 0.1);
+}
+
+TEST_F(BatchPacerTest, RecognizesBothKindsOfLoopWithALongInterval) {
+  set_interval(16ms);
+  set_request_bytes(10);
+  run_open_loop();
+  run_open_loop();
+  EXPECT_LT(get_unpaced_share(), 0.05);
+  run_closed_loop(50);
+  EXPECT_GT(run_closed_loop(50), kUnpacedBatchCount * 97 / 100);
+}
+
+struct ClosedLoopCluster {
+  size_t server_count = 0;
+  size_t window_size = 0;  // Of operations, each of which goes to a random server.
+  Duration commit_duration{};
+};
+
+// Returns the operations that complete in kRunDuration. Half of them wait for a commit, whose
+// duration varies, and the clocks of the servers differ by up to 3 ms.
+uint64_t count_completed_operations(const ClosedLoopCluster& cluster, Duration interval) {
+  constexpr Duration kStep = 50us;
+  struct Server {
+    BatchPacer pacer;
+    uint64_t unread_count = 0;
+  };
+  std::vector<Server> servers(cluster.server_count);
+  Random random(1);
+  std::deque<uint64_t> reply_counts(1s / kStep);  // By step, from the present one.
+  reply_counts.front() = cluster.window_size;
+  uint64_t completed_count = 0;
+  for (Duration time = 1h; time < 1h + kRunDuration; time += kStep) {
+    completed_count += reply_counts.front();
+    for (uint64_t count = reply_counts.front(); count > 0; --count) {
+      ++servers[random.draw_below(servers.size())].unread_count;
+    }
+    reply_counts.pop_front();
+    reply_counts.push_back(0);
+    for (size_t index = 0; index < servers.size(); ++index) {
+      auto& [pacer, unread_count] = servers[index];
+      if (unread_count == 0 || (pacer.should_delay() && time % interval != Duration{})) {
+        continue;
+      }
+      pacer.record_batch({.start_time = MonotonicTime(time),
+                          .gossip_time = time + static_cast<int64_t>(index % 4) * 1ms,
+                          .request_count = unread_count},
+                         interval);
+      const int64_t commit_steps = cluster.commit_duration / kStep;
+      const size_t commit_step = commit_steps / 2 + random.draw_below(commit_steps);
+      for (; unread_count > 0; --unread_count) {
+        ++reply_counts[random.draw_boolean(0.5) ? commit_step : 2];
+      }
+    }
+  }
+  return completed_count;
+}
+
+TEST(BatchPacerClusterTest, CostsClientsThatShareAWindowAmongServersUnderSevenPercent) {
+  for (const size_t server_count : {3, 18}) {
+    for (const size_t window_size : {48, 384}) {
+      for (const Duration commit_duration : {Duration(500us), Duration(3ms), Duration(6ms)}) {
+        const ClosedLoopCluster cluster{server_count, window_size, commit_duration};
+        EXPECT_GT(count_completed_operations(cluster, 2ms),
+                  count_completed_operations(cluster, {}) * 93 / 100)
+            << "server_count=" << server_count << " window_size=" << window_size
+            << " commit_us=" << commit_duration / 1us;
+      }
+    }
+  }
 }
 
 }  // namespace

@@ -70,11 +70,19 @@ class TickOutputTest : public testing::Test {
 };
 
 TEST_F(TickOutputTest, ReadsAndCommitsOfATickShareOneSend) {
-  const uint64_t old_send_count = count_sends();
-  run_load(1s);
-  const uint64_t tick_count = 3 * (1s / kTickInterval);
-  EXPECT_THAT(count_sends() - old_send_count,
-              testing::AllOf(testing::Ge(tick_count), testing::Le(tick_count * 5 / 4)));
+  constexpr Duration kSampleDuration = 100ms;
+  std::vector<uint64_t> send_counts(10);
+  for (uint64_t& send_count : send_counts) {
+    const uint64_t old_send_count = count_sends();
+    run_load(kSampleDuration);
+    send_count = count_sends() - old_send_count;
+  }
+  // A trial of BatchPacer suspends the ticks, and can span two samples.
+  std::ranges::sort(send_counts);
+  send_counts.resize(send_counts.size() - 2);
+  const uint64_t tick_count = 3 * (kSampleDuration / kTickInterval);
+  EXPECT_THAT(send_counts, testing::Each(testing::AllOf(testing::Ge(tick_count),
+                                                        testing::Le(tick_count * 5 / 4))));
 }
 
 TEST_F(TickOutputTest, StalledCommitsDelayReadsByAtMostOneTick) {
