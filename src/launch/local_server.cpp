@@ -60,6 +60,10 @@ fs::path LocalServer::get_directory() const {
   return agent.directory / format_text("{}{}", kServerDirectoryPrefix, index);
 }
 
+fs::path LocalServer::get_primary_request_path(uint16_t port) const {
+  return get_directory() / format_text("primary-request-{}", port);
+}
+
 Result<LocalServer> parse_server_directory(const fs::path& cluster_directory,
                                            const fs::path& server_directory) {
   SLOTKV_ASSIGN_OR_RETURN(const fs::path nodes_directory, resolve_directory(cluster_directory));

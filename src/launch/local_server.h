@@ -42,6 +42,8 @@ struct LocalServer {
   std::filesystem::path get_pid_path() const { return get_directory() / "server.pid"; }
   std::filesystem::path get_log_path() const { return get_directory() / "server.log"; }
   std::filesystem::path get_report_path() const { return get_directory() / "report"; }
+  // While this file exists, the node on `port` requests to become the primary of its shard.
+  std::filesystem::path get_primary_request_path(uint16_t port) const;
 };
 
 // The inverse of LocalServer::get_directory.

@@ -78,7 +78,11 @@ Result<SharedServerSettings> load_shared_server_settings(const LocalServer& file
 void AssignedNodes::run_until_stopped(const std::stop_token& stop_token) {
   do {
     apply_assignment();
-    write_report();
+    ServerReport report = server_.collect_report();
+    for (const auto& [port, node] : report) {
+      process_primary_request(port, node);
+    }
+    write_report(std::move(report));
   } while (sleep_unless_stopped(stop_token, kSupervisionInterval));
 }
 
@@ -179,8 +183,26 @@ Status AssignedNodes::start_node(uint16_t port, NodeEntry& entry,
   return server_.run_node(*settings, *std::move(resources), stop_token);
 }
 
-void AssignedNodes::write_report() {
-  ServerReport report = server_.collect_report();
+// A request fails until the node is in sync. An accepted one can get lost, but it pauses the
+// shard's writes, so it is not repeated at once.
+void AssignedNodes::process_primary_request(uint16_t port, const NodeReport& node) {
+  constexpr Duration kRequestInterval = 2s;
+  constexpr Duration kRequestTimeout = 10s;
+  const std::filesystem::path path = files_.get_primary_request_path(port);
+  if (node.phase != NodePhase::kServing || is_absent(path)) {
+    return;
+  }
+  const MonotonicTime now = read_monotonic_clock();
+  NodeEntry& entry = nodes_.at(port);
+  entry.primary_request_deadline = std::min(entry.primary_request_deadline, now + kRequestTimeout);
+  if (node.is_primary || now >= entry.primary_request_deadline) {
+    ::unlink(path.c_str());
+  } else if (now >= entry.next_primary_request_time && server_.request_primary_role(port)) {
+    entry.next_primary_request_time = now + kRequestInterval;
+  }
+}
+
+void AssignedNodes::write_report(ServerReport report) {
   for (const auto& [port, entry] : nodes_) {
     report.try_emplace(port, NodeReport{entry.is_running ? NodePhase::kLoading : entry.phase});
   }

@@ -36,6 +36,8 @@ class AssignedNodes {
     std::string locked_directory;  // The data directory, if another process had locked it.
 
     bool is_assigned = false;
+    MonotonicTime primary_request_deadline = MonotonicTime::max();
+    MonotonicTime next_primary_request_time;
     std::atomic<bool> is_running = false;
     std::jthread thread;
   };
@@ -44,7 +46,8 @@ class AssignedNodes {
   void update_node(uint16_t port, NodeEntry& entry);
   void run_node(uint16_t port, NodeEntry& entry, const std::stop_token& stop_token);
   Status start_node(uint16_t port, NodeEntry& entry, const std::stop_token& stop_token);
-  void write_report();
+  void process_primary_request(uint16_t port, const NodeReport& node);
+  void write_report(ServerReport report);
 
   LocalServer files_;
   NodeSettings server_settings_;

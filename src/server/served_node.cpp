@@ -3,8 +3,10 @@
 #include <algorithm>
 #include <filesystem>
 
+#include "commands/server_context.h"
 #include "launch/agent_socket.h"
 #include "launch/own_command.h"
+#include "replication/replicated_log.h"
 #include "runtime/process.h"
 #include "runtime/shared_log_recovery.h"
 #include "server/credential_files.h"
@@ -153,6 +155,15 @@ void ServedNode::request_credential_reload() {
     hosted_node_->modify_node();
     std::ignore = reload_credentials();  // It logs the result.
   }
+}
+
+bool ServedNode::request_primary_role() {
+  if (phase_ != NodePhase::kServing) {
+    return false;
+  }
+  const LogScope scope(get_port());
+  ReplicatedLog& log = hosted_node_->modify_node().get_services().log;
+  return static_cast<bool>(log.transfer_leadership(log.get_node_id()));
 }
 
 void ServedNode::publish_monitoring_report() {

@@ -67,6 +67,7 @@ class ServedNode final : private ProcessMonitor, private ProcessControl {
   void advance_stop();
   // A node that is loading reloads them when it starts to serve.
   void request_credential_reload();
+  bool request_primary_role();
   void publish_monitoring_report();
 
   NodePhase get_phase() const { return phase_; }

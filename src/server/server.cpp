@@ -170,6 +170,13 @@ ServerReport Server::collect_report() {
   return report;
 }
 
+bool Server::request_primary_role(uint16_t port) {
+  bool is_accepted = false;
+  tasks_.run_task(
+      [&] { is_accepted = nodes_.contains(port) && nodes_.at(port)->request_primary_role(); });
+  return is_accepted;
+}
+
 void Server::reload_files() {
   tasks_.post_task([this] {
     for (const auto& [port, node] : nodes_) {

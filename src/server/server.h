@@ -41,6 +41,8 @@ class Server final : private LoopHost, private NodeHost {
   Status run_node(NodeSettings settings, NodeResources resources,
                   const std::stop_token& stop_token);
   ServerReport collect_report();
+  // Has the effect of CLUSTER FAILOVER on the node on `port`. Returns whether it is accepted.
+  bool request_primary_role(uint16_t port);
   // Reloads the credentials of all nodes and the TLS certificates.
   void reload_files();
   void request_stop();

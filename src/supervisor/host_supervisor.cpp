@@ -132,6 +132,12 @@ void HostSupervisor::move_nodes() {
                                              : format_text("server {}", move.target),
              move.reason);
     get_server(move.port, move.target).is_start_requested = true;
+    if (const auto path = LocalServer{files_, move.target}.get_primary_request_path(move.port);
+        move.restores_primary) {
+      if (const Status status = replace_text_file(path, {}); !status) {
+        warnings_.write_warning(now, status.get_error().message);
+      }
+    }
   }
 }
 

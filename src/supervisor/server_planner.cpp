@@ -94,6 +94,7 @@ class MovePlanner {
 
   // Moves the busiest primaries, with about half of the load, to a new server. Replicas without a
   // lease stay, because several agents could otherwise stop members of one shard at the same time.
+  // Unless the primaries take their roles back, their load goes to other hosts' saturated servers.
   bool split_server(const ServerReport& nodes) {
     constexpr size_t kMovedLoadPercent = 40;
     std::vector<std::pair<uint16_t, NodeReport>> candidates(nodes.begin(), nodes.end());
@@ -110,7 +111,7 @@ class MovePlanner {
       if (node.is_primary && !node.must_stay && can_move(node)) {
         last_index_ = target;
         load_percent += node.load_percent;
-        add_move({port, target, "its server is saturated"});
+        add_move({port, target, "its server is saturated", /*restores_primary=*/true});
       }
     }
     return moves_.size() > previous_move_count;
@@ -137,8 +138,11 @@ class MovePlanner {
 }  // namespace
 
 size_t choose_server_count(size_t node_count, size_t core_count) {
+  const size_t count_by_nodes = (node_count + kNodesPerServer / 2) / kNodesPerServer;
+  const size_t count_by_cores =
+      std::min((core_count + kCoresPerServer - 1) / kCoresPerServer, kMaxServerCountByCores);
   return std::max<size_t>(
-      std::min((node_count + kNodesPerServer / 2) / kNodesPerServer, core_count), 1);
+      std::min({std::max(count_by_nodes, count_by_cores), node_count, core_count}), 1);
 }
 
 std::map<uint16_t, ServerIndex> divide_ports(std::span<const uint16_t> ports, size_t server_count) {

@@ -12,7 +12,14 @@ namespace slotkv {
 // At the on-sale's load with direct clients, twice as many save a fifth of the CPU time, but
 // saturate their event loop. See journal/shared-event-loop.md.
 inline constexpr size_t kNodesPerServer = 6;
+// A move takes seconds, so a host with few nodes for its cores starts the event loops that a peak
+// needs. The other core is for a server's log thread and the network. See
+// journal/default-server-count.md.
+inline constexpr size_t kCoresPerServer = 2;
+// Each server has a fixed cost in each tick, which a lightly loaded large host should not multiply.
+inline constexpr size_t kMaxServerCountByCores = 4;
 
+// Returns the higher of the counts that these ratios give, up to one for each node and core.
 size_t choose_server_count(size_t node_count, size_t core_count);
 
 // Divides `ports` into `server_count` consecutive ranges of equal size. `cluster create` gives a
@@ -23,6 +30,8 @@ struct NodeMove {
   uint16_t port = 0;
   ServerIndex target = kDedicatedServer;
   std::string_view reason;
+  // A primary hands over its role when it stops. With this, it takes the role back in `target`.
+  bool restores_primary = false;
 };
 
 // Returns the moves that can start now, and applies them to `assignment`. It is the only place

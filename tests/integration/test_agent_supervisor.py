@@ -38,8 +38,14 @@ class Host:
         self._cleanup.callback(process.kill)
         return process
 
+    def spawn_on_cores(self, max_core_count, *command):
+        """The default number of servers depends on the agent's cores."""
+        cores = sorted(os.sched_getaffinity(0))[:max_core_count]
+        return self.spawn("taskset", "--cpu-list", ",".join(map(str, cores)), *command)
+
     def start_agent(self, *flags):
-        agent = self.spawn(get_program("slotkv-agent"), *self.flags, *flags)
+        """Unless `flags` set --servers, the nodes share one server on any number of cores."""
+        agent = self.spawn(get_program("slotkv-agent"), *self.flags, "--servers", 1, *flags)
         self.wait_for_log(f"is running: pid={agent.pid} ")
         return agent
 
@@ -154,6 +160,13 @@ def test_nodes_share_servers_and_keep_their_own_files(host, flags, expected_coun
         assert node.read_log().count("listening on") == 1
         assert f"port={node.port} " in node.read_log()
         check_affinity(node, process_id)
+
+
+@pytest.mark.parametrize("core_count", [2, 4, 6])
+def test_default_server_count_follows_the_cores(host, core_count):
+    agent = host.spawn_on_cores(core_count, get_program("slotkv-agent"), *host.flags)
+    process_ids = host.list_process_ids()
+    assert len(set(process_ids)) == (len(os.sched_getaffinity(agent.pid)) + 1) // 2
 
 
 def test_sum_over_nodes_counts_the_usage_of_their_server_once(host):
@@ -305,6 +318,17 @@ def test_server_restarts_only_if_all_its_nodes_may(start_cluster):
         return f"port {neighbor.port}: this node is not a drained replica" in str(refusal.value)
 
     wait_until(read_refusal, "only the neighbor prevents the restart")
+
+
+def test_node_with_a_primary_request_becomes_the_primary(start_cluster):
+    cluster = start_cluster(2, server_count=1)
+    node = next(node for node in cluster.nodes if get_node_state(node)["role"] == "replica")
+    request_path = node.server.directory / f"primary-request-{node.port}"
+
+    request_path.touch()
+
+    wait_until(lambda: get_node_state(node)["role"] == "primary", f"{node} is the primary")
+    wait_until(lambda: not request_path.exists(), f"{request_path} is deleted")
 
 
 def test_new_server_count_applies_once_all_nodes_are_stopped(host):
@@ -554,7 +578,7 @@ def test_cluster_restart_moves_the_nodes_of_the_previous_agent_into_shared_serve
     cleanup.callback(host.kill_processes)
     link = tmp_path / "current"
     link.symlink_to(find_previous_release())
-    host.spawn(link / "slotkv-agent", *host.flags, "--agent-port", reserve_ports(1)[0])
+    host.spawn_on_cores(2, link / "slotkv-agent", *host.flags, "--agent-port", reserve_ports(1)[0])
     run_program(link / "slotkv", "cluster", "create", *(node.address for node in host.nodes))
     host.nodes[0].execute("SET", "{b}seat", "sold")
     link.unlink()
@@ -572,7 +596,7 @@ def test_disabled_node_of_the_previous_release_stops(tmp_path, reserve_ports, cl
     cleanup.callback(host.kill_processes)
     link = tmp_path / "current"
     link.symlink_to(find_previous_release())
-    host.spawn(link / "slotkv-agent", *host.flags, "--agent-port", reserve_ports(1)[0])
+    host.spawn_on_cores(2, link / "slotkv-agent", *host.flags, "--agent-port", reserve_ports(1)[0])
     run_program(link / "slotkv", "cluster", "create", *(node.address for node in host.nodes[:3]))
     link.unlink()
     link.symlink_to(get_program("slotkv-agent").parent)
@@ -693,8 +717,8 @@ def test_new_agent_with_the_former_process_id_starts_its_nodes(host):
     directory.mkdir(parents=True)
     script = 'echo $$ > "$0" && exec "$@"'
 
-    host.spawn(
-        "sh", "-c", script, directory / "agent.pid", get_program("slotkv-agent"), *host.flags
+    host.spawn_on_cores(
+        2, "sh", "-c", script, directory / "agent.pid", get_program("slotkv-agent"), *host.flags
     )
 
     assert len(set(host.list_process_ids())) == 1
@@ -730,7 +754,7 @@ def test_cluster_restart_follows_the_link_of_the_installation(host, tmp_path):
     for name in ("slotkv-agent", "slotkv-server"):
         shutil.copy(get_program(name), old_directory)
     link.symlink_to(old_directory)
-    agent = host.spawn(link / "slotkv-agent", *host.flags)
+    agent = host.spawn(link / "slotkv-agent", *host.flags, "--servers", 1)
     host.create_cluster()
     agent.send_signal(signal.SIGUSR2)
     host.wait_for_log("is running: pid=", 2)
@@ -747,7 +771,7 @@ def test_cluster_restart_follows_the_link_of_the_installation(host, tmp_path):
 def test_link_to_only_the_agent_finds_the_server(host, tmp_path):
     link = tmp_path / "slotkv-agent"
     link.symlink_to(get_program("slotkv-agent"))
-    host.spawn(link, *host.flags)
+    host.spawn(link, *host.flags, "--servers", 1)
 
     process_id = kill_and_wait_for_restart(host.nodes[0])
 

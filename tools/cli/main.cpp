@@ -241,7 +241,7 @@ class CommandLine {
         ->default_str(std::to_string(kDefaultLocalHostCount));
     command
         .add_option("--servers", local_.server_count,
-                    "Number of server processes on each host. Default: one for each 6 nodes")
+                    "Number of server processes on each host. Default: that of slotkv-agent")
         ->transform(normalize_decimal)
         ->check(CLI::Range(1, UINT16_MAX));
     command

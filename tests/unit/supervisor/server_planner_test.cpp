@@ -30,9 +30,16 @@ class MovePlannerTest : public testing::Test {
 
 TEST(ServerCountTest, FollowsTheNodesWithinTheCores) {
   EXPECT_EQ(choose_server_count(1, 0), 1);
-  EXPECT_EQ(choose_server_count(12, 8), 2);
+  EXPECT_EQ(choose_server_count(12, 3), 2);
   EXPECT_EQ(choose_server_count(36, 8), 6);
   EXPECT_EQ(choose_server_count(120, 6), 6);
+}
+
+TEST(ServerCountTest, UsesHalfOfTheCoresForFewNodes) {
+  EXPECT_EQ(choose_server_count(6, 2), 1);
+  EXPECT_EQ(choose_server_count(6, 6), 3);
+  EXPECT_EQ(choose_server_count(12, 32), 4);
+  EXPECT_EQ(choose_server_count(3, 32), 3);
 }
 
 TEST(PortDivisionTest, KeepsConsecutivePortsTogether) {
@@ -117,6 +124,14 @@ TEST_F(MovePlannerTest, KeepsAPrimaryWhoseReplicaMayBeMoving) {
   add_node(2, 1, 2);
   reports[1][1].must_stay = true;
   EXPECT_EQ(plan_targets(/*idle_core_count=*/1), ServersByPort());
+}
+
+TEST_F(MovePlannerTest, RestoresThePrimariesThatLeaveASaturatedServer) {
+  add_node(1, 1, 1).load_percent = 60;
+  add_node(2, 1, 2).load_percent = 40;
+  const std::vector<NodeMove> moves = plan_moves(assignment, reports, /*idle_core_count=*/1);
+  ASSERT_EQ(moves.size(), 1);
+  EXPECT_TRUE(moves.front().restores_primary);
 }
 
 TEST_F(MovePlannerTest, HalvesAnEvenlySaturatedServer) {
