@@ -8,12 +8,9 @@ a fault.
 **Fix.** Before a message for another shard, the proxy sends `PUBSUB FOLLOW`, which logs the positions of the connection's earlier
 messages. Consumers await those. The dependency record of handoffs did not fit, because it coalesces after 32 changes. A
 transaction whose participant publishes is enclosed in reads of that channel's name, which are ordered like messages and await the
-outcome. Still open: an `SPUBLISH` that a cross-shard script returns to a participant. The proxy does not learn of it, and
-enclosing every publishing script in reads of all its shards would triple a checkout's round trips. The decision's reply would
-have to name those shards.
+outcome. A script's `SPUBLISH` on a participant has [its own fix](returned-message-unordered.md).
 
 **Cost.** A connection's first publishing script may be rolled back and repeated. Every consumer reads these entries, and a late
 shard can delay another's messages by 10 s.
 
-**Tests.** `tests/unit/proxy/message_order_test.cpp`, where `ShardMessagesThatScriptsReturnToParticipantsAreUnordered` is an
-expected failure.
+**Tests.** `tests/unit/proxy/message_order_test.cpp`.

@@ -10,7 +10,6 @@ and each further reply of that iteration attached it again.
 the whole pipeline. A request carries each key once, and an invalidation is planned once, in linear time.
 
 **Cost.** A script that follows a pipelined `EVAL_RO` and an earlier script invalidates all keys instead of repeating more than 8.
-Among three or more pipelined writing scripts, the result of one can stay cached until the last pending reply instead of that of the
-script that changes its key, if they do not both declare that key or the channel has a backlog.
+The fix left [a late invalidation](late-invalidation-of-pipelined-script.md).
 
 **Tests.** `OwnWriteTest.PipelinedWritesGetALinearNumberOfInvalidations` and `ScriptInvalidatesWhatWasReadBehindAnEarlierScript`.

@@ -14,6 +14,6 @@ change ends with `UNKNOWN` if another one has overtaken it.
 **Cost.** A cluster client that sends a change to one primary after another causes one commit on every shard for each primary. Concurrent copies
 share their commits. A client that half-closes gets `UNKNOWN` beside a concurrent change.
 
-**Open.** A proxy does not report the hangup to the node, so that change is still repeated for up to 3 s.
+Proxies and upgrades have [their own fix](library-change-outlives-its-client.md).
 
 **Test.** `UnknownChangeDoesNotUndoItsRollback`, `ChangeOfAHalfClosedConnectionRunsUnlessALaterOneOvertakesIt`.

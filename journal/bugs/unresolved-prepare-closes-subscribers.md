@@ -7,10 +7,6 @@ events, each new subscriber of that proxy was uncounted, and was closed at its f
 
 **Fix.** A barrier awaits only the prepares that match the topics that the consumer has reported as changed since the preceding one.
 
-**Open.** Barriers complete in order, because the protocol identifies them by one time. So a new subscription that does match the
-prepare still blocks the later ones of its process. So does any new subscription that is pending when the consumer turns to another
-member, or that changes over 64 KiB of topics, if an older one matches. Ending the wait by a timeout would deliver the event of a write
-that was acknowledged before the subscription.
+A subscription that does match the prepare has [its own fix](stalled-prepare-blocks-barriers.md).
 
-**Tests.** `SubscriptionStartTest.UnresolvedPrepareDelaysNoSubscriptionToAnotherChannel`, and the expected failure
-`SubscriptionThatAwaitsAPrepareDelaysLaterOnes`.
+**Tests.** `SubscriptionStartTest.UnresolvedPrepareDelaysNoSubscriptionToAnotherChannel`.

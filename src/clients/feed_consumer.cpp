@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "pubsub/prepare_markers.h"
 #include "util/log.h"
 #include "util/serialization.h"
 
@@ -10,7 +11,7 @@ namespace {
 
 // For how long a feed without progress delays a confirmation, or the messages of other shards.
 constexpr Duration kBarrierTimeout = 1s;
-// A feed with progress can lack a barrier too, while a prepare awaits a decider that is down.
+// A feed with progress can lack a barrier too, as while its member has no quorum.
 constexpr Duration kMaxBarrierWaitDuration = 5s;
 constexpr Duration kDependencyTimeout = 10s;
 // However much progress the source makes.
@@ -66,7 +67,9 @@ void FeedConsumer::handle_response(FeedResponse response) {
   }
   if (response.status == FeedStatus::kNotUpgraded) {
     handle_outdated_shard(key.first, response.header.send_time);
-    entry->second.barrier_wait_time.reset();
+    // The shard responds, so the next subscriptions must await its barrier again.
+    entry->second.refusal_time = std::max(entry->second.refusal_time, response.header.send_time);
+    entry->second.barrier_wait_time = entry->second.first_barrier_wait_time = std::nullopt;
   }
   detect_clock_gap();
   Feed& feed = entry->second;
@@ -110,6 +113,9 @@ void FeedConsumer::handle_response(FeedResponse response) {
                                .is_skip = true});
   }
   for (FeedBatch& batch : response.batches) {
+    for (const TransactionId id : decode_skipped_prepares(batch.effects)) {
+      feed.skipped_prepares.emplace(id, old_barrier_time);
+    }
     feed.queued_bytes += batch.effects.size();
     MessagePredecessors predecessors = list_predecessors(batch.effects);
     for (const MessagePredecessor& predecessor : predecessors) {
@@ -251,12 +257,14 @@ void FeedConsumer::add_feed(FeedSource source) {
   const FeedKey key{source.shard_id, source.scope};
   const MonotonicTime time =
       source.scope == FeedScope::kClusterMessages ? *cluster_open_time_ : *open_time_;
-  MonotonicTime barrier_time;
+  MonotonicTime preceding_time = feeds_.empty() ? MonotonicTime{} : context_.confirmed_time;
   for (const auto& [other_key, other] : feeds_) {
-    barrier_time = std::max(barrier_time, other.reader.get_barrier_time());
+    if (other_key.second != FeedScope::kRegistration && !other.has_ended) {
+      preceding_time = std::min(preceding_time, std::max(other.start_time, other.preceding_time));
+    }
   }
   feeds_.emplace(key, Feed{.reader = {context_, std::move(source), time},
-                           .preceding_time = std::min(barrier_time, context_.confirmed_time),
+                           .preceding_time = preceding_time,
                            .progress_time = context_.now});
 }
 
@@ -326,12 +334,26 @@ void FeedConsumer::deliver_messages(Feed& feed, const Delivery& delivery) {
     feed.start_time = std::max(feed.start_time, delivery.start_time);
     const bool is_reordered = delivery.cursor <= feed.reordered_cursor ||
                               to_read_position(delivery.cursor) <= feed.reordered_position;
-    const MessageAudience audience{is_reordered ? MonotonicTime{} : feed.start_time, required_time};
-    visit_notifications(delivery.effects, [&](const Effect& effect, std::string_view /*encoded*/) {
-      if (is_message_effect(effect)) {
-        dispatcher_.deliver_message(get_effect_message(effect), audience);
+    const MonotonicTime receiver_time = is_reordered ? MonotonicTime{} : feed.start_time;
+    const auto deliver_effects = [&](std::string_view effects, MonotonicTime max_time) {
+      visit_notifications(effects, [&](const Effect& effect, std::string_view /*encoded*/) {
+        if (is_message_effect(effect)) {
+          dispatcher_.deliver_message(get_effect_message(effect),
+                                      {std::min(receiver_time, max_time), required_time});
+        }
+      });
+    };
+    // The transaction of a skipped prepare may have been acknowledged before a later subscription.
+    std::string_view effects = delivery.effects;
+    while (!feed.skipped_prepares.empty()) [[unlikely]] {
+      const std::optional<ResolvedPrepare> resolved = take_resolved_prepare(effects);
+      if (!resolved) {
+        break;
       }
-    });
+      const auto skipped = feed.skipped_prepares.extract(resolved->id);
+      deliver_effects(resolved->effects, skipped ? skipped.mapped() : MonotonicTime::max());
+    }
+    deliver_effects(effects, MonotonicTime::max());
   }
   feed.queued_bytes -= delivery.effects.size();
   feed.delivered_cursor = delivery.cursor;
@@ -504,15 +526,15 @@ bool FeedConsumer::confirm_subscriptions() {
   }
   MonotonicTime confirmable_time = MonotonicTime::max();
   for (auto& [key, feed] : feeds_) {
-    if (feed.has_ended || !feed.has_members() ||
-        feed.reader.get_barrier_time() >= clients.back().subscribe_time) {
+    const MonotonicTime answered_time = std::max(feed.reader.get_barrier_time(), feed.refusal_time);
+    if (feed.has_ended || !feed.has_members() || answered_time >= clients.back().subscribe_time) {
       continue;
     }
     feed.barrier_wait_time = feed.barrier_wait_time.value_or(now);
     feed.first_barrier_wait_time = feed.first_barrier_wait_time.value_or(now);
     if (now < std::min(*feed.barrier_wait_time + kBarrierTimeout,
                        *feed.first_barrier_wait_time + kMaxBarrierWaitDuration)) {
-      confirmable_time = std::min(confirmable_time, feed.reader.get_barrier_time());
+      confirmable_time = std::min(confirmable_time, answered_time);
     }
   }
   const size_t old_count = clients.size();

@@ -7,6 +7,7 @@
 #include "clients/message_dispatcher.h"
 #include "pubsub/feed_reader.h"
 #include "pubsub/message_order.h"
+#include "util/transaction_id.h"
 
 namespace slotkv {
 
@@ -16,8 +17,9 @@ namespace slotkv {
 // A subscription *starts* in a feed at a barrier, which follows every write that was acknowledged
 // before it. It is confirmed once it has a barrier in each feed that responds. In any other feed, a
 // message before the barrier may be older or newer than the subscription, and so closes it.
-// Only in an added shard can it start earlier: if it had a barrier in another shard before the
-// consumer learned of that one, and the message's age also shows that the message is later.
+// Only in an added shard can it start earlier: if it had started in all other shards before any of
+// them named that one, which publishes only once another knows it. Members of 0.4.0 name no shards,
+// so the message's age must also show that the message is later.
 //
 // Every shard that the map or a dependency names has a feed until that has ended, even if the
 // consumer has missed its record and so knows none of its members.
@@ -64,14 +66,14 @@ class FeedConsumer {
   };
   struct Feed {
     FeedReader reader;
-    MonotonicTime
-        preceding_time;    // The subscriptions through it had a barrier before the feed began.
-    LogIndex first_index;  // The entries through it have preceded every confirmation.
+    MonotonicTime preceding_time;  // The subscriptions through it have preceded the shard.
+    LogIndex first_index;          // The entries through it have preceded every confirmation.
     std::deque<Delivery> deliveries;
     size_t queued_bytes = 0;
     FeedCursor delivered_cursor;
     MonotonicTime start_time;     // The subscriptions through it have started.
     MonotonicTime progress_time;  // When a response has last advanced the feed.
+    MonotonicTime refusal_time;   // The subscriptions through it were closed for an upgrade.
     // Since when a subscription has awaited a barrier, without any progress of the feed.
     std::optional<MonotonicTime> barrier_wait_time;
     std::optional<MonotonicTime> first_barrier_wait_time;  // The same, whatever the progress.
@@ -81,6 +83,8 @@ class FeedConsumer {
     FeedCursor reordered_cursor;      // Messages that depend on the feed through it were delivered.
     ReadPosition reordered_position;  // The same, for a MessagePredecessor.
     std::optional<MonotonicTime> predecessor_wait_time;
+    // For each prepare that a barrier has skipped: the subscriptions through it have preceded that.
+    std::map<TransactionId, MonotonicTime> skipped_prepares;
     std::optional<MonotonicTime> removal_time;
     bool has_ended = false;  // `deliveries` has the last messages of a removed shard.
 

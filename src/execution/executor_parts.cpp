@@ -5,6 +5,7 @@
 #include "execution/executor.h"
 #include "execution/memory_admission.h"
 #include "execution/transaction_part.h"
+#include "pubsub/message_order.h"
 #include "storage/transaction_table.h"
 #include "transaction/part_decoder.h"
 #include "transfer/transfer_environment.h"
@@ -87,6 +88,28 @@ bool is_outbox_full(const TransactionTable& table, const Vote& vote) {
   return exceeds_peer_share(
       std::ranges::subrange(peer.find_outcome_after(vote.acknowledged_sequence), peer.outbox.end()),
       &TransactionTable::measure_outcome);
+}
+
+std::string encode_returned_messages(const BorrowedKeys& borrowed_keys,
+                                     std::span<const Vote> votes) {
+  if (borrowed_keys.get_returned_channels().empty()) [[likely]] {
+    return {};
+  }
+  ReturnedMessages returned;
+  for (const auto& [vote_index, channel] : borrowed_keys.get_returned_channels()) {
+    returned.messages.push_back({votes[vote_index].participant_id, std::string(channel)});
+  }
+  return encode_value(returned);
+}
+
+// Makes the consumers of a participant await the open entry of the decider's `log`.
+std::string encode_order_effect(const ReplicatedLog& log) {
+  const std::string predecessors = encode_value(MessagePredecessors{
+      {log.get_shard_id(),
+       make_read_position(log.get_recovery_epoch(), log.get_last_position().index.value + 1)}});
+  ByteBuffer effect;
+  encode_effect({.kind = EffectKind::kMessageOrder, .value = predecessors}, effect);
+  return std::string(effect.get_view());
 }
 
 }  // namespace
@@ -240,7 +263,8 @@ void Executor::run_part_commands(Unit& unit, Attempt& attempt, ReplyWriter& repl
                       (keyspace_.get_event_classes() & ~kMissEvents) |
                       (node_.settings.keyspace_event_flags & kMissEvents)),
                   .time = shard_time_,
-                  .max_time_spread = header.max_time_spread};
+                  .max_time_spread = header.max_time_spread,
+                  .orders_messages = kMessageOrderFeature.is_enabled(format_version_)};
   }
   ByteBuffer exported_effects;
   unit.outcome = export_keys(unit, attempt, exported_effects, vote);
@@ -273,7 +297,7 @@ void Executor::run_part_commands(Unit& unit, Attempt& attempt, ReplyWriter& repl
 
   if (header.kind == PartKind::kDecide) {
     unit.outcome = commit_transaction(part, borrowed_keys, attempt.session);
-    return reply.write_bulk_string("");
+    return reply.write_bulk_string(encode_returned_messages(borrowed_keys, part.votes));
   }
   vote.dependency = writer_->get_expiry_dependency();
   if (!unlogged_notifications_.empty()) [[unlikely]] {
@@ -399,6 +423,11 @@ Admission Executor::commit_transaction(const TransactionPart& part, BorrowedKeys
   if (Admission admission = return_copies(part, borrowed_keys, {outcomes.data(), outcomes.size()});
       !admission.is_granted()) {
     return admission;
+  }
+  for (const auto& [index, channel] : borrowed_keys.get_returned_channels()) {
+    if (part.votes[index].rules && part.votes[index].rules->orders_messages) {
+      outcomes[index].effects += encode_order_effect(node_.log);
+    }
   }
   for (size_t index = 0; index < outcomes.size(); ++index) {
     const Vote& vote = part.votes[index];

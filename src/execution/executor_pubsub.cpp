@@ -159,6 +159,11 @@ Admission Executor::admit_publication(std::span<const SlotKey> shard_channels,
                 "CLUSTERDOWN This node is not a member of a shard, so it publishes no messages",
                 ErrorCode::kUnavailable}};
   }
+  // Until another shard has sent the catalog, none may name this one to a new subscriber's process.
+  if (is_serving_state(admission_state_.serving_state) && !admission_state_.is_catalog_complete)
+      [[unlikely]] {
+    return await_complete_catalog(admission_state_, progress);
+  }
   return admit_request(admission_state_, {.keys = shard_channels, .is_write = true}, progress);
 }
 

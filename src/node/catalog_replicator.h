@@ -21,6 +21,9 @@ namespace slotkv {
 // or settings must pass a compare-and-set on the *sequencer*, the shard with the lowest ID. If
 // another change has come first, the round validates its change again and restarts.
 //
+// During an upgrade there is no sequencer. The round then first stores a tombstone with its
+// sequence, so that a later change has a higher one even if the entries are still in transit.
+//
 // Announcements repair what a shard has missed. A node with an empty, complete catalog sends
 // nothing.
 class CatalogReplicator {
@@ -61,7 +64,7 @@ class CatalogReplicator {
     MonotonicTime retry_time = MonotonicTime::min();
     std::optional<CatalogMessage::Confirmation> confirmation;
   };
-  enum class Phase : uint8_t { kQueued, kRead, kCompareAndSet, kStore };
+  enum class Phase : uint8_t { kQueued, kRead, kReserve, kCompareAndSet, kStore };
   struct Round {
     std::shared_ptr<CatalogChange> change;
     std::optional<Term> primary_term;  // Present if a primary has admitted an awaited change.
@@ -74,6 +77,7 @@ class CatalogReplicator {
     ShardId sequencer_id;
     MonotonicTime next_repair_time;
     bool is_sequenced = false;  // The sequencer has stored the entries.
+    bool is_overtaken = false;  // The read phase has found a change since the submission.
   };
   struct HeldMessage {
     Route recipient;
@@ -94,6 +98,7 @@ class CatalogReplicator {
   bool send_requests(Round& round, const std::vector<const ShardRecord*>& shards);
   CatalogChange::State finish_phase(Round& round);
   CatalogChange::State finish_read_phase(Round& round);
+  CatalogChange::State finish_reserve_phase(Round& round);
   CatalogChange::State acknowledge_change(const CatalogChange& change);
   void repair_divergent_shards(Round& round);
   void probe_silent_shards();

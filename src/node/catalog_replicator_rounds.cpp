@@ -19,6 +19,10 @@ constexpr Duration kRetryIntervalPerByte = std::chrono::microseconds(1);
 constexpr size_t kMaxSentBytesPerBatch = 4 * kMiB;
 // Beyond this, a SCRIPT LOAD inside a transaction fills only the cache.
 constexpr size_t kMaxUnawaitedRoundCount = 64;
+// The key of the tombstone that reserves a sequence. No library can have this name.
+constexpr std::string_view kReservationKey = "library/-";
+// A node of release 0.4.0 uses the next sequence without a reservation.
+constexpr uint64_t kReservationStep = 2;
 
 bool needs_sequencer(const CatalogChange& change) {
   return !change.entries.empty() && change.entries.front().is_sequenced();
@@ -165,9 +169,14 @@ State CatalogReplicator::advance_round(Round& round) {
 bool CatalogReplicator::send_requests(Round& round, const std::vector<const ShardRecord*>& shards) {
   const MonotonicTime now = node_.now.monotonic;
   const ShardId own_id = node_.log.get_shard_id();
-  const std::vector<CatalogEntry> no_entries;
+  std::vector<CatalogEntry> reservation;
+  if (round.phase == Phase::kReserve) {
+    reservation.push_back(
+        {std::string(kReservationKey), {round.change->entries.front().version.sequence}});
+  }
   const std::vector<CatalogEntry>& entries =
-      round.phase == Phase::kRead ? no_entries : round.change->entries;
+      round.phase == Phase::kRead || round.phase == Phase::kReserve ? reservation
+                                                                    : round.change->entries;
   size_t byte_count = 0;
   for (const CatalogEntry& entry : entries) {
     byte_count += entry.get_charged_bytes();
@@ -213,6 +222,9 @@ State CatalogReplicator::finish_phase(Round& round) {
   if (round.phase == Phase::kRead) {
     return finish_read_phase(round);
   }
+  if (round.phase == Phase::kReserve) {
+    return finish_reserve_phase(round);
+  }
   if (round.phase == Phase::kStore) {
     return acknowledge_change(*round.change);
   }
@@ -242,6 +254,13 @@ State CatalogReplicator::finish_read_phase(Round& round) {
     repair_divergent_shards(round);
     return restart_round(round);
   }
+  if (!uses_sequencer && needs_sequencer(change)) {
+    round.is_overtaken =
+        !has_equal_digests || catalog_.get_sequenced_digest() != round.initial_sequenced_digest;
+    assign_version(change, max_sequence + kReservationStep, /*salt=*/round.id);
+    begin_phase(round, Phase::kReserve);
+    return advance_round(round);
+  }
   // An unchanged setting needs a new version too, which overrides each node's CONFIG SET. So does
   // an unchanged library, which invalidates the preconditions of earlier changes that got UNKNOWN.
   // Any change since its submission has done that too, so a cluster client's concurrent copies
@@ -262,6 +281,20 @@ State CatalogReplicator::finish_read_phase(Round& round) {
   }
   assign_version(change, max_sequence + 1, /*salt=*/round.id);
   begin_phase(round, uses_sequencer ? Phase::kCompareAndSet : Phase::kStore);
+  return advance_round(round);
+}
+
+// The next change of a client that has hung up may have reserved the same sequence.
+State CatalogReplicator::finish_reserve_phase(Round& round) {
+  if (round.change->has_client_hung_up) {
+    if (round.is_overtaken) {
+      return State::kUnknown;
+    }
+    for (CatalogEntry& entry : round.change->entries) {
+      entry.version.content_hash = 1;  // It loses a tie, but exceeds the reservation.
+    }
+  }
+  begin_phase(round, Phase::kStore);
   return advance_round(round);
 }
 

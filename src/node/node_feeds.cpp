@@ -63,11 +63,18 @@ void NodeFeeds::adopt_map_changes() {
     consumer_.handle_map_change();
     has_new_dependencies_ |=
         std::exchange(removed_shard_count_, removed_ids.size()) != removed_ids.size();
+    has_new_dependencies_ |=
+        std::exchange(shard_count_, map.get_shards().size()) != map.get_shards().size();
   }
   if (std::exchange(has_new_dependencies_, false)) {
     FeedDependencies dependencies{read_dependencies(node_.keyspace.get_records()),
                                   {removed_ids.begin(), removed_ids.end()}};
     std::erase(dependencies.removed_shard_ids, node_.log.get_shard_id());
+    for (const auto& [id, shard] : map.get_shards()) {
+      if (id != node_.log.get_shard_id()) {
+        dependencies.handoffs.push_back({.source_id = id});
+      }
+    }
     node_.feeds.set_dependencies(std::move(dependencies));
   }
 }

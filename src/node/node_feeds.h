@@ -52,6 +52,7 @@ class NodeFeeds final : private FeedTransport {
   PubSubSender& sender_;
   FeedConsumer consumer_;
   uint64_t map_version_ = UINT64_MAX;
+  size_t shard_count_ = 0;
   size_t removed_shard_count_ = 0;
   bool has_new_dependencies_ = true;
   bool has_local_request_ = false;

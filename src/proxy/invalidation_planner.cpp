@@ -29,20 +29,13 @@ Invalidations InvalidationPlanner::add_request(const TrackedRequest& request) {
   if (request.read_keys.has_all_keys) {
     all_keys_read_number_ = request_number_;
   }
-  // An earlier script may have read a key that both declare.
-  for (const size_t index : find_targets(request.written_keys)) {
-    if (request.written_keys.has_all_keys &&
-        targets_[index].read_number > targets_[index].push_number) {
-      read_indexes_.push_back(index);
-    }
-  }
   std::vector<size_t> indexes = find_targets(request.read_keys);
   for (const size_t index : indexes) {
     targets_[index].read_number = request_number_;
   }
+  has_read_all_keys_ |= request.read_keys.has_all_keys;
+  read_indexes_.insert(read_indexes_.end(), indexes.begin(), indexes.end());
   if (!request.written_keys.has_all_keys) {
-    has_read_all_keys_ |= request.read_keys.has_all_keys;
-    read_indexes_.insert(read_indexes_.end(), indexes.begin(), indexes.end());
     return cover_targets(find_targets(request.written_keys));
   }
   const bool is_repetition = std::exchange(has_seen_unrestricted_write_, true);

@@ -11,8 +11,8 @@ namespace slotkv {
 // It is unknown which write has caused an invalidation, so one follows the first write that may
 // have, and again the first such write after each read of its key.
 //
-// A script that may write can read and write any key. Its reads of undeclared keys are covered at
-// the latest by the remaining invalidations, so that time and output stay linear.
+// A script that may write can read and write any key. So that time and output stay linear, an
+// invalidation of all keys replaces more than a few that such a script would repeat.
 class InvalidationPlanner {
  public:
   explicit InvalidationPlanner(Invalidations invalidations);

@@ -7,15 +7,15 @@ namespace slotkv {
 
 class RequestPipeline;
 
-// Sends one AWAITKEY to a shard's primary, on a circuit of its own. It takes no element, so it can
-// be destroyed at any time. Each change of its state makes the pipeline advance.
+// Sends one read, such as AWAITKEY, to a shard's primary, on a circuit of its own. It takes no
+// element, so it can be destroyed at any time. Each change of its state makes the pipeline advance.
 class KeyProbe final : private CircuitReceiver {
  public:
   enum class State : uint8_t {
     kSent,
     kBlocked,
     kReady,     // The node reserves an element until the probe is destroyed, or for 100 ms.
-    kAnswered,  // The reply is the index of the first existing key, or an error.
+    kAnswered,  // AWAITKEY returns the index of the first existing key, or an error.
     kLost,      // The node has refused it, or the circuit has closed.
   };
 

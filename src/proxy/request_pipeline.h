@@ -5,6 +5,7 @@
 
 #include "proxy/cross_shard/key_hashes.h"
 #include "proxy/dispatch_cache.h"
+#include "proxy/message_probes.h"
 #include "proxy/outcome_query.h"
 #include "proxy/proxy_services.h"
 
@@ -237,6 +238,8 @@ class RequestPipeline {
                          std::span<const std::string_view> indexes_and_values);
   void begin_waiter(MonotonicTime start_time, std::chrono::milliseconds timeout);
   bool is_waiter_misrouted() const;
+  // Requires a request that changes the catalog.
+  bool is_abandoned_change(const PendingRequest& request) const;
   void end_waiter();
 
   // request_pipeline_messages.cpp
@@ -244,6 +247,11 @@ class RequestPipeline {
   // Returns the command that must precede a message for `shard`.
   std::string encode_message_order(const ShardLinks& shard) const;
   void record_message(const PendingRequest& request, std::string_view reply);
+  void record_message_position(const ShardLinks& shard);
+  // Takes the reply to the decision of `coordinator`.
+  void record_returned_messages(const CrossShardRequest& coordinator, std::string_view reply);
+  // Returns the result of the dispatch of `request`, or nothing once all their positions are known.
+  std::optional<bool> await_returned_messages(PendingRequest& request);
 
   // request_pipeline_tracking.cpp
   void record_tracked_request(PendingRequest& request);
@@ -366,7 +374,8 @@ class RequestPipeline {
   ShardLinks* message_shard_ = nullptr;  // Of the last of them that publishes.
   // A write has had to wait for a read on a replica, so reads stay on the primary for a while.
   MonotonicTime prefers_primary_until_;
-  std::unique_ptr<CacheSummary> cache_summary_;  // From the first request with tracking.
+  std::unique_ptr<CacheSummary> cache_summary_;    // From the first request with tracking.
+  std::unique_ptr<MessageProbes> message_probes_;  // While a returned message has no position.
   std::unique_ptr<OutcomeQuery> outcome_query_;
   MonotonicTime query_retry_time_;
   ByteBuffer later_output_;  // See PendingRequest::later_output_bytes.

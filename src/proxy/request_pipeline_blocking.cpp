@@ -71,10 +71,23 @@ void RequestPipeline::check_waiter_route() {
   }
 }
 
+// A client that hangs up after a wait has given up, and may send another change that this one must
+// not follow. An earlier hangup can be a half-close, so only the node's CatalogReplicator acts on
+// it.
+bool RequestPipeline::is_abandoned_change(const PendingRequest& request) const {
+  constexpr Duration kMaxHalfCloseDelay = 50ms;
+  return connection_.has_hung_up && proxy_.now - request.arrival_time > kMaxHalfCloseDelay;
+}
+
 // Only the node knows whether a request in flight has taken an element, which is then the client's.
 void RequestPipeline::handle_hangup() {
   if (has_blocking_request() && first_request_->state == State::kSent) {
     first_request_->circuit->send_hangup();
+  } else if (!is_empty() && first_request_->route.changes_catalog &&
+             first_request_->state == State::kSent) {
+    is_abandoned_change(*first_request_)
+        ? abandon_circuit(*first_request_->circuit, /*is_clean=*/false)
+        : first_request_->circuit->send_hangup();
   } else if (connection_.session.blocked && doubt_count_ == 0) {
     connection_.session.is_closing = true;
   }

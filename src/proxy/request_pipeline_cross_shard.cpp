@@ -291,6 +291,9 @@ void RequestPipeline::finish_cross_shard_request(PendingRequest& request, std::s
     connection_.write_meter.record_turn(coordinator->estimate_participant_bytes(),
                                         /*request_count=*/1, Duration{}, proxy_.now);
   }
+  if (request.route.has_script && coordinator->get_phase() == Phase::kDeciding) {
+    record_returned_messages(*coordinator, reply);
+  }
   coordinator->finish_with_reply(reply);
   // A replica that has a prepare waits for its outcome, so the client reads its own writes there.
   // But no read waits for a read lock, and the prepare's position lacks the writes between the

@@ -25,6 +25,11 @@ bool RequestPipeline::dispatch_request(PendingRequest& request) {
     connection_.session.is_closing = true;  // It must take no element for a client that has left.
     return false;
   }
+  if (request.route.changes_catalog && is_abandoned_change(request)) [[unlikely]] {
+    fail_request(request,
+                 "-TRYAGAIN The change was not applied, because its client has hung up\r\n");
+    return true;
+  }
   if (request.retry->route_wait_time) [[unlikely]] {
     request.retry.get_mutable().retry_duration += proxy_.now - *request.retry->route_wait_time;
     request.retry.get_mutable().route_wait_time.reset();
@@ -77,6 +82,11 @@ bool RequestPipeline::dispatch_to_shard(PendingRequest& request, ShardLinks& sha
   if (has_exclusive_conflict(request) || may_overtake_watch(request, shard) ||
       (request.route.may_publish && may_message_overtake_write(shard))) [[unlikely]] {
     return false;
+  }
+  if (request.route.may_publish && message_probes_) [[unlikely]] {
+    if (const std::optional<bool> is_unblocked = await_returned_messages(request)) {
+      return *is_unblocked;
+    }
   }
   if ((is_split || request.has_several_watches()) && !request.cross_shard) [[unlikely]] {
     if (const std::optional<bool> is_unblocked = dispatch_split_request(request)) {
@@ -264,7 +274,7 @@ void RequestPipeline::send_request(PendingRequest& request, ShardCircuit& circui
   const bool is_unordered_script =
       request.route.has_writing_script() && !request.route.may_publish &&
       (!request.route.slot || may_message_overtake_write(circuit.shard) ||
-       has_message_on_other_shard(circuit.shard));
+       has_message_on_other_shard(circuit.shard) || message_probes_);
   FrameHeader header = make_frame_header();
   header.allows_replica_reads = uses_replicas(session);
   header.value = is_unordered_script ? kUnorderedScriptValue
@@ -294,7 +304,8 @@ void RequestPipeline::send_request(PendingRequest& request, ShardCircuit& circui
   circuit.send_bytes(header, request.cross_shard ? request.cross_shard->encode_decision()
                                                  : get_request_bytes(request));
   circuit.await_reply(request);
-  if (request.may_block && connection_.has_hung_up) [[unlikely]] {
+  if (connection_.has_hung_up && (request.may_block || request.route.changes_catalog))
+      [[unlikely]] {
     circuit.send_hangup();
   }
 

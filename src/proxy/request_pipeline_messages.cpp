@@ -36,11 +36,67 @@ void RequestPipeline::record_message(const PendingRequest& request, std::string_
     }
     message_shard_count_ = 0;
   }
-  ShardState& state = shards_[request.shard->index];
+  record_message_position(*request.shard);
+}
+
+void RequestPipeline::record_message_position(const ShardLinks& shard) {
+  ShardState& state = get_state(shard);
   if (state.message_position.value == 0 && state.position.value != 0) {
     ++message_shard_count_;
   }
   state.message_position = state.position;
+}
+
+void RequestPipeline::record_returned_messages(const CrossShardRequest& coordinator,
+                                               std::string_view reply) {
+  if (reply.ends_with("$0\r\n\r\n")) [[likely]] {
+    return;
+  }
+  const std::vector<std::string_view> elements = split_array_reply(reply);
+  std::optional<ReturnedMessages> returned =
+      elements.empty() ? std::nullopt
+                       : decode_value<ReturnedMessages>(get_bulk_text(elements.back()));
+  if (!returned) {
+    return;
+  }
+  for (ReturnedMessage& message : returned->messages) {
+    for (const PartCircuit& part : coordinator.get_parts()) {
+      if (part.get_shard().id == message.participant_id) {
+        if (!message_probes_) {
+          message_probes_ = std::make_unique<MessageProbes>();
+        }
+        message_probes_->emplace_back(part.get_shard(), std::move(message.channel));
+      }
+    }
+  }
+}
+
+// A read of the channel's name awaits its lock. A slot leaves only without locks, so from then on
+// any read of the participant will do. Consumers await all messages of a removed shard anyway.
+std::optional<bool> RequestPipeline::await_returned_messages(PendingRequest& request) {
+  for (auto entry = message_probes_->begin(); entry != message_probes_->end();) {
+    auto& [shard, channel, probe] = *entry;
+    const KeyProbe::State state = probe ? probe->get_state() : KeyProbe::State::kSent;
+    const bool has_position =
+        state == KeyProbe::State::kAnswered &&
+        (!probe->get_reply().starts_with('-') || probe->get_reply().starts_with("-NOPERM"));
+    if (has_position) {
+      record_message_position(shard);
+    } else if (state != KeyProbe::State::kSent) {
+      probe.reset();  // The next dispatch repeats it.
+    } else if (!probe && shard.primary != nullptr && shard.primary->serves_shard(shard.id)) {
+      probe.emplace(*this, proxy_.routes, shard,
+                    proxy_.routes.find_owner(compute_slot(channel)) == &shard
+                        ? encode_command({"ASSERT", channel, "ANY"})
+                        : encode_command({"DBSIZE"}));
+    }
+    entry = has_position || shard.is_removed ? message_probes_->erase(entry) : std::next(entry);
+  }
+  if (!message_probes_->empty()) {
+    return wait_for_route(request, &message_probes_->front().shard);
+  }
+  message_probes_.reset();
+  return std::nullopt;
 }
 
 }  // namespace slotkv

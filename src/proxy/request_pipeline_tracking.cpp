@@ -48,7 +48,7 @@ void RequestPipeline::record_tracked_request(PendingRequest& request) {
   }
   const KeyHashSet& keys = request.tracking->read_keys;
   cache_summary_->has_replica_reads |= request.tracks_reads && request.route.allows_replica;
-  if (!keys.is_empty() && !request.tracking->written_keys.has_all_keys) {
+  if (!keys.is_empty()) {
     cache_summary_->last_read_number = request.number;
   }
   request.tracking.get_mutable().first_covering_number =

@@ -42,7 +42,7 @@ struct CacheSummary {
 
   uint64_t first_route_change_count = 0;  // At its first request.
   bool has_replica_reads = false;
-  uint64_t last_read_number = 0;    // Of a request that reads keys and is not a writing script.
+  uint64_t last_read_number = 0;    // Of a request that reads keys.
   uint64_t last_clear_number = 0;   // Of a request that an invalidation of all keys follows.
   std::bitset<kBitCount> key_bits;  // By the hashes of the keys that it has read.
 };

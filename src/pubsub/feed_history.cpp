@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "pubsub/prepare_markers.h"
+
 namespace slotkv {
 
 void FeedHistory::append_entry(const LogEntry& entry, bool has_notifications) {
@@ -16,8 +18,12 @@ void FeedHistory::append_entry(const LogEntry& entry, bool has_notifications) {
   evict_entries(max_bytes_);
   Entry& added = entries_.emplace_back(Entry{
       .index = position.index, .shard_time = entry.get_header().shard_time, .offset = end_offset_});
-  visit_notifications(entry.get_payload(), [&](const Effect& /*effect*/, std::string_view encoded) {
-    added.effects += encoded;
+  bool follows_notification = false;
+  visit_encoded_effects(entry.get_payload(), [&](const Effect& effect, std::string_view encoded) {
+    if (effect.is_notification() || (follows_notification && find_removed_prepare(effect))) {
+      added.effects += encoded;
+      follows_notification = effect.is_notification();
+    }
   });
   added.effects.shrink_to_fit();
   end_offset_ += sizeof(Entry) + added.effects.size();

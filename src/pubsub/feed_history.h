@@ -16,7 +16,7 @@ class FeedHistory {
     UnixTime shard_time;
     KeyEventFlags event_flags = 0;  // The member's setting when it applied the entry.
     uint64_t offset = 0;            // The bytes of all earlier entries.
-    std::string effects;
+    std::string effects;            // Also the removals of prepares. See prepare_markers.h.
   };
   using Iterator = std::deque<Entry>::const_iterator;
 

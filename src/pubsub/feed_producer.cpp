@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "pubsub/prepare_markers.h"
 #include "util/serialization.h"
 
 namespace slotkv {
@@ -209,6 +210,10 @@ bool FeedProducer::advance_response(const ConsumerAddress& address, Session& ses
       return false;
     });
     response.barrier_time = session.barriers.find_barrier_time(response.cursor.index);
+    if (const std::vector ids = session.barriers.list_skipped_prepares(response.barrier_time);
+        !ids.empty()) [[unlikely]] {
+      response.batches.push_back({response.cursor.index, {}, encode_skipped_prepares(ids)});
+    }
     if (environment.status == FeedStatus::kEnded && response.cursor >= end_cursor) {
       response.status = FeedStatus::kEnded;
     }
@@ -265,9 +270,15 @@ void FeedProducer::scan_entries(Session& session,
         encode_effect(make_message_effect(message), effects);
       }
     };
-    visit_notifications(entry->effects, [&](const Effect& effect, std::string_view encoded) {
+    size_t marked_bytes = 0;  // Of `effects`, through the last removal of a prepare.
+    visit_encoded_effects(entry->effects, [&](const Effect& effect, std::string_view encoded) {
       if (effect.kind == EffectKind::kMessageOrder) {
         order_effects += encoded;
+      } else if (!effect.is_notification()) {
+        if (effects.size() > marked_bytes) {
+          effects.append(encoded);
+          marked_bytes = effects.size();
+        }
       } else if (is_in_scope(effect, session.request.header.scope)) {
         visit_effect_messages(effect, entry->event_flags, channel_buffer_, add_message);
       }

@@ -83,6 +83,7 @@ struct FeedBatch {
 
 // The messages of other shards that must precede those of a feed.
 struct FeedDependencies {
+  // It also names each other shard of the member's map, with a position of zero.
   MessageDependencies handoffs;
   // Their publishers continue on other shards, so each of their messages must precede.
   std::vector<ShardId> removed_shard_ids;

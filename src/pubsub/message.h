@@ -28,17 +28,24 @@ inline PublishedMessage get_effect_message(const Effect& effect) {
   return {effect.name, effect.value, effect.kind == EffectKind::kShardMessage};
 }
 
-// Calls `visitor` with each notification among `effects` and its encoding. Stops at a malformed
-// effect.
+// Calls `visitor` with each of `effects` and its encoding. Stops at a malformed effect.
 template <typename Visitor>
-void visit_notifications(std::string_view effects, const Visitor& visitor) {
+void visit_encoded_effects(std::string_view effects, const Visitor& visitor) {
   Effect effect;
   for (ByteReader reader(effects); !reader.is_at_end() && decode_effect(reader, effect);
        effects = reader.get_remaining()) {
-    if (effect.is_notification()) {
-      visitor(effect, effects.substr(0, effects.size() - reader.get_remaining().size()));
-    }
+    visitor(effect, effects.substr(0, effects.size() - reader.get_remaining().size()));
   }
+}
+
+// The same for the notifications among `effects`.
+template <typename Visitor>
+void visit_notifications(std::string_view effects, const Visitor& visitor) {
+  visit_encoded_effects(effects, [&](const Effect& effect, std::string_view encoded) {
+    if (effect.is_notification()) {
+      visitor(effect, encoded);
+    }
+  });
 }
 
 }  // namespace slotkv

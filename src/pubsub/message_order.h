@@ -6,7 +6,12 @@
 //
 // The positions have committed before the entry is proposed, so they form no cycle. A feed carries
 // them whatever its filter, so the order also holds across messages that it omits.
+//
+// A cross-shard script can publish to a participant's shard channel. That message is logged with
+// the outcome, behind the position of the decision. The decision's reply names it, and the proxy
+// learns its position before the connection's next message.
 
+#include <string>
 #include <vector>
 
 #include "util/identifiers.h"
@@ -23,5 +28,16 @@ struct MessagePredecessor {
 
 // The encoded argument of PUBSUB FOLLOW, and the value of a kMessageOrder effect.
 using MessagePredecessors = std::vector<MessagePredecessor>;
+
+struct ReturnedMessage {
+  ShardId participant_id;
+  std::string channel;  // It is locked until the participant has logged the message.
+};
+
+// Encoded in the last element of a decision's reply, which is otherwise empty.
+struct ReturnedMessages {
+  std::vector<ReturnedMessage> messages;  // One for each such participant.
+  bool is_last_field = true;  // So no channel can make the reply end like one without messages.
+};
 
 }  // namespace slotkv

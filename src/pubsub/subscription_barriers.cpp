@@ -4,6 +4,12 @@
 #include <set>
 
 namespace slotkv {
+namespace {
+
+// It outlasts a failover of the decider, and ends before a consumer gives up on the barrier.
+constexpr Duration kMaxAwaitedPrepareAge = 800ms;
+
+}  // namespace
 
 bool may_notify_feed(const PrepareRecord& prepare, FeedScope scope, KeyEventFlags event_flags,
                      const std::function<bool(const PublishedMessage&)>& may_match) {
@@ -128,7 +134,11 @@ void SubscriptionBarriers::advance_barrier(Barrier& barrier, const Environment& 
     if (prepare.ordinal >= barrier.first_ordinal &&
         environment.may_notify(prepare.record, barrier.topics)) {
       barrier.first_ordinal = prepare.ordinal;
-      return;
+      if (log.get_shard_time() - prepare.record.prepare_time < kMaxAwaitedPrepareAge) {
+        return;
+      }
+      barrier.skipped_ids.push_back(prepare.record.id);
+      ++barrier.first_ordinal;
     }
   }
   barrier.index = environment.state_index;
@@ -148,6 +158,17 @@ MonotonicTime SubscriptionBarriers::find_barrier_time(LogIndex index) const {
     barrier_time = barrier.subscribe_time;
   }
   return barrier_time;
+}
+
+std::vector<TransactionId> SubscriptionBarriers::list_skipped_prepares(
+    MonotonicTime barrier_time) const {
+  std::vector<TransactionId> ids;
+  for (const Barrier& barrier : barriers_) {
+    if (barrier.subscribe_time <= barrier_time) {
+      ids.insert(ids.end(), barrier.skipped_ids.begin(), barrier.skipped_ids.end());
+    }
+  }
+  return ids;
 }
 
 bool SubscriptionBarriers::awaits_prepare() const {

@@ -32,7 +32,8 @@ class ChangedTopics {
 
 // Selects the log indexes after which one consumer's new subscriptions start. Each follows all that
 // was acknowledged before its subscription: the committed entries, and the outcomes of the prepares
-// among them that may notify its topics, whose clients were answered by another shard.
+// among them that may notify its topics, whose clients were answered by another shard. It
+// skips a prepare whose decider seems down, so that the later barriers need not wait for that.
 //
 // A primary selects the end of its log, so that it can count a subscriber in exactly the later
 // entries, and then proves by a quorum round that it was still the primary.
@@ -57,6 +58,8 @@ class SubscriptionBarriers {
   LogIndex get_max_index() const;
   // Returns the time through which the subscriptions start at or before `index`, or zero.
   MonotonicTime find_barrier_time(LogIndex index) const;
+  // Of the barriers through `barrier_time`. See prepare_markers.h.
+  std::vector<TransactionId> list_skipped_prepares(MonotonicTime barrier_time) const;
   bool awaits_prepare() const;
 
  private:
@@ -69,6 +72,7 @@ class SubscriptionBarriers {
     uint64_t first_ordinal = 0;
     std::optional<uint64_t> last_ordinal;
     std::optional<LogIndex> index;
+    std::vector<TransactionId> skipped_ids;
   };
 
   static void advance_barrier(Barrier& barrier, const Environment& environment);

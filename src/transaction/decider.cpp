@@ -283,6 +283,9 @@ bool BorrowedKeys::return_keys(size_t max_outcome_bytes, std::span<Outcome> outc
       own_effects += bytes;
     } else if (effect.is_notification()) {
       outcomes[key->vote_index].effects += bytes;
+      if (!is_event) {
+        returned_channels_.emplace(key->vote_index, key->value->name);
+      }
     } else {
       key->is_written = true;
     }

@@ -2,6 +2,7 @@
 
 // The decider's rules. Its log entry with the outcomes is the commit point of a transaction.
 
+#include <map>
 #include <optional>
 #include <span>
 
@@ -59,6 +60,10 @@ class BorrowedKeys {
   // shard messages, to `outcomes`, which parallel the votes. Returns false, and keeps none, if an
   // outcome would exceed `max_outcome_bytes`.
   bool return_keys(size_t max_outcome_bytes, std::span<Outcome> outcomes);
+  // For each vote index, the channel of a shard message that return_keys has added to its outcome.
+  const std::map<size_t, std::string_view>& get_returned_channels() const {
+    return returned_channels_;
+  }
 
  private:
   struct BorrowedKey {
@@ -76,6 +81,7 @@ class BorrowedKeys {
 
   Keyspace& keyspace_;
   std::span<const Vote> votes_;
+  std::map<size_t, std::string_view> returned_channels_;
   Savepoint start_;
   KeyEventFlags own_event_classes_;
   KeyEventFlags owner_event_classes_ = 0;  // The union for all votes with exports.

@@ -32,6 +32,7 @@ struct OwnerRules {
   std::vector<std::string_view> missed_keys;  // Their keymiss events are due at the commit.
   UnixTime time;                              // The base of the part's relative deadlines.
   Milliseconds max_time_spread{};             // See PartHeader.
+  bool orders_messages = false;               // Its shard has kMessageOrderFeature.
 
   bool is_valid() const {
     const auto is_error_line = [](std::string_view text) {

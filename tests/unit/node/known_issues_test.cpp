@@ -173,13 +173,8 @@ TEST(SingleFaultTest, StalledDiskStopsWritesForAtMostTwoSeconds) {
   }
 }
 
-// A run without the bug passes for the same reason.
 TEST(SingleFaultTest, ProxySubscriberStaysConnected) {
-  const std::vector<std::string> violations = run_scenario(/*seed=*/5300851).violations;
-  ASSERT_THAT(violations, testing::Each(testing::HasSubstr("has closed the proxy's subscriber")));
-  if (!violations.empty()) {
-    GTEST_SKIP() << "expected failure: " << violations.front();
-  }
+  EXPECT_THAT(run_scenario(/*seed=*/5300851).violations, testing::IsEmpty());
 }
 
 }  // namespace

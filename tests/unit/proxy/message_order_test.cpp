@@ -1,7 +1,5 @@
 // The order of one connection's messages on several shards.
 
-#include <gtest/gtest-spi.h>
-
 #include "simulation/recording_subscriber.h"
 #include "unit/proxy/proxy_fixture.h"
 
@@ -36,6 +34,11 @@ class MessageOrderTest : public ProxyTest {
   }
   void publish_with_write(const std::string& written_key, const std::string& payload) {
     application.run_transaction({{"SET", written_key, payload}, {"PUBLISH", "seats", payload}});
+  }
+  Command make_shard_script(const std::string& channel, const std::string& payload) const {
+    return {
+        "EVAL", "return redis.call('SPUBLISH', ARGV[1], ARGV[2])", "2", key, foreign_key, channel,
+        payload};
   }
 
   ProxyMachine other_proxy{cluster, {}};
@@ -82,23 +85,42 @@ TEST_F(MessageOrderTest, ShardMessagesOfParticipantsKeepTheirOrder) {
   }
 }
 
-// The proxy does not know that a script has published on another shard than its decider.
-TEST_F(MessageOrderTest, ShardMessagesThatScriptsReturnToParticipantsAreUnordered) {
+TEST_F(MessageOrderTest, ShardMessagesThatScriptsReturnToParticipantsKeepTheirOrder) {
   subscriber.send_request(format_text("SSUBSCRIBE {} {}", key, foreign_key));
   subscriber.take_texts();
-  int unordered_count = 0;
-  for (const Shard& late_shard : cluster.get_shards()) {
-    set_feed_reading(late_shard, false);
-    for (const std::string& channel : {key, foreign_key, key, foreign_key}) {
-      application.run_command(
-          {"EVAL", "return redis.call('SPUBLISH', ARGV[1], 1)", "2", key, foreign_key, channel});
-    }
-    set_feed_reading(late_shard, true);
-    const std::vector<std::string> texts = subscriber.take_texts(500ms);
-    ASSERT_EQ(texts.size(), 4);
-    unordered_count += std::ranges::adjacent_find(texts) != texts.end() ? 1 : 0;
+  expect_ordered_messages([&](const std::string& channel, const std::string& payload) {
+    application.run_command(make_shard_script(channel, payload));
+  });
+}
+
+TEST_F(MessageOrderTest, ReturnedShardMessagesKeepTheirOrderInAPipelineOfPlainMessages) {
+  subscriber.send_request(format_text("SSUBSCRIBE {} {}", key, foreign_key));
+  subscriber.take_texts();
+  for (const std::string& script_channel : {key, foreign_key}) {
+    BlockingClient publisher = proxy.connect();
+    expect_ordered_messages([&](const std::string& channel, const std::string& payload) {
+      publisher.send_command(channel == script_channel ? make_shard_script(channel, payload)
+                                                       : Command{"SPUBLISH", channel, payload});
+    });
   }
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(unordered_count, 0), "unordered_count");  // A known issue.
+}
+
+TEST_F(MessageOrderTest, ReturnedShardMessageKeepsItsOrderAfterItsSlotHasMoved) {
+  for (const Shard& late_shard : cluster.get_shards()) {
+    const bool is_first = &late_shard == &shard;
+    const size_t slot_index = is_first ? 7 : kForeignSlot + 7;
+    const std::string channel = make_key(slot_index);
+    const std::string& other_channel = is_first ? foreign_key : key;
+    subscriber.send_request(format_text("SSUBSCRIBE {} {}", channel, other_channel));
+    subscriber.take_texts();
+    set_feed_reading(late_shard, false);
+    application.run_command({"EVAL", "return redis.call('SPUBLISH', KEYS[3], 0)", "3",
+                             other_channel, other_channel + "2", channel});
+    migrate_slot(slot_index);
+    application.run_command({"SPUBLISH", other_channel, "1"});
+    set_feed_reading(late_shard, true);
+    EXPECT_THAT(subscriber.take_texts(2s), ElementsAre(HasSubstr(", 0]"), HasSubstr(", 1]")));
+  }
 }
 
 TEST_F(MessageOrderTest, UnreachableShardClosesOnlyTheSubscribersOfOvertakenMessages) {

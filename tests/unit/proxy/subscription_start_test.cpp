@@ -1,7 +1,5 @@
 // The point of each shard's log at which a subscription starts.
 
-#include <gtest/gtest-spi.h>
-
 #include "simulation/recording_subscriber.h"
 #include "unit/proxy/proxy_fixture.h"
 
@@ -113,13 +111,48 @@ TEST_F(SubscriptionStartTest, UnresolvedPrepareDelaysNoSubscriptionToAnotherChan
   EXPECT_EQ(count_registered_channels(), 2);
 }
 
-TEST_F(SubscriptionStartTest, SubscriptionThatAwaitsAPrepareDelaysLaterOnes) {
+TEST_F(SubscriptionStartTest, SubscriptionThatMatchesAStalledPrepareDelaysNoLaterOne) {
   create_unresolved_prepare();
   RecordingSubscriber event_subscriber(world, proxy, "PING");
   event_subscriber.send_request("SUBSCRIBE __keyevent@0__:set");
   world.run_for(100ms);
-  const int registered_count = count_registered_channels();
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(registered_count, 2), "registered_count");  // A known issue.
+  EXPECT_EQ(count_registered_channels(), 2);
+}
+
+TEST_F(SubscriptionStartTest, OutcomeOfAStalledPrepareClosesOnlyTheSubscribersThatItMayPrecede) {
+  const std::string channel = "__keyevent@0__:set";
+  RecordingSubscriber earlier_subscriber(world, proxy, "SUBSCRIBE " + channel);
+  create_unresolved_prepare();
+  EXPECT_EQ(earlier_subscriber.take_texts().size(), 1);
+  RecordingSubscriber subscriber(world, proxy, "SUBSCRIBE " + channel);
+  RecordingSubscriber other_subscriber(world, proxy, "SUBSCRIBE news");
+  for (const std::string& name : {other_key, make_key(kForeignSlot + 1)}) {
+    EXPECT_EQ(application.run_transaction({{"SET", name, "b"}, {"PUBLISH", "news", "b"}}),
+              "[OK, 1]");
+    EXPECT_THAT(subscriber.take_texts(), ElementsAre(HasSubstr(name)));
+  }
+  // The consumer turns to other members.
+  proxy.hold_link(primary);
+  proxy.hold_link(foreign_primary);
+  earlier_subscriber.take_texts(0s);
+
+  network.restore_all_links();
+
+  EXPECT_THAT(subscriber.take_texts(3s), IsEmpty());
+  EXPECT_FALSE(subscriber.get_socket().is_open());
+  EXPECT_EQ(earlier_subscriber.take_texts().size(), 1);
+  EXPECT_EQ(other_subscriber.take_texts().size(), 2);
+  EXPECT_TRUE(other_subscriber.get_socket().is_open());
+}
+
+TEST_F(SubscriptionStartTest, ReplicaStartsASubscriptionBesideAStalledPrepare) {
+  create_unresolved_prepare();
+  for (const Shard& each_shard : cluster.get_shards()) {
+    RecordingSubscriber subscriber(world, *each_shard.machines[1], "SUBSCRIBE __keyevent@0__:set");
+    const std::string name = make_key(each_shard.pinned_slot.value);
+    application.run_command({"SET", name, "b"});
+    EXPECT_THAT(subscriber.take_texts(), ElementsAre(HasSubstr(name)));
+  }
 }
 
 TEST_F(SubscriptionStartTest, ConfirmedSubscriberIsCountedWhileALaterOneAwaitsAPrepare) {
@@ -182,6 +215,118 @@ TEST_F(SubscriptionStartTest, ProxyWithoutAMapRefusesSubscriptions) {
   EXPECT_THAT(subscriber.take_texts(ProxySettings().retry_timeout / 2), IsEmpty());
   EXPECT_THAT(subscriber.take_texts(ProxySettings().retry_timeout),
               ElementsAre(StartsWith("-CLUSTERDOWN")));
+}
+
+// The first shard, and so the proxy, do not learn of a shard that the second one knows.
+class AddedShardTest : public ShardTest {
+ protected:
+  // The proxy leaves a silent source of its map.
+  AddedShardTest() {
+    world.run_for(100ms);
+    for (const bool is_reading : {false, true}) {
+      for (const Machine* member : cluster.get_shards().back().machines) {
+        proxy.set_link_reading(*member, is_reading);
+      }
+      world.run_for(2s);
+    }
+  }
+
+  void add_hidden_shard() {
+    network.set_message_filter(
+        [this](const Endpoint& recipient, PeerChannel channel, std::string& /*message*/) {
+          return channel != PeerChannel::kGossip ||
+                 std::ranges::count(std::span(shard.machines).first(Cluster::kFounderCount),
+                                    recipient.host, &Machine::get_name) == 0;
+        });
+    founder.start_process();
+    second_founder.start_process();
+    world.run_for(100ms);
+    const auto map = std::make_shared<ClusterMap>();
+    ASSERT_TRUE(map->merge_encoded(primary.get_services().cluster_map.encode_map()));
+    ShardRecord record{.id = ShardId{3}, .primary_id = founder.get_services().log.get_node_id()};
+    for (const Machine* member : {&founder, &second_founder}) {
+      record.nodes.push_back({member->get_services().log.get_node_id(), member->get_address()});
+    }
+    map->merge_shard(record);
+    for (Machine* member : {&founder, &second_founder}) {
+      member->post_input(
+          [map](Node& node) { SLOTKV_CHECK(node.get_services().shard.bootstrap_shard(*map, {})); });
+    }
+    world.run_for(2s);
+    ASSERT_EQ(proxy.get_services().routes.get_shards().size(), 2);
+  }
+
+  Machine& founder = *cluster.get_shards().back().machines.back();
+  Machine& second_founder = *shard.machines.back();
+  ProxyMachine proxy{cluster, {.seeds = {primary.get_address().get_client_endpoint()}}};
+};
+
+TEST_F(AddedShardTest, MessageFromBeforeTheSubscriptionDoesNotArriveDespiteASlowClock) {
+  add_hidden_shard();
+  ASSERT_EQ(cluster.connect_to(founder).run_command({"PUBLISH", "news", "old"}), "0");
+  founder.set_clock_rates({.monotonic = 0.01, .wall = 0.01});
+  second_founder.set_clock_rates(founder.get_clock().get_rates());
+  RecordingSubscriber subscriber(world, proxy, "SUBSCRIBE news");
+  world.run_for(5s);
+  founder.set_clock_rates({});
+  second_founder.set_clock_rates({});
+  network.set_message_filter({});
+  EXPECT_THAT(subscriber.take_texts(3s), IsEmpty());
+  EXPECT_FALSE(subscriber.get_socket().is_open());
+}
+
+TEST_F(AddedShardTest, SubscriptionFromBeforeTheShardGetsItsFirstMessage) {
+  RecordingSubscriber subscriber(world, proxy, "SUBSCRIBE news");
+  add_hidden_shard();
+  cluster.connect_to(founder).run_command({"PUBLISH", "news", "new"});
+  network.set_message_filter({});
+  EXPECT_THAT(subscriber.take_texts(3s), ElementsAre("[message, news, new]"));
+}
+
+TEST_F(AddedShardTest, ShardThatNoOtherKnowsPublishesNothing) {
+  for (Machine* member : std::span(cluster.get_shards().back().machines).first(3)) {
+    network.cut_link(founder, *member);
+    network.cut_link(second_founder, *member);
+  }
+  add_hidden_shard();
+  EXPECT_THAT(cluster.connect_to(founder).run_command({"PUBLISH", "news", "a"}),
+              StartsWith("-CLUSTERDOWN"));
+}
+
+TEST(UpgradeSubscriptionTest, SubscriptionAtTheEndOfALongUpgradeAwaitsItsBarrier) {
+  Cluster cluster({.settings = {.replication = {.initial_format_version = kFormatVersion3}}});
+  World& world = cluster.get_world();
+  ProxyMachine proxy(cluster);
+  std::optional<RecordingSubscriber> subscriber;
+  // Subscribes again after each close, like a client library.
+  const auto run_subscriber = [&](const std::function<bool()>& is_finished) {
+    for (; !is_finished(); world.run_for(1ms)) {
+      if (!subscriber || !subscriber->get_socket().is_open()) {
+        subscriber.emplace(world, proxy, "PING").send_request("SUBSCRIBE news");
+      }
+    }
+  };
+  const auto run_subscriber_for = [&](Duration duration) {
+    run_subscriber(
+        [&, end = world.get_elapsed() + duration] { return world.get_elapsed() >= end; });
+  };
+  const Shard& shard = cluster.get_shards().front();
+  run_subscriber_for(6s);
+  for (Machine* member : std::span(shard.machines).first(Cluster::kFounderCount)) {
+    cluster.connect_to(*member).run_command({"BGSAVE"});  // Its feed will lack the older entries.
+    run_subscriber_for(2s);
+    member->kill_process();
+    member->set_format_version(kLatestFormatVersion);
+    member->start_process();
+  }
+  run_subscriber([&] {
+    const Machine* primary = Cluster::find_primary(shard);
+    return primary != nullptr &&
+           primary->get_services().log.get_format_version() == kLatestFormatVersion;
+  });
+  run_subscriber_for(5ms);
+  EXPECT_THAT(subscriber->take_texts(1s), ElementsAre("[subscribe, news, 1]"));
+  EXPECT_TRUE(subscriber->get_socket().is_open());
 }
 
 }  // namespace

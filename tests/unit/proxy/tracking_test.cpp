@@ -217,6 +217,25 @@ TEST_F(OwnWriteTest, ScriptInvalidatesWhatWasReadBehindAnEarlierScript) {
   }
 }
 
+TEST_F(OwnWriteTest, ScriptInvalidatesAnUndeclaredKeyThatAnEarlierScriptHasRead) {
+  const auto format_script = [&](std::string_view call) {
+    return format_text("EVAL \"return redis.call({})\" 1 {} {}\r\n", call, other_key, key);
+  };
+  // With a replica read, an invalidation may be late, as with a backlog.
+  for (const std::string& first_request : {std::string("PING"), "READONLY\r\nGET " + other_key}) {
+    client.run_command({"DEL", key});
+    RecordingSubscriber reader = start_reader(proxy, "", first_request);
+    foreign_primary.pause_process(100ms);
+    reader.send_request(format_script("'PING'") + format_script("'EXISTS', ARGV[1]") +
+                        format_script("'SET', ARGV[1], 1") + "INCR " + foreign_key);
+    std::vector<std::string> texts = reader.take_texts();
+    texts.erase(texts.begin(), std::ranges::find(texts, "OK"));
+    EXPECT_THAT(texts,
+                ElementsAre("OK", testing::AnyOf(format_invalidation(key), full_invalidation)));
+    world.run_for(200ms);
+  }
+}
+
 TEST_F(OwnWriteTest, InvalidationPrecedesALargeReplyOnANode) {
   for (const size_t byte_count : {8 * kKiB, 200 * kKiB}) {
     const std::string page(byte_count, 'x');

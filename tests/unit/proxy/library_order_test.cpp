@@ -1,0 +1,163 @@
+// A library change without a reply must not undo a later one.
+
+#include "node/catalog_messages.h"
+#include "topology/gossip_messages.h"
+#include "unit/proxy/proxy_fixture.h"
+#include "util/serialization.h"
+
+namespace slotkv::simulation {
+namespace {
+
+Command make_load(int version) {
+  return {"FUNCTION", "LOAD", "REPLACE",
+          format_text("#!lua name=seats\nredis.register_function{{function_name='get', "
+                      "flags={{'no-writes'}}, callback=function() return {} end}}",
+                      version)};
+}
+
+void expect_version(Cluster& cluster, int expected) {
+  cluster.get_world().run_for(5s);
+  for (const Shard& shard : cluster.get_shards()) {
+    EXPECT_EQ(cluster.connect_to(*Cluster::find_primary(shard)).run_command({"FCALL", "get", "0"}),
+              std::to_string(expected));
+  }
+}
+
+class ProxyLibraryOrderTest : public ProxyTest {
+ protected:
+  // Returns a connection whose requests without keys go to `foreign_primary`, which is not the
+  // sequencer.
+  BlockingClient connect_to_foreign_shard() {
+    while (true) {
+      BlockingClient connection = proxy.connect();
+      const uint64_t old_count = count_calls(foreign_primary, "eval");
+      connection.run_command({"EVAL", "return 1", "0"});
+      if (count_calls(foreign_primary, "eval") > old_count) {
+        return connection;
+      }
+    }
+  }
+
+  BlockingClient loader = connect_to_foreign_shard();
+};
+
+TEST_F(ProxyLibraryOrderTest, ChangeOfAHalfClosedConnectionRuns) {
+  loader.send_command(make_load(1));
+  loader.get_socket().end_output();
+  EXPECT_EQ(loader.receive_text(), "seats");
+  expect_version(cluster, 1);
+}
+
+TEST_F(ProxyLibraryOrderTest, ChangeOfAClosedConnectionIsNotRepeatedAfterALaterOne) {
+  int version = 1;
+  for (const Duration close_delay : {5ms, 500ms}) {
+    BlockingClient connection = connect_to_foreign_shard();
+    network.set_message_filter([](const Endpoint&, PeerChannel, std::string& message) {
+      return message.find("return 1 end") == std::string::npos;
+    });
+    connection.send_command(make_load(1));
+    world.run_for(close_delay);
+    connection.get_socket().end_output();
+    world.run_for(10ms);
+    ASSERT_EQ(client.run_command(make_load(++version)), "seats");
+    network.set_message_filter({});
+    EXPECT_THAT(connection.receive_text(), StartsWith("-UNKNOWN"));
+    expect_version(cluster, version);
+  }
+}
+
+TEST_F(ProxyLibraryOrderTest, ChangeOfAClosedConnectionIsNotSentAfterALaterOne) {
+  const std::vector<Machine*>& members = cluster.get_shards().back().machines;
+  for (const Machine* member : members) {
+    proxy.set_link_reading(*member, false);
+  }
+  other_application.send_command({"GET", foreign_key});
+  world.run_for(20ms);
+  loader.send_command({"EVAL", "return 1", "0"});
+  loader.send_command(make_load(1));
+  world.run_for(100ms);
+  loader.get_socket().end_output();
+  world.run_for(10ms);
+  ASSERT_EQ(client.run_command(make_load(2)), "seats");
+  for (const Machine* member : members) {
+    proxy.set_link_reading(*member, true);
+  }
+  expect_version(cluster, 2);
+}
+
+TEST_F(ProxyLibraryOrderTest, ChangeOfAClosedConnectionOnASlowLinkIsCanceled) {
+  foreign_primary.pause_process(100ms);
+  loader.send_command(make_load(1));
+  world.run_for(80ms);
+  loader.get_socket().end_output();
+  EXPECT_THAT(loader.receive_text(), StartsWith("-UNKNOWN"));
+  world.run_for(1s);
+  EXPECT_EQ(client.run_command({"FUNCTION", "LIST"}), "[]");
+}
+
+// The shards have no sequencer yet.
+class UpgradeLibraryOrderTest : public ShardTest {
+ protected:
+  UpgradeLibraryOrderTest()
+      : ShardTest({.replication = {.initial_format_version = kFormatVersion4}}) {}
+
+  // A change to `delayed_version` gets UNKNOWN, and reaches a shard only after the next change.
+  void expect_later_version(int delayed_version, int later_version) {
+    ASSERT_EQ(client.run_command(make_load(0)), "seats");
+    std::vector<std::string> delayed_messages;
+    const std::string delayed_text = format_text("return {} end", delayed_version);
+    network.set_message_filter([&](const Endpoint&, PeerChannel channel, std::string& message) {
+      const bool is_delayed = message.find(delayed_text) != std::string::npos;
+      if (is_delayed && channel == PeerChannel::kGossip) {
+        delayed_messages.push_back(message);
+      }
+      return !is_delayed;
+    });
+    client.send_command(make_load(delayed_version));
+    ASSERT_TRUE(world.run_until([&] { return !delayed_messages.empty(); }, 1s));
+    network.isolate_machine(primary);
+    ASSERT_THAT(client.receive_text(), StartsWith("-UNKNOWN"));
+    ASSERT_EQ(cluster.connect_to(wait_for_new_primary()).run_command(make_load(later_version)),
+              "seats");
+    network.set_message_filter({});
+    network.restore_all_links();
+    network.send_message(primary, foreign_primary.get_address().get_peer_endpoint(),
+                         PeerChannel::kGossip, delayed_messages.front());
+    expect_version(cluster, later_version);
+  }
+};
+
+// The contents decide a tie of two sequences, so both orders are tested.
+TEST_F(UpgradeLibraryOrderTest, UnknownChangeDoesNotUndoALaterOne) { expect_later_version(1, 2); }
+
+TEST_F(UpgradeLibraryOrderTest, UnknownChangeDoesNotUndoALaterOneWithSwappedContents) {
+  expect_later_version(2, 1);
+}
+
+TEST_F(UpgradeLibraryOrderTest, UnknownChangeDoesNotUndoItsRollback) { expect_later_version(1, 0); }
+
+TEST_F(UpgradeLibraryOrderTest, ChangeOfAHalfClosedConnectionRunsUnlessALaterOneOvertakesIt) {
+  BlockingClient first_client = cluster.connect_to(primary);
+  first_client.send_command(make_load(0));
+  first_client.get_socket().end_output();
+  ASSERT_EQ(first_client.receive_text(), "seats");
+  network.set_message_filter([this](const Endpoint& recipient, PeerChannel, std::string& bytes) {
+    const auto message = decode_value<GossipMessage>(bytes);
+    const auto* payload =
+        message ? std::get_if<GossipMessage::CatalogPayload>(&message->body) : nullptr;
+    const auto body = payload ? decode_value<CatalogMessage::Body>(payload->bytes) : std::nullopt;
+    return recipient.host != primary.get_name() || !body ||
+           !std::holds_alternative<CatalogMessage::StoreRequest>(*body);
+  });
+  BlockingClient foreign_client = cluster.connect_to(foreign_primary);
+  foreign_client.send_command(make_load(1));
+  world.run_for(100ms);
+  foreign_client.get_socket().end_output();
+  ASSERT_EQ(client.run_command(make_load(2)), "seats");
+  network.set_message_filter({});
+  EXPECT_THAT(foreign_client.receive_text(), StartsWith("-UNKNOWN"));
+  expect_version(cluster, 2);
+}
+
+}  // namespace
+}  // namespace slotkv::simulation
