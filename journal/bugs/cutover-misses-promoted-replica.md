@@ -9,7 +9,7 @@ taken as evidence even if it had been reset.
 **Fix.** The check is part of `SourceMembers::verify_topology`, so it runs before the copy, before the pause, and after each
 fence. Without a Sentinel, the count is evidence only if it covers the history of the data: `find_statistics_gap` detects loaded
 keys, an inherited replication ID and a reset. With a Sentinel, each synchronization during the run must belong to a known
-replica. A restart that leaves no trace in `INFO` needed [another fix](restart-hides-promoted-replica.md).
+replica. A restart that leaves no trace in `INFO` is [only partly covered](restart-hides-promoted-replica.md).
 
 **Cost.** A standalone source without Sentinel that has restarted with data needs `--confirm-primary`, and so does a run during
 which a replica reconnects.

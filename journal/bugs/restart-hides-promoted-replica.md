@@ -8,11 +8,13 @@ that was never rewritten, and had then taken writes. On Redis 6.2, `CONFIG RESET
 **Cause.** Statistics without a sign of a replica counted as proof that there had been none. They cannot be: a server that has restarted empty and a new server, given the
 same writes, are in the same state. No further heuristic can separate them.
 
-**Fix.** The list of replicas must come from outside the server: from a cluster, a Sentinel, or the new flag `--source-replicas`. Each listed server must still replicate the
-source, and is fenced. The statistics remain as a reason to refuse, which catches most wrong lists. Requiring `--confirm-primary` instead was rejected, because it also waives
-unreachable replicas and those statistics.
+**Partial fix.** The list of replicas must come from outside the server: from a cluster, a Sentinel, or the new flag `--source-replicas`. Each listed server must still replicate the
+source, and is fenced. The statistics remain as a reason to refuse.
 
-**Cost.** Every `--follow` from a standalone server without Sentinel needs one more flag, also if it never had a replica. A wrong list can still hide one.
+**Tried and undone.** We first required the flag, or `none`, for every standalone source without Sentinel. That refused every such cut-over that the manual of 0.4.0 describes, also from
+servers that never had a replica, and an operator who does not know of the promotion would still answer `none`. So without the flag the loss stays open, by the argument above.
 
-**Tests.** `test_former_primary_without_a_trace_of_its_replica_is_refused` and `test_listed_replicas_may_be_chained_and_include_the_primary`. The other tests pass
-`--source-replicas none` through the harness.
+**Cost.** None without the flag.
+
+**Tests.** `test_former_primary_is_refused_if_its_promoted_replica_is_listed` and `test_listed_replicas_may_be_chained_and_include_the_primary`.
+`test_cutover_refuses_a_former_primary_that_restarted_empty` is the expected failure.

@@ -22,9 +22,6 @@ def mark_known_issue(reason: str, *, strict: bool = True) -> pytest.MarkDecorato
 
 
 def _make_arguments(cluster: Cluster, source: object, *flags: object) -> list[str]:
-    # A test's source has no former replica, unless the test says otherwise.
-    if "--follow" in flags and "--source-replicas" not in flags:
-        flags = (*flags, "--source-replicas", "none")
     return list(map(str, ["import", "--to", cluster.get_seed().address, "--from", source, *flags]))
 
 

@@ -63,7 +63,7 @@ def test_former_primary_without_statistics_needs_a_confirmation(
     ("name", "event"),
     [("valkey", "empty_restart"), ("redis", "log_restart"), ("redis6", "resetstat")],
 )
-def test_former_primary_without_a_trace_of_its_replica_is_refused(
+def test_former_primary_is_refused_if_its_promoted_replica_is_listed(
     cluster, start_reference, name, event
 ):
     flags = ["--appendonly", "yes", "--appendfsync", "always"] if event == "log_restart" else []
@@ -78,9 +78,6 @@ def test_former_primary_without_a_trace_of_its_replica_is_refused(
         primary.restart()
     primary.execute("SET", "seat", "free")
 
-    result = run_program(*command, "--follow", VOLATILE_FLAG, check=False)
-
-    assert result.returncode == 1 and "--source-replicas" in result.stderr, result
     error = run_failing_import(
         cluster, primary.url, "--follow", VOLATILE_FLAG, "--source-replicas", replica.address
     )

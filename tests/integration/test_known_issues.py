@@ -5,7 +5,7 @@ import resource
 import shutil
 
 from harness import ReplyError, convert_to_dict, wait_until
-from harness.imports import KnownIssueError, mark_known_issue
+from harness.imports import KnownIssueError, mark_known_issue, run_import
 from harness.operations import assert_healthy, run_operation, run_restart
 from harness.programs import get_program
 from harness.upgrades import find_previous_release
@@ -25,6 +25,25 @@ def count_served_connections(nodes, connections_per_node):
                 with contextlib.suppress(OSError, ReplyError):
                     served_count += stack.enter_context(node.connect()).execute("PING") == "PONG"
     return served_count
+
+
+@mark_known_issue("a restart without data leaves no trace of the promoted replica in INFO")
+def test_cutover_refuses_a_former_primary_that_restarted_empty(start_cluster, start_reference):
+    cluster = start_cluster(1)
+    primary, replica = start_reference("valkey"), start_reference("valkey")
+    replica.replicate_from(primary)
+    primary.execute("SET", "seat", "free")
+    wait_until(lambda: replica.execute("GET", "seat") == "free", "the replica has the key")
+    replica.execute("REPLICAOF", "NO", "ONE")
+    replica.execute("SET", "seat", "sold")
+    primary.restart()
+    primary.execute("SET", "seat", "free")
+
+    result = run_import(cluster, primary.url, "--follow", "--allow-volatile-fence", check=False)
+
+    if result.returncode == 0 and cluster.execute("GET", "seat") == "free":
+        raise KnownIssueError(result.stdout)
+    assert "--confirm-primary" in result.stderr
 
 
 @mark_known_issue("each key name is charged 80 more bytes")

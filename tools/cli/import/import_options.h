@@ -33,8 +33,8 @@ struct ImportOptions {
   bool follows_source = false;
   std::string cutover_file;           // If not empty, the cut-over waits until it exists.
   bool is_primary_confirmed = false;  // No unreachable replica of the source accepts writes.
-  // Every server that has replicated a standalone source. Absent if the operator has not said.
-  std::optional<std::vector<Endpoint>> source_replicas;
+  // Servers that have replicated a standalone source, which forgets them at a restart.
+  std::vector<Endpoint> source_replicas;
   bool skips_fence = false;
   bool allows_volatile_fence = false;  // A restart of a source node may end its fence.
   int64_t pause_seconds = 300;

@@ -41,8 +41,8 @@ SourceMembers::SourceMembers(ImportContext& context, const SourceTopology& topol
       followed_shards_.push_back(shard);
     }
   }
-  if (!is_cluster_ && context.options.source_replicas) {
-    for (const Endpoint& endpoint : *context.options.source_replicas) {
+  if (!is_cluster_) {
+    for (const Endpoint& endpoint : context.options.source_replicas) {
       members_.try_emplace(endpoint, Member{.upstream = topology.shards.front().endpoint,
                                             .is_listed_by_operator = true});
     }
@@ -52,7 +52,6 @@ SourceMembers::SourceMembers(ImportContext& context, const SourceTopology& topol
 Status SourceMembers::prepare_cutover() {
   SLOTKV_RETURN_IF_ERROR(add_sentinel_servers());
   SLOTKV_RETURN_IF_ERROR(verify_topology());
-  SLOTKV_RETURN_IF_ERROR(check_replicas_listed());
   if (context_.options.skips_fence) {
     return {};
   }
@@ -87,21 +86,6 @@ Status SourceMembers::add_sentinel_servers() {
                          Member{.upstream = primary.get_endpoint(), .is_listed_by_sentinel = true});
   }
   return {};
-}
-
-// A server that has restarted empty reports the same as a new one, so its statistics can reveal a
-// former replica, but cannot rule one out.
-Status SourceMembers::check_replicas_listed() const {
-  const ImportOptions& options = context_.options;
-  if (is_cluster_ || has_sentinel_ || options.source_replicas || options.is_primary_confirmed ||
-      options.allows_incomplete_files) {
-    return {};
-  }
-  return make_error(
-      "{} has no Sentinel, and forgets its replicas at a restart, so a former one may have been "
-      "promoted. Name all servers that have replicated it with --source-replicas HOST:PORT,... or "
-      "--source-replicas none. --confirm-primary also skips the check of unreachable replicas",
-      sanitize_text(format_endpoint(followed_shards_.front().endpoint)));
 }
 
 Status SourceMembers::check_no_former_replica(const Endpoint& endpoint, std::string_view info) {

@@ -64,8 +64,6 @@ class SourceMembers {
   // Fails if the server at the member's address may be an unrelated one.
   Status check_membership(const Member& member, const SourceTopology& topology) const;
   Status check_reported_topology(const Member& member, const Inspection& inspection) const;
-  // Fails unless the cluster, a Sentinel or the operator lists the disconnected replicas.
-  Status check_replicas_listed() const;
   // `info` is the reply of a standalone member to INFO ALL.
   Status check_no_former_replica(const Endpoint& endpoint, std::string_view info);
   bool has_left_primary(std::string_view info) const;
