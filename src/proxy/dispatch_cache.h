@@ -1,8 +1,12 @@
 #pragma once
 
 #include <algorithm>
+#include <bit>
 #include <cstdint>
+#include <functional>
 #include <vector>
+
+#include "proxy/cross_shard/predecessors.h"
 
 namespace slotkv {
 
@@ -15,7 +19,6 @@ struct CachedDispatch {
   enum class Kind : uint8_t {
     kUnknown,
     // These reserve no shard.
-    kAnswered,
     kSent,
     kDeciding,  // A sent cross-shard request.
     // These reserve none either, because of PendingRequest::bypasses_circuits.
@@ -39,26 +42,39 @@ struct CachedDispatch {
   uint16_t running_part_count = 0;
   uint16_t predecessor_distance = 0;  // The difference of the two PendingRequest::number.
   Kind kind = Kind::kUnknown;
-  bool awaits_prefix : 1 = false;  // Otherwise the distance is that of Predecessors::single.
+  bool awaits_prefix : 1 = false;  // Otherwise the distance is that of a single predecessor.
   bool may_write : 1 = false;
   bool has_script : 1 = false;
 };
 
 // One CachedDispatch for each request of a pipeline, by PendingRequest::number. A dispatch visits
-// thousands of them after each reply, so they are contiguous. See journal/deep-pipelines.md.
+// the unanswered ones after each reply. Those can be a few among thousands, so a bitmap lists them.
+// See journal/deep-pipelines.md.
 class DispatchCache {
  public:
   // The result is valid until an entry is added or removed.
   CachedDispatch& get_entry(uint64_t number) { return entries_[number - first_number_]; }
-  // Exceeds the number of the last entry if all are answered.
+  void mark_as_answered(uint64_t number) { get_word(number) &= ~get_mask(number); }
+  // The request is unanswered, and its next dispatch may have any result.
+  void invalidate_entry(uint64_t number) {
+    get_word(number) |= get_mask(number);
+    get_entry(number).kind = CachedDispatch::Kind::kUnknown;
+  }
+
+  // Returns the first unanswered request from `number` on, or else the number of the next entry.
+  uint64_t find_unanswered_number(uint64_t number) const {
+    const uint64_t end_number = first_number_ + entries_.size();
+    for (; number < end_number; number += kWordBits - number % kWordBits) {
+      if (const uint64_t bits = unanswered_words_[get_word_index(number)] >> number % kWordBits) {
+        return number + std::countr_zero(bits);
+      }
+    }
+    return end_number;
+  }
   // A request can become unanswered again only while an earlier one is unanswered.
   uint64_t get_first_unanswered_number() const {
-    first_unanswered_number_ = std::max(first_unanswered_number_, first_number_);
-    while (first_unanswered_number_ - first_number_ < entries_.size() &&
-           entries_[first_unanswered_number_ - first_number_].kind ==
-               CachedDispatch::Kind::kAnswered) {
-      ++first_unanswered_number_;
-    }
+    first_unanswered_number_ =
+        find_unanswered_number(std::max(first_unanswered_number_, first_number_));
     return first_unanswered_number_;
   }
   const PendingRequest& get_first_unanswered() const {
@@ -66,9 +82,22 @@ class DispatchCache {
   }
   bool is_answered(uint64_t number) const {
     return number < first_number_ ||
-           entries_[number - first_number_].kind == CachedDispatch::Kind::kAnswered;
+           (unanswered_words_[get_word_index(number)] & get_mask(number)) == 0;
   }
-  void append_entry(PendingRequest& request) { entries_.emplace_back().request = &request; }
+  void remove_answered_requests(Predecessors& predecessors) const {
+    if (predecessors.prefix_end < get_first_unanswered_number()) {
+      predecessors.prefix_end = 0;
+    }
+    auto& singles = predecessors.singles;
+    const auto is_removed = std::bind_front(&DispatchCache::is_answered, this);
+    singles.erase(std::ranges::remove_if(singles, is_removed).begin(), singles.end());
+  }
+  void append_entry(PendingRequest& request) {
+    const uint64_t number = first_number_ + entries_.size();
+    entries_.emplace_back().request = &request;
+    unanswered_words_.resize(get_word_index(number) + 1);
+    get_word(number) |= get_mask(number);
+  }
   // Takes amortized constant time.
   void remove_entries_before(uint64_t number) {
     const size_t removed_count = number - first_number_;
@@ -76,6 +105,9 @@ class DispatchCache {
       return;
     }
     entries_.erase(entries_.begin(), entries_.begin() + static_cast<ptrdiff_t>(removed_count));
+    unanswered_words_.erase(
+        unanswered_words_.begin(),
+        unanswered_words_.begin() + static_cast<ptrdiff_t>(get_word_index(number)));
     first_number_ = number;
     if (entries_.empty() && entries_.capacity() > kMaxIdleCapacity) {
       entries_.shrink_to_fit();
@@ -84,8 +116,16 @@ class DispatchCache {
 
  private:
   static constexpr size_t kMaxIdleCapacity = 128;
+  static constexpr uint64_t kWordBits = 64;
+
+  static uint64_t get_mask(uint64_t number) { return uint64_t{1} << number % kWordBits; }
+  size_t get_word_index(uint64_t number) const {
+    return number / kWordBits - first_number_ / kWordBits;
+  }
+  uint64_t& get_word(uint64_t number) { return unanswered_words_[get_word_index(number)]; }
 
   std::vector<CachedDispatch> entries_;
+  std::vector<uint64_t> unanswered_words_;  // One bit for each entry.
   uint64_t first_number_ = 1;
   mutable uint64_t first_unanswered_number_ = 1;  // A lower bound.
 };

@@ -115,11 +115,11 @@ struct PendingRequest {
 
   std::unique_ptr<PendingRequest> next;  // Of the same client.
   PendingRequest* next_in_circuit = nullptr;
-  ShardCircuit* circuit = nullptr;  // While it is sent.
-  ShardLinks* shard = nullptr;      // Where it is sent, or has or may have run.
-  uint64_t number = 0;              // Increases in the client's order.
-  Predecessors predecessors;        // See KeyOrder.
-  uint64_t circuit_number = 0;      // Of the last ShardCircuit on which it was sent.
+  ShardCircuit* circuit = nullptr;       // While it is sent.
+  ShardLinks* shard = nullptr;           // Where it is sent, or has or may have run.
+  uint64_t number = 0;                   // Increases in the client's order.
+  LazyValue<Predecessors> predecessors;  // See KeyOrder.
+  uint64_t circuit_number = 0;           // Of the last ShardCircuit on which it was sent.
   State state = State::kWaiting;
   bool is_refused = false;  // In its present circuit.
   bool is_retried = false;

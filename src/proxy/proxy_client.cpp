@@ -9,6 +9,9 @@ namespace {
 
 // A node does not report that it defers a request, so a proxy infers that from so long a stall.
 constexpr Duration kMinWaitDuration = 100ms;
+// A cross-shard request needs one iteration for each of its round trips. If an iteration started a
+// client's whole backlog, its pipeline would stay full. See journal/cross-shard-dependencies.md.
+constexpr uint64_t kMaxTurnRequestCount = 128;
 
 Error make_unsupported_error(const CommandSpec& command) {
   return make_error("ERR The command '{}' is not available through a proxy; send it to a node",
@@ -57,10 +60,13 @@ bool ProxyClient::run_requests(RequestList& requests, ByteBuffer& scratch) {
       // Other replies end a turn by filling the output.
       discarded_bytes += scratch.size();
       scratch.clear();
-      if (is_unblocked && discarded_bytes >= kSmallBufferBytes) {
-        is_unblocked = false;
-        proxy_.yielding_client_ids.push_back(session.id);
-      }
+    }
+    if (is_unblocked && has_more_input &&
+        (discarded_bytes >= kSmallBufferBytes ||
+         (finished_request_count_ - initial_request_count >= kMaxTurnRequestCount &&
+          !proxy_.cross_shard.running_requests.empty()))) [[unlikely]] {
+      is_unblocked = false;
+      proxy_.yielding_client_ids.push_back(session.id);
     }
     if (!scratch.empty()) {
       pipeline_.append_output(scratch.get_view());

@@ -111,7 +111,7 @@ class RequestPipeline {
   // For a CrossShardRequest.
   // Must follow each change of the state or phase of `request` outside of its dispatch.
   void invalidate_dispatch(const PendingRequest& request) {
-    dispatch_cache_.get_entry(request.number).kind = CachedDispatch::Kind::kUnknown;
+    dispatch_cache_.invalidate_entry(request.number);
     are_reservations_current_ = false;
   }
   FrameHeader make_frame_header() const;
@@ -313,7 +313,7 @@ class RequestPipeline {
   void finish_request(PendingRequest& request, std::string_view reply);
   void mark_as_answered(PendingRequest& request) {
     request.state = PendingRequest::State::kAnswered;
-    dispatch_cache_.get_entry(request.number).kind = CachedDispatch::Kind::kAnswered;
+    dispatch_cache_.mark_as_answered(request.number);
     are_reservations_current_ = false;
   }
   void fail_request(PendingRequest& request, std::string_view reply);

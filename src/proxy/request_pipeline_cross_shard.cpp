@@ -95,7 +95,11 @@ void RequestPipeline::order_by_keys(PendingRequest& request, const KeyHashes* ke
     }
   }
   key_order_->remove_answered_uses(first_unanswered_number, request.number);
-  request.predecessors = record_key_uses(request, key_hashes);
+  Predecessors predecessors = record_key_uses(request, key_hashes);
+  dispatch_cache_.remove_answered_requests(predecessors);
+  if (!predecessors.is_empty()) [[unlikely]] {
+    request.predecessors.get_mutable() = std::move(predecessors);
+  }
 }
 
 Predecessors RequestPipeline::record_key_uses(const PendingRequest& request,
@@ -104,23 +108,24 @@ Predecessors RequestPipeline::record_key_uses(const PendingRequest& request,
   if (request.is_exclusive || request.capture != nullptr) {
     return {};
   }
+  KeyOrder::User user{request.number, !request.route.may_write && !request.cross_shard};
   if (const CrossShardRequest* coordinator = request.cross_shard.get()) {
-    return coordinator->get_layout().record_uses(order, request.number,
-                                                 !coordinator->may_skip_locks());
+    coordinator->get_layout().record_uses(order, user, !coordinator->may_skip_locks());
+    return user.predecessors;
   }
-  Predecessors predecessors;
   bool reaches_unnamed_keys = request.route.reaches_unnamed_keys() || request.watch;
   if (key_hashes != nullptr && key_hashes->is_complete()) {
     for (const uint64_t hash : key_hashes->get_hashes()) {
-      predecessors.merge(order.add_circuit_use(request.number, hash));
+      order.add_circuit_use(user, hash);
     }
   } else {
     const RequestList& requests = parse_queued_commands(request, request.preceding_reply_count > 0);
     if (requests.get_all_keys().size() > kMaxRecordedKeyCount) {
-      return order.add_unrecorded_request(request.number);
+      order.add_unrecorded_request(user);
+      return user.predecessors;
     }
     for (const SlotKey& key : requests.get_all_keys()) {
-      predecessors.merge(order.add_circuit_use(request.number, key.get_hash()));
+      order.add_circuit_use(user, key.get_hash());
     }
     for (size_t index = 0; index < requests.size(); ++index) {
       reaches_unnamed_keys |= has_key_pattern(requests.get_request(index));
@@ -128,10 +133,10 @@ Predecessors RequestPipeline::record_key_uses(const PendingRequest& request,
   }
   if (request.route.slot && reaches_unnamed_keys) {
     if (const ShardLinks* shard = proxy_.routes.find_owner(*request.route.slot)) {
-      predecessors.merge(order.add_whole_shard_use(request.number, shard->index));
+      order.add_whole_shard_use(user, shard->index);
     }
   }
-  return predecessors;
+  return user.predecessors;
 }
 
 bool RequestPipeline::is_ready_to_decide(const PendingRequest& request) {
@@ -242,7 +247,9 @@ void RequestPipeline::reserve_for_cross_shard(const PendingRequest& request) {
 // Only an attempt that follows a sent decision, or has other shards than planned, can be overtaken.
 const PendingRequest* RequestPipeline::find_overtaking_key_use(
     const PendingRequest& request) const {
-  if (request.circuit_number == 0 && !request.is_exclusive) [[likely]] {
+  // The search visits all later requests, so it runs before and after the parts, not during them.
+  if ((request.circuit_number == 0 && !request.is_exclusive) ||
+      request.cross_shard->has_unanswered_parts()) [[likely]] {
     return nullptr;
   }
   const auto& keys = request.cross_shard->get_layout().keys;

@@ -93,16 +93,11 @@ bool RequestPipeline::dispatch_to_shard(PendingRequest& request, ShardLinks& sha
       return *is_unblocked;
     }
   }
-  if (Predecessors& predecessors = request.predecessors; !predecessors.is_empty()) [[unlikely]] {
-    if (dispatch_cache_.get_first_unanswered_number() > predecessors.prefix_end) {
-      predecessors.prefix_end = 0;
-    }
-    if (dispatch_cache_.is_answered(predecessors.single)) {
-      predecessors.single = 0;
-    }
+  if (request.predecessors.is_allocated()) [[unlikely]] {
+    dispatch_cache_.remove_answered_requests(request.predecessors.get_mutable());
   }
   const bool awaits_parts = request.cross_shard && !is_ready_to_decide(request);
-  if ((is_reserved(shard) && !awaits_parts) || !request.predecessors.is_empty()) [[unlikely]] {
+  if ((is_reserved(shard) && !awaits_parts) || !request.predecessors->is_empty()) [[unlikely]] {
     return request.lets_others_pass();  // It is held.
   }
   if (const PendingRequest* later = find_overtaking_request(request, shard)) [[unlikely]] {

@@ -18,8 +18,8 @@ bool must_precede(const RequestRoute& request, const RequestRoute& later) {
 }
 
 uint64_t measure_predecessor_distance(const PendingRequest& request) {
-  const auto [prefix_end, single] = request.predecessors;
-  return request.number - (prefix_end != 0 ? prefix_end : single);
+  const auto& [prefix_end, singles] = *request.predecessors;
+  return request.number - (prefix_end != 0 || singles.empty() ? prefix_end : singles.back());
 }
 
 }  // namespace
@@ -127,9 +127,6 @@ void RequestPipeline::clear_reservations() {
 [[gnu::always_inline]] inline bool RequestPipeline::renew_reservation(const CachedDispatch& cached,
                                                                       uint64_t number) {
   const DispatchKind kind = cached.kind;
-  if (kind == DispatchKind::kAnswered) {
-    return true;
-  }
   if (proxy_.routes.get_route_version(cached.shard_index) > cached.map_version ||
       (!cached.is_sent() && !is_still_held(cached, number))) {
     return false;
@@ -154,7 +151,8 @@ void RequestPipeline::dispatch_waiting_requests() {
   is_blocked_ = doubt_count_ > 0;
   are_reservations_current_ = true;
   for (uint64_t number = dispatch_cache_.get_first_unanswered_number();
-       number <= last_request_number_ && !is_blocked_; ++number) {
+       number <= last_request_number_ && !is_blocked_;
+       number = dispatch_cache_.find_unanswered_number(number + 1)) {
     if (const CachedDispatch& cached = dispatch_cache_.get_entry(number);
         !renew_reservation(cached, number)) {
       PendingRequest& request = *cached.request;
@@ -174,7 +172,7 @@ void RequestPipeline::reserve_shards(PendingRequest& request) {
   const auto reserve_shard = [&](const ShardLinks* shard) {
     if (shard != nullptr && shard != request.shard && !request.bypasses_circuits()) [[unlikely]] {
       get_state(*shard).reservation_number = reservation_number_;
-      if (!request.predecessors.is_empty()) {
+      if (!request.predecessors->is_empty()) {
         get_state(*shard).delay_reservation_number = reservation_number_;
       }
     }
@@ -204,7 +202,7 @@ void RequestPipeline::reserve_shards(PendingRequest& request) {
       .running_part_count = static_cast<uint16_t>(running_part_count_ - old_part_count),
       .predecessor_distance = static_cast<uint16_t>(measure_predecessor_distance(request)),
       .kind = classify_dispatch(request),
-      .awaits_prefix = request.predecessors.prefix_end != 0,
+      .awaits_prefix = request.predecessors->prefix_end != 0,
       .may_write = request.route.may_write,
       .has_script = request.route.has_script};
 }
@@ -220,7 +218,7 @@ DispatchKind RequestPipeline::classify_dispatch(const PendingRequest& request) c
     return DispatchKind::kUnknown;
   }
   const bool is_read = request.bypasses_circuits();
-  if (!request.predecessors.is_empty()) {
+  if (!request.predecessors->is_empty()) {
     return measure_predecessor_distance(request) > UINT16_MAX ? DispatchKind::kUnknown
            : is_read                                          ? DispatchKind::kReadAwaitsPredecessor
                                                               : DispatchKind::kAwaitsPredecessor;

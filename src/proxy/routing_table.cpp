@@ -132,7 +132,9 @@ void RoutingTable::merge_assignment(const AssignedRange& range, uint64_t new_ver
     }
     if (ShardLinks* former_owner = find_owner(make_slot(index))) {
       route_versions_[former_owner->index] = former_owner->slot_version = new_version;
+      former_owner->slots.erase_set({{{make_slot(index), make_slot(index)}}});
     }
+    owner.slots.insert_slot(make_slot(index));
     assignments_[index] = range.assignment;
     owner_indexes_[index] = owner.index;
     owner.slot_version = owner.gain_version = version_ = new_version;
@@ -180,13 +182,13 @@ ShardLinks* RoutingTable::find_target(const ShardLinks& owner, Slot slot) const 
 }
 
 SlotSet RoutingTable::list_owned_slots(const ShardLinks* owner) const {
+  if (owner != nullptr) {
+    return owner->slots;
+  }
   SlotSet slots;
-  for (size_t first = 0, end = 0; first < kSlotCount; first = end) {
-    while (end < kSlotCount && owner_indexes_[end] == owner_indexes_[first]) {
-      ++end;
-    }
-    if (find_owner(make_slot(first)) == owner) {
-      slots.ranges.push_back({make_slot(first), make_slot(end - 1)});
+  for (size_t index = first_unowned_index_; index < kSlotCount; ++index) {
+    if (owner_indexes_[index] == 0) {
+      slots.insert_slot(make_slot(index));
     }
   }
   return slots;
@@ -216,7 +218,7 @@ void RoutingTable::send_view(const ShardLinks& shard, NodeLink& link) const {
     return;
   }
   ProxyView view{.term = version.term, .is_shard_down = version.is_shard_down};
-  for (const Slot slot : list_owned_slots(&shard).list_slots()) {
+  for (const Slot slot : shard.slots.list_slots()) {
     const uint64_t epoch = assignments_[slot.value].epoch.value;
     if (view.ranges.empty() || view.ranges.back().epoch != epoch ||
         view.ranges.back().slots.last.value + 1 != slot.value) {

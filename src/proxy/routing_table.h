@@ -37,6 +37,7 @@ struct ShardLinks {
   ReadPosition min_position = kUnknownReadPosition;
 
   bool is_removed = false;
+  SlotSet slots;
   ShardRecord record;
 
   bool is_usable() const { return primary != nullptr && primary->serves_shard(id); }
@@ -79,7 +80,7 @@ class RoutingTable {
     const ShardLinks* owner = find_owner(slot);
     return owner != nullptr && owner->may_have_departures ? find_target(*owner, slot) : nullptr;
   }
-  SlotSet list_owned_slots(const ShardLinks* owner) const;
+  SlotSet list_owned_slots(const ShardLinks* owner) const;  // `owner` may be null.
   // Sends the ProxyView of `shard` unless the node has it.
   void send_view(const ShardLinks& shard, NodeLink& link) const;
   // Returns one of `slots` for each of their owners.

@@ -11,6 +11,8 @@ constexpr Duration kMaxVotedDuration = 100ms;
 // A decision that waits for a lock also blocks the later decisions of its circuit, which hold locks
 // regardless of their age. Its retry has no such successors.
 constexpr std::chrono::milliseconds kMaxPipelinedLockWait{20};
+// A write can wait for a shard or a client on which the reads of its keys do not depend.
+constexpr Duration kMaxReadDelay = 50ms;
 
 bool is_array_reply(std::string_view reply) {
   return reply.starts_with('*') && !reply.starts_with("*-");
@@ -38,6 +40,7 @@ CrossShardRequest::CrossShardRequest(ProxyServices& proxy, RequestPipeline& pipe
       start_time_(proxy.now),
       ticket_(proxy.cross_shard.attempts, pipeline, request.route.may_write),
       reservation_(proxy.reply_budget, pipeline),
+      write_state_(proxy.cross_shard.running_writes, pipeline, layout_),
       map_version_(proxy.routes.get_version()) {
   for (auto watch = std::move(request.watch); watch != nullptr; watch = watch->next) {
     watches_.push_back(watch);
@@ -102,6 +105,10 @@ ShardLinks* CrossShardRequest::find_unusable_shard() const {
 // The wait for a turn uses up no timeout. After a shard has refused an attempt, the next one goes
 // first instead, so that an outage fails the request in time.
 bool CrossShardRequest::admit_attempt() {
+  // A queued ticket must take its turn.
+  if (skips_locks() && !queue_time_ && !write_state_.admit_read()) [[unlikely]] {
+    return false;
+  }
   const bool is_refused = first_failure_time_ && !is_contended_;
   if (!reservation_.admit_attempt() ||
       !proxy_.cross_shard.attempts.admit_attempt(plan_, ticket_, is_refused)) [[unlikely]] {
@@ -163,6 +170,10 @@ void CrossShardRequest::start_attempt(bool is_heavy) {
   }
   part_states_.assign(part_count, {});
   has_dropped_reply_ = false;
+  attempt_time_ = proxy_.now;
+  if (request_.route.may_write) {
+    write_state_.begin_write();
+  }
   reply_.clear();
   const size_t contested_index = std::ranges::find(plan_.get_parts(), contested_shard_index_,
                                                    &TransactionPlan::Part::shard_index) -
@@ -404,6 +415,7 @@ void CrossShardRequest::end_attempt() {
     }
   }
   part_states_.clear();
+  write_state_.end_write();
   is_header_probe_ = false;
   unanswered_part_count_ = 0;
   ticket_.release_parts();
@@ -413,6 +425,9 @@ void CrossShardRequest::end_attempt() {
 }
 
 void CrossShardRequest::run_timers() {
+  if (proxy_.now - attempt_time_ >= kMaxReadDelay) {
+    write_state_.end_write();
+  }
   if (unanswered_part_count_ > 0) {
     std::ranges::for_each(parts_, &PartCircuit::check_primary);
     // A silent node cannot report that the keys have left it.

@@ -6,6 +6,7 @@
 #include "proxy/cross_shard/part_circuit.h"
 #include "proxy/cross_shard/part_tolerances.h"
 #include "proxy/cross_shard/reply_budget.h"
+#include "proxy/cross_shard/running_writes.h"
 #include "transaction/part_protocol.h"
 #include "util/auto_unlink_list.h"
 
@@ -57,6 +58,7 @@ class CrossShardRequest final : public AutoUnlinkHook, private PartObserver {
   bool is_contended() const { return is_contended_; }
   // Whether no request may follow its decision yet. See ToleranceHistory::HeaderProbe.
   bool is_header_probe() const { return is_header_probe_; }
+  bool has_unanswered_parts() const { return unanswered_part_count_ > 0; }
   bool has_exports() const { return plan_.has_exports(); }
   MonotonicTime get_retry_time() const { return retry_time_; }
   std::span<const PartCircuit> get_parts() const { return {parts_.data(), parts_.size()}; }
@@ -136,6 +138,7 @@ class CrossShardRequest final : public AutoUnlinkHook, private PartObserver {
   const MonotonicTime start_time_;
   AttemptScheduler::Ticket ticket_;
   ReplyBudget::Reservation reservation_;
+  RunningWrites::Member write_state_;
   std::optional<MonotonicTime> queue_time_;  // While it waits for its turn.
   uint64_t map_version_;                     // For which `layout_` has the owners.
   bool is_plan_outdated_ = false;
@@ -155,6 +158,7 @@ class CrossShardRequest final : public AutoUnlinkHook, private PartObserver {
   DecisionOutcome outcome_ = DecisionOutcome::kAborted;
   TransactionId id_;
   uint64_t start_time_us_ = 0;  // `start_time_` on the PriorityClock.
+  MonotonicTime attempt_time_;
   MonotonicTime vote_time_;
   // Both are indexed like the parts of `plan_`.
   boost::container::small_vector<PartCircuit, 4> parts_;

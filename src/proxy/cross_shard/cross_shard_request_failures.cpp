@@ -67,7 +67,7 @@ bool CrossShardRequest::check_replies() {
     } else {  // The memory is free once the earlier replies have left.
       end_attempt();
       std::ranges::for_each(parts_, &PartCircuit::release_reply);
-      request_.predecessors.prefix_end = request_.number - 1;
+      request_.predecessors.get_mutable().add_prefix(request_.number - 1);
     }
     return false;
   }

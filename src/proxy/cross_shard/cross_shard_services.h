@@ -26,6 +26,7 @@ struct CrossShardServices {
   ToleranceHistory tolerances;
   ReleaseSender releases;
   AttemptScheduler attempts;
+  RunningWrites running_writes;
   PriorityClock priority_clock;
   AutoUnlinkList<CrossShardRequest> running_requests;  // From their first attempt on.
   // Working memory.

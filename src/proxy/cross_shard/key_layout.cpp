@@ -168,20 +168,22 @@ TransactionPlan KeyLayout::create_plan(const RequestList& requests) const {
   return {requests, {placements.data(), placements.size()}, decider_index};
 }
 
-Predecessors KeyLayout::record_uses(KeyOrder& order, uint64_t number, bool uses_circuit) const {
-  Predecessors predecessors;
+void KeyLayout::record_uses(KeyOrder& order, KeyOrder::User& user, bool uses_circuit) const {
   if (reaches_whole_shard) {
-    predecessors = order.add_whole_shard_use(number, decider_index);
+    order.add_whole_shard_use(user, decider_index);
   }
+  ShardIndex last_part_index = 0;
   for (const Key& key : keys) {
-    if (uses_circuit && key.placement.shard_index == decider_index) {
-      predecessors.merge(order.add_circuit_use(number, key.hash));
-    } else {
-      predecessors.merge(order.add_remote_part(number, key.placement.shard_index));
-      predecessors.merge(order.add_remote_use(number, key.hash, key.is_shared ? decider_index : 0));
+    const ShardIndex shard_index = key.placement.shard_index;
+    if (uses_circuit && shard_index == decider_index) {
+      order.add_circuit_use(user, key.hash);
+      continue;
     }
+    if (std::exchange(last_part_index, shard_index) != shard_index) {
+      order.add_remote_part(user, shard_index);
+    }
+    order.add_remote_use(user, key.hash, key.is_shared ? decider_index : 0);
   }
-  return predecessors;
 }
 
 }  // namespace slotkv

@@ -35,9 +35,8 @@ struct KeyLayout {
   // Returns false if the decider is pinned, or if the shard has no key.
   bool move_decider(ShardIndex shard_index);
   TransactionPlan create_plan(const RequestList& requests) const;
-  // Returns the request's predecessors. If `uses_circuit`, the decider's part is sent only on the
-  // client's circuit.
-  Predecessors record_uses(KeyOrder& order, uint64_t number, bool uses_circuit) const;
+  // If `uses_circuit`, the decider's part is sent only on the client's circuit.
+  void record_uses(KeyOrder& order, KeyOrder::User& user, bool uses_circuit) const;
 
   boost::container::small_vector<Key, 16> keys;  // In the order of RequestList::get_all_keys.
   Slot decider_slot;

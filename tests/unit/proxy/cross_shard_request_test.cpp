@@ -186,6 +186,38 @@ TEST_F(CrossShardRequestTest, ReadHoldsOnlyTheLaterRequestsForItsKeys) {
   EXPECT_EQ(application.receive_text(), "OK");
 }
 
+TEST_F(CrossShardRequestTest, ReadAwaitsAnOverlappingWriteInTheProxyForABoundedTime) {
+  std::string old_value = "nil";
+  for (const std::string pause_ms : {"20", "150"}) {
+    ASSERT_EQ(
+        cluster.connect_to(foreign_primary).run_command({"CLIENT", "PAUSE", pause_ms, "WRITE"}),
+        "OK");
+    application.send_command({"MSET", key, pause_ms, foreign_key, pause_ms});
+    world.run_for(5ms);
+    EXPECT_EQ(read_both_keys(), format_text("[{0}, {0}]", pause_ms == "20" ? pause_ms : old_value));
+    EXPECT_EQ(application.receive_text(), "OK");
+    old_value = pause_ms;
+  }
+  EXPECT_EQ(get_statistics().cross_shard_retry_count, 0);
+}
+
+TEST_F(CrossShardRequestTest, BacklogStartsInTurnsWhileACrossShardRequestRuns) {
+  constexpr int kRequestCount = 1000;
+  const uint64_t& started_count = proxy.get_services().client_statistics.request_count;
+  const uint64_t old_count = started_count;
+  proxy.pause_process(50ms);
+  application.send_command({"MSET", key, "a", foreign_key, "b"});
+  for (int index = 0; index < kRequestCount; ++index) {
+    application.send_command({"INCR", make_key(2)});
+  }
+  ASSERT_TRUE(world.run_until([&] { return started_count > old_count; }, 100ms, 1us));
+  EXPECT_EQ(started_count - old_count, 128);
+  EXPECT_EQ(application.receive_text(), "OK");
+  for (int index = 1; index <= kRequestCount; ++index) {
+    ASSERT_EQ(application.receive_text(), std::to_string(index));
+  }
+}
+
 TEST_F(CrossShardRequestTest, DeepPipelineKeepsTheOrderOfEachKey) {
   constexpr int kRequestCount = 6000;
   constexpr size_t kKeyCount = 400;

@@ -133,42 +133,88 @@ TEST(HotKeySketchTest, ProxiesSelectTheSameDeciderIfOnlyOneGetsListings) {
                           "decider_hash");
 }
 
-TEST(KeyOrderTest, OnlyRemoteUsesWait) {
-  constexpr uint64_t kKeyHash = 1234567;
+// Each function adds one use, and returns the prefix and then the single predecessors.
+class KeyOrderTest : public testing::Test {
+ protected:
+  using Numbers = std::vector<uint64_t>;
+  static constexpr uint64_t kKeyHash = 1234567;
+  static constexpr uint16_t kShardIndex = 1;
+
+  Numbers add_circuit_read(uint64_t number) {
+    return add_use({number, /*is_repeatable=*/true}, &KeyOrder::add_circuit_use, kKeyHash);
+  }
+  Numbers add_circuit_write(uint64_t number) {
+    return add_use({number}, &KeyOrder::add_circuit_use, kKeyHash);
+  }
+  Numbers add_remote_use(uint64_t number, uint16_t sharing_decider = 0,
+                         uint64_t key_hash = kKeyHash) {
+    return add_use({number}, &KeyOrder::add_remote_use, key_hash, sharing_decider);
+  }
+  Numbers add_remote_part(uint64_t number, uint16_t shard_index = kShardIndex) {
+    return add_use({number}, &KeyOrder::add_remote_part, shard_index);
+  }
+  Numbers add_whole_shard_use(uint64_t number, bool is_repeatable = false) {
+    return add_use({number, is_repeatable}, &KeyOrder::add_whole_shard_use, kShardIndex);
+  }
+
   KeyOrder order;
-  EXPECT_EQ(order.add_circuit_use(1, kKeyHash).get_last_number(), 0);
-  EXPECT_EQ(order.add_circuit_use(2, kKeyHash).get_last_number(), 0);
-  EXPECT_EQ(order.add_remote_use(3, kKeyHash, /*sharing_decider=*/1).get_last_number(), 2);
-  EXPECT_EQ(order.add_remote_use(4, kKeyHash, /*sharing_decider=*/1).get_last_number(), 2);
-  EXPECT_EQ(order.add_remote_use(5, kKeyHash, /*sharing_decider=*/2).get_last_number(), 4);
-  EXPECT_EQ(order.add_circuit_use(6, kKeyHash).get_last_number(), 5);
-  EXPECT_EQ(order.add_remote_use(7, kKeyHash, /*sharing_decider=*/2).get_last_number(), 6);
-  EXPECT_EQ(order.add_remote_use(8, kKeyHash + 1).get_last_number(), 0);
+
+ private:
+  template <typename Function, typename... Values>
+  Numbers add_use(KeyOrder::User user, Function function, Values... values) {
+    (order.*function)(user, values...);
+    Numbers numbers(user.predecessors.singles.begin(), user.predecessors.singles.end());
+    std::ranges::sort(numbers);
+    numbers.insert(numbers.begin(), user.predecessors.prefix_end);
+    return numbers;
+  }
+};
+
+TEST_F(KeyOrderTest, OnlyRemoteUsesWait) {
+  EXPECT_EQ(add_circuit_write(1), Numbers{0});
+  EXPECT_EQ(add_circuit_write(2), Numbers{0});
+  EXPECT_EQ(add_remote_use(3, /*sharing_decider=*/1), Numbers{2});
+  EXPECT_EQ(add_remote_use(4, /*sharing_decider=*/1), Numbers{2});
+  EXPECT_EQ(add_remote_use(5, /*sharing_decider=*/2), Numbers{4});
+  EXPECT_EQ(add_circuit_write(6), Numbers{5});
+  EXPECT_EQ(add_remote_use(7, /*sharing_decider=*/2), Numbers{6});
+  EXPECT_EQ(add_remote_use(8, /*sharing_decider=*/0, kKeyHash + 1), Numbers{0});
 }
 
-TEST(KeyOrderTest, OnlyAnUnsharedRemoteUseIsAwaitedAlone) {
-  constexpr uint64_t kKeyHash = 1234567;
-  using testing::FieldsAre;
-  KeyOrder order;
-  order.add_circuit_use(1, kKeyHash);
-  EXPECT_THAT(order.add_remote_use(2, kKeyHash), FieldsAre(1, 0));
-  EXPECT_THAT(order.add_remote_use(3, kKeyHash), FieldsAre(0, 2));
-  EXPECT_THAT(order.add_circuit_use(4, kKeyHash), FieldsAre(0, 3));
-  EXPECT_THAT(order.add_remote_use(5, kKeyHash), FieldsAre(4, 0));
-  EXPECT_THAT(order.add_remote_use(6, kKeyHash, /*sharing_decider=*/1), FieldsAre(5, 0));
-  EXPECT_THAT(order.add_circuit_use(7, kKeyHash), FieldsAre(6, 0));
-  order.add_remote_part(8, /*shard_index=*/1);
-  EXPECT_THAT(order.add_whole_shard_use(9, /*shard_index=*/1), FieldsAre(8, 0));
-
-  Predecessors predecessors{.prefix_end = 1, .single = 3};
-  predecessors.merge({.single = 3});
-  EXPECT_THAT(predecessors, FieldsAre(1, 3));
-  predecessors.merge({.single = 5});
-  EXPECT_THAT(predecessors, FieldsAre(3, 5));
+TEST_F(KeyOrderTest, NeitherASharedNorARepeatableUseIsAwaitedAlone) {
+  add_circuit_read(1);
+  EXPECT_EQ(add_remote_use(2), Numbers{1});
+  EXPECT_EQ(add_remote_use(3), (Numbers{0, 2}));
+  EXPECT_EQ(add_circuit_read(4), (Numbers{0, 3}));
+  EXPECT_EQ(add_remote_use(5), Numbers{4});
+  EXPECT_EQ(add_remote_use(6, /*sharing_decider=*/1), Numbers{5});
+  EXPECT_EQ(add_circuit_read(7), Numbers{6});
+  add_circuit_write(8);
+  EXPECT_EQ(add_remote_use(9), (Numbers{7, 8}));
+  add_remote_use(10, /*sharing_decider=*/1);
+  EXPECT_EQ(add_remote_use(11), Numbers{10});
 }
 
-TEST(KeyOrderTest, RemovalKeepsEachUnansweredUse) {
-  KeyOrder order;
+TEST_F(KeyOrderTest, WholeShardUsesAndRemotePartsAwaitOnlyEachOther) {
+  add_remote_part(1);
+  add_remote_part(2, kShardIndex + 1);
+  add_remote_part(3);
+  EXPECT_EQ(add_whole_shard_use(4), (Numbers{0, 1, 3}));
+  EXPECT_EQ(add_whole_shard_use(5), (Numbers{0, 1, 3}));
+  EXPECT_EQ(add_remote_part(6), (Numbers{0, 4, 5}));
+  EXPECT_EQ(add_remote_part(7, kShardIndex + 1), Numbers{0});
+  add_whole_shard_use(8, /*is_repeatable=*/true);
+  EXPECT_EQ(add_remote_part(9), Numbers{8});
+}
+
+TEST_F(KeyOrderTest, PrefixCoversTheEarliestOfManyPredecessors) {
+  for (uint64_t number = 1; number <= 10; ++number) {
+    add_remote_part(number);
+  }
+  EXPECT_EQ(add_whole_shard_use(11), (Numbers{4, 5, 6, 7, 8, 9, 10}));
+}
+
+TEST_F(KeyOrderTest, RemovalKeepsEachUnansweredUse) {
   std::map<uint64_t, uint64_t> last_numbers;  // By key hash.
   Random random(1);
   uint64_t first_unanswered_number = 1;
@@ -179,7 +225,7 @@ TEST(KeyOrderTest, RemovalKeepsEachUnansweredUse) {
     order.remove_answered_uses(first_unanswered_number, number);
     const uint64_t key_hash = random.draw_below(1000);
     const uint64_t expected_predecessor = std::exchange(last_numbers[key_hash], number);
-    ASSERT_EQ(std::max(order.add_remote_use(number, key_hash).get_last_number(),
+    ASSERT_EQ(std::max(add_remote_use(number, /*sharing_decider=*/0, key_hash).back(),
                        first_unanswered_number - 1),
               std::max(expected_predecessor, first_unanswered_number - 1));
   }
