@@ -8,6 +8,8 @@
 // takes. No chunk waits for the commit, although the code sends only a sealed chunk and its
 // predecessors early.
 //
+// With -DUNFROZEN_SEALS, the source also seals while it accepts writes. That needs smaller bounds.
+//
 // With -DFORCED_RECOVERY, a coarser model checks recovery plans. With -DBROKEN_LINK, a third one
 // checks progress. Both follow the first in this file.
 //
@@ -21,6 +23,9 @@
 // check fails: -DBUG_ACCEPTS_EARLIER_ATTEMPT
 // check fails: -DBUG_IGNORES_EPOCH
 // check fails: -DBUG_IGNORES_HANDOFF_TIME
+// check passes: -DUNFROZEN_SEALS -DATTEMPT_COUNT=1
+// check passes: -DUNFROZEN_SEALS -DCHUNK_COUNT=2
+// check fails: -DUNFROZEN_SEALS -DBUG_IGNORES_WRITE_AFTER_SEAL
 // check passes: -DFORCED_RECOVERY
 // check fails: -DFORCED_RECOVERY -DBUG_DELETES_AT_HANDOFF
 // check fails: -DFORCED_RECOVERY -DBUG_SERVES_BEFORE_PLAN
@@ -36,8 +41,12 @@
 
 #if !defined(BROKEN_LINK) && !defined(FORCED_RECOVERY)
 
+#ifndef ATTEMPT_COUNT
 #define ATTEMPT_COUNT 2
+#endif
+#ifndef CHUNK_COUNT
 #define CHUNK_COUNT 3
+#endif
 #define MAX_VERSION 1
 
 #define CHUNK_INDEX(attempt, sequence) ((attempt) * CHUNK_COUNT + (sequence))
@@ -85,6 +94,7 @@ bool is_third_shard_owner;
 // The source primary's volatile state.
 bool has_session = true;
 byte sent_count;
+bool has_unsent_write;  // Since the latest chunk.
 
 hidden byte chunk_index;
 
@@ -129,6 +139,7 @@ inline send_chunk(is_sealed) {
   committed_source.chunks[CHUNK_INDEX(source.attempt, sent_count)] =
       ENCODE_CHUNK(source.version, is_sealed);
   sent_count++;
+  has_unsent_write = false;
 }
 
 inline hand_off_slot() {
@@ -164,6 +175,12 @@ inline reset_target_job(new_state, new_attempt) {
 #define ACCEPTED_BITS PREPARED_BIT(source.attempt, sent_count)
 #endif
 
+#ifdef BUG_IGNORES_WRITE_AFTER_SEAL
+#define IS_COPY_CURRENT true
+#else
+#define IS_COPY_CURRENT (!has_unsent_write)
+#endif
+
 #ifdef BUG_REFUSAL_CONFIRMS_HANDOFF
 #define IS_CONFIRMED (delivered.has_confirmation || delivered.has_refusal)
 #else
@@ -191,7 +208,12 @@ inline reset_target_job(new_state, new_attempt) {
 active proctype run_source() {
   do
   // Clients write, and keys expire.
-  :: SOURCE_STEP(source.state == COPYING && source.version < MAX_VERSION) source.version++ END_STEP
+  :: SOURCE_STEP(source.state == COPYING && source.version < MAX_VERSION)
+       source.version++;
+#ifdef UNFROZEN_SEALS
+       has_unsent_write = sent_count > 0
+#endif
+     END_STEP
   :: SOURCE_STEP(source.state == FROZEN && source.time == 0) source.time = 1 END_STEP
   // Copy, freeze, and resume writes after the freeze timeout.
   :: SOURCE_STEP(source.state == COPYING && CAN_SEND_CHUNK) send_chunk(false) END_STEP
@@ -213,8 +235,17 @@ active proctype run_source() {
        source.state = COPYING;
        source.attempt++;
        has_session = true;
+       has_unsent_write = false;
        sent_count = 0
      END_STEP
+#ifdef UNFROZEN_SEALS
+  // Seal, and freeze once the target has prepared.
+  :: SOURCE_STEP(source.state == COPYING && CAN_SEND_CHUNK) send_chunk(true) END_STEP
+  :: SOURCE_STEP(source.state == COPYING && has_session && sent_count > 0 && IS_COPY_CURRENT &&
+                 (delivered.prepared_bits & ACCEPTED_BITS))
+       source.state = FROZEN
+     END_STEP
+#endif
   // Decide.
   :: SOURCE_STEP(source.state == FROZEN && has_session && (delivered.prepared_bits & ACCEPTED_BITS))
        hand_off_slot()
@@ -243,6 +274,7 @@ active proctype run_source() {
   :: d_step {
        copy_source(committed_source, source);
        has_session = false;
+       has_unsent_write = false;
        sent_count = 0
      }
   od

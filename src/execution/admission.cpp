@@ -161,7 +161,11 @@ Admission route_absent_slot(const AdmissionState& state, Slot slot,
   const std::optional<SlotMove> move = state.transfers.find_move(slot);
   const SlotStatus& status = state.keyspace.get_slot_status(slot);
   const SlotAssignment assignment = state.cluster_map.get_assignment(slot);
-  if (is_changing_owner(state, slot) && progress.waited < get_move_timeout(state, move)) {
+  // The CommitPipeline holds the redirect until the handoff commits, which a wait would precede.
+  const bool is_handed_off =
+      state.serving_state == ServingState::kPrimary && !move && status.epoch > assignment.epoch;
+  if (!is_handed_off && is_changing_owner(state, slot) &&
+      progress.waited < get_move_timeout(state, move)) {
     return {WaitReason::kRouting};
   }
   if (assignment.owner != state.shard_id) {

@@ -131,7 +131,8 @@ enum class TargetState : uint8_t {
   kRequested = 0,  // Asks the source to offer the slots.
   kQueued = 2,     // Waits for the import budget.
   kReceiving = 3,
-  kPrepared = 4,  // Holds the frozen slots' exact contents. Only the source can end this state.
+  kPrepared =
+      4,  // Holds the slots' exact contents at the seal. Only the source can end this state.
 };
 
 struct IncomingMigration {

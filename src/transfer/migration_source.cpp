@@ -169,7 +169,11 @@ MigrationSource::Session& MigrationSource::get_session(const OutgoingMigration& 
 }
 
 MigrationSource::Session& MigrationSource::replace_session(const OutgoingMigration& job) {
-  return sessions_[job.number] = Session{.last_contact_time = context_.environment.now};
+  const MonotonicTime now = context_.environment.now;
+  // A copy that waits for turns rarely ends within the first announcement.
+  const Duration duration = context_.pacer.needs_turns() ? Duration{} : kAnnouncementDuration;
+  return sessions_[job.number] =
+             Session{.last_contact_time = now, .first_announcement_end_time = now + duration};
 }
 
 void MigrationSource::set_state(const OutgoingMigration& job, SourceState state) {
@@ -227,7 +231,7 @@ void MigrationSource::run_undecided_timers(const OutgoingMigration& job) {
             "pause their clients, or raise the target's import-budget",
             timeout / 1ms, get_pending_bytes(job)));
   }
-  if (session.is_target_prepared && !is_handoff_paused(job)) {
+  if (job.is_frozen() && session.is_target_prepared && !is_handoff_paused(job)) {
     return hand_off_slots(job);
   }
   if (job.state == SourceState::kFrozen && !session.is_target_prepared &&
@@ -251,7 +255,7 @@ void MigrationSource::run_undecided_timers(const OutgoingMigration& job) {
 
 bool MigrationSource::is_handoff_paused(const OutgoingMigration& job) const {
   const auto position = sessions_.find(job.number);
-  return position != sessions_.end() && position->second.is_target_prepared &&
+  return job.is_frozen() && position != sessions_.end() && position->second.is_target_prepared &&
          job.slots.overlaps(context_.config.paused_handoff_slots);
 }
 
@@ -352,8 +356,7 @@ void MigrationSource::handle_acknowledgement(const OutgoingMigration& job,
   }
 
   // An empty window shows that the target has prepared the latest seal, not a revoked one.
-  if (job.state == SourceState::kFrozen && progress.state == TargetState::kPrepared &&
-      window.is_empty()) {
+  if (session.is_sealed && progress.state == TargetState::kPrepared && window.is_empty()) {
     session.is_target_prepared = true;
   }
 }

@@ -12,8 +12,8 @@ namespace slotkv {
 
 KeyCounters sum_slot_counters(const Keyspace& keyspace, const SlotSet& slots);
 
-// The source's side of migrations: copies slots, freezes them, and alone decides the outcome. Only
-// a primary calls the non-const functions.
+// The source's side of migrations: copies slots, seals the copy, and alone decides the outcome.
+// Only a primary calls the non-const functions.
 class MigrationSource {
  public:
   explicit MigrationSource(TransferContext& context) : context_(context) {}
@@ -43,9 +43,12 @@ class MigrationSource {
 
   // Forgets all volatile state, when the node's role or term changes.
   void reset_sessions() { sessions_.clear(); }
-  // Sends a bounded amount of data and freezes the slots whose copy is complete. The open batch
-  // must be empty.
+  // These two require an empty open batch. The first sends a bounded amount of data, and seals the
+  // copies that are complete.
   void send_chunks();
+  // Freezes the slots that no write has changed since the seal that their target has prepared.
+  // run_timers then hands them off in the same batch.
+  void freeze_prepared_slots();
   void run_timers();
 
   void handle_message(const TransferSender& sender, const MigrationProgress& progress);
@@ -54,15 +57,21 @@ class MigrationSource {
   void handle_message(const TransferSender& sender, const PullRequest& request);
 
  private:
+  // For an announcement to reach the proxies, and for their earlier requests to run.
+  static constexpr Duration kAnnouncementDuration = 20ms;
+
   // The volatile state of one attempt, or of the delivery of a decision.
   struct Session {
     MonotonicTime last_contact_time;
-    MonotonicTime start_time = last_contact_time;
+    MonotonicTime first_announcement_end_time;
     // Set once all keys are copied. By then, proxies have learned that the handoff is imminent.
-    std::optional<MonotonicTime> earliest_seal_time;
+    std::optional<MonotonicTime> earliest_freeze_time;
     TransferRetryTimer retry_timer;
     bool is_accepted = false;         // The target has reserved its budget.
-    bool is_target_prepared = false;  // It has acknowledged the latest seal.
+    bool is_sealed = false;           // The latest chunk has a seal.
+    bool is_target_prepared = false;  // It has acknowledged that seal.
+    unsigned unfrozen_seal_count = 0;
+    uint64_t sealed_imports_digest = 0;  // Of the slots' import records, which no copier forwards.
     bool is_target_busy = false;
     uint64_t target_turn_bytes = 0;  // See MigrationProgress::turn_bytes.
     MonotonicTime target_turn_time;
@@ -78,7 +87,15 @@ class MigrationSource {
     uint64_t copied_index = 0;      // The chunks depend on the log entries through this one.
     MonotonicTime freeze_deadline;  // Ends kFrozen.
     unsigned freeze_timeout_count = 0;
+
+    bool has_current_seal() const { return is_sealed && copier->is_caught_up(); }
+    // Whether the job has passed the HandoffLimiter, and need not pass it again.
+    bool is_handoff_admitted() const {
+      return unfrozen_seal_count > 0 && freeze_timeout_count == 0;
+    }
   };
+
+  enum class SealKind : uint8_t { kNone, kUnfrozen, kFrozen };
 
   // Starts the copy from the beginning.
   void start_attempt(const OutgoingMigration& job);
@@ -101,9 +118,11 @@ class MigrationSource {
   // Returns whether both servers admit the next chunk of `session` now. Otherwise an
   // acknowledgement or a wakeup follows.
   bool poll_turn(const Session& session);
-  // Returns whether the chunk is sealed, in which case the caller must freeze the slots.
-  bool send_next_chunk(const OutgoingMigration& job, Session& session, size_t target_bytes,
-                       bool may_seal);
+  // Decides the seal of the chunk with which the copier has caught up.
+  SealKind select_seal(const OutgoingMigration& job, Session& session, bool may_seal);
+  // After a seal, the caller must record the owner position, and for kFrozen freeze the slots.
+  SealKind send_next_chunk(const OutgoingMigration& job, Session& session, size_t target_bytes,
+                           bool may_seal);
   void send_new_chunk(const OutgoingMigration& job, Session& session, ByteBuffer effects,
                       std::optional<uint64_t> sealed_key_count);
   void send_data(const OutgoingMigration& job, const Session& session, uint64_t first_sequence);

@@ -1,9 +1,11 @@
-// The functions of MigrationSource that pace and send the chunks, and freeze the copied slots.
+// The functions of MigrationSource that pace and send the chunks, seal the copy and freeze
+// its slots.
 
 #include "storage/table/entry.h"
 #include "transfer/import_fingerprints.h"
 #include "transfer/migration_source.h"
 #include "transfer/owner_position.h"
+#include "transfer/slot_imports.h"
 #include "transfer/slot_records.h"
 
 namespace slotkv {
@@ -21,8 +23,8 @@ constexpr unsigned kMaxFreezeTimeoutDoublings = 6;
 constexpr unsigned kFreezeTimeoutsUntilThrottling = 2;
 // A slow target then acknowledges often enough for the BacklogMonitor.
 constexpr size_t kMinChunksPerWindow = 8;
-// For an announcement to reach the proxies, and for their earlier requests to run.
-constexpr Duration kAnnouncementDuration = 20ms;
+// A seal can carry all import fingerprints, so a shard with more of them does not repeat seals.
+constexpr size_t kMaxUnfrozenSealFingerprintCount = 8192;
 
 // Each handoff can carry all of the shard's import fingerprints, so many of those allow few at
 // once.
@@ -33,15 +35,15 @@ class HandoffLimiter {
       if (job.is_decided() && job.decision.is_handoff()) {
         ++unconfirmed_counts_[job.peer_shard_id];
       } else if (job.is_frozen()) {
-        add_frozen_job();
+        add_sealed_job();
       }
     }
   }
 
-  void add_frozen_job() { ++frozen_count_; }
+  void add_sealed_job() { ++sealed_count_; }
   bool admits_handoff(ShardId target_id) {
     constexpr size_t kMaxFingerprintCount = kMiB / sizeof(uint64_t);
-    const size_t handoff_count = frozen_count_ + unconfirmed_counts_[target_id];
+    const size_t handoff_count = sealed_count_ + unconfirmed_counts_[target_id];
     if (handoff_count > 0 && !fingerprint_count_) {
       fingerprint_count_ = count_import_fingerprints(keyspace_);
     }
@@ -50,7 +52,7 @@ class HandoffLimiter {
 
  private:
   const Keyspace& keyspace_;
-  size_t frozen_count_ = 0;
+  size_t sealed_count_ = 0;
   std::map<ShardId, size_t> unconfirmed_counts_;  // A target that is down delays no other.
   std::optional<size_t> fingerprint_count_;
 };
@@ -61,7 +63,11 @@ size_t count_unpaced_bytes(const SlotCopier& copier) {
   return pacer.exceeds_debt_limit() ? pacer.get_debt_bytes() : copier.get_backlog_bytes();
 }
 
-// Describes the freeze that follows in this batch. If the fingerprints exceed the limit of a
+uint64_t read_imports_digest(const Keyspace& keyspace, const SlotSet& slots) {
+  return compute_slot_imports_digest(read_slot_imports(keyspace, slots), slots);
+}
+
+// Describes the slots as of this batch. If the fingerprints exceed the limit of a
 // record, the seal has no slot records, and the handoff fails.
 ChunkSeal make_seal(const TransferContext& context, const OutgoingMigration& job,
                     uint64_t key_count) {
@@ -96,8 +102,8 @@ uint64_t MigrationSource::get_pending_bytes(const OutgoingMigration& job) const 
 bool MigrationSource::is_handoff_imminent(const OutgoingMigration& job) const {
   const auto position = sessions_.find(job.number);
   return job.state != SourceState::kCopying || position == sessions_.end() ||
-         position->second.earliest_seal_time ||
-         context_.environment.now < position->second.start_time + kAnnouncementDuration;
+         position->second.earliest_freeze_time ||
+         context_.environment.now < position->second.first_announcement_end_time;
 }
 
 SlotSet MigrationSource::list_throttled_slots() const {
@@ -129,9 +135,17 @@ void MigrationSource::send_chunks() {
 
   const size_t max_sent_bytes = context_.config.max_bytes_per_iteration;
   size_t sent_bytes = 0;
-  std::vector<const OutgoingMigration*> sealed_jobs;
+  std::vector<std::pair<const OutgoingMigration*, SealKind>> sealed_jobs;
   HandoffLimiter handoffs(context_);
   for (const auto& [job, session] : copying_jobs) {
+    if (session->is_handoff_admitted()) {
+      handoffs.add_sealed_job();
+    }
+  }
+  for (const auto& [job, session] : copying_jobs) {
+    if (session->has_current_seal()) {
+      continue;
+    }
     size_t& window_bytes = window_bytes_by_target[job->peer_shard_id];
     // Pacing applies to the copy alone, so that the copy advances under any rate of forwarded
     // writes.
@@ -154,7 +168,9 @@ void MigrationSource::send_chunks() {
       context_.request_wakeup(context_.environment.now);
       break;
     }
-    if (backlog_bytes < max_sent_bytes && !poll_turn(*session)) {
+    // A wait for a turn would prolong the announcement, during which proxies delay requests.
+    const bool is_copied = session->copier && session->copier->has_copied_all_keys();
+    if (backlog_bytes < max_sent_bytes && !is_copied && !poll_turn(*session)) {
       continue;
     }
     size_t copied_bytes = pacer.get_iteration_bytes(session->is_target_busy);
@@ -166,20 +182,42 @@ void MigrationSource::send_chunks() {
         max_sent_bytes - sent_bytes + std::min(excess_bytes, context_.config.max_window_bytes);
     const size_t max_buffered_bytes = std::min(session->target_window_bytes - previous_bytes,
                                                session->target_window_bytes / kMinChunksPerWindow);
-    if (send_next_chunk(*job, *session,
-                        std::min({paced_bytes, max_chunk_bytes, max_buffered_bytes}),
-                        handoffs.admits_handoff(job->peer_shard_id))) {
-      handoffs.add_frozen_job();
-      sealed_jobs.push_back(job);
+    const bool was_admitted = session->is_handoff_admitted();
+    const SealKind seal = send_next_chunk(
+        *job, *session, std::min({paced_bytes, max_chunk_bytes, max_buffered_bytes}),
+        was_admitted || handoffs.admits_handoff(job->peer_shard_id));
+    if (seal != SealKind::kNone) {
+      sealed_jobs.emplace_back(job, seal);
+      if (!was_admitted) {
+        handoffs.add_sealed_job();
+      }
     }
     const size_t chunk_bytes = session->window.get_unacknowledged_bytes() - previous_bytes;
     pacer.charge_bytes(stream_, subtract_saturating(chunk_bytes, backlog_bytes));
     window_bytes += chunk_bytes;
     sent_bytes += chunk_bytes;
   }
-  // Freezing comes last, because no copier can be read after a change.
-  for (const OutgoingMigration* job : sealed_jobs) {
-    freeze_slots(*job);
+  // This comes last, because no copier can be read after a change.
+  for (const auto& [job, seal] : sealed_jobs) {
+    seal == SealKind::kFrozen ? freeze_slots(*job) : record_owner_position(context_);
+  }
+}
+
+void MigrationSource::freeze_prepared_slots() {
+  for (auto& [number, session] : sessions_) {
+    if (!session.is_target_prepared || !session.has_current_seal()) {
+      continue;
+    }
+    const OutgoingMigration& job = *context_.jobs.outgoing.find_by_number(number);
+    if (job.is_frozen() || !context_.poll_deadline(*session.earliest_freeze_time)) {
+      continue;
+    }
+    if (session.sealed_imports_digest != read_imports_digest(context_.keyspace, job.slots)) {
+      session.is_sealed = session.is_target_prepared = false;
+      context_.request_wakeup(context_.environment.now);
+    } else if (context_.drain_locks(job.slots)) {
+      freeze_slots(job);
+    }
   }
 }
 
@@ -217,8 +255,33 @@ bool MigrationSource::finish_catch_up(Session& session) const {
   return false;
 }
 
-bool MigrationSource::send_next_chunk(const OutgoingMigration& job, Session& session,
-                                      size_t target_bytes, bool may_seal) {
+MigrationSource::SealKind MigrationSource::select_seal(const OutgoingMigration& job,
+                                                       Session& session, bool may_seal) {
+  if (!session.catch_up_chunk_count) {
+    begin_catch_up(session);
+  }
+  if (!session.earliest_freeze_time) {
+    session.earliest_freeze_time =
+        context_.environment.now + (is_handoff_imminent(job) ? Duration{} : kAnnouncementDuration);
+  }
+  if (!may_seal || !finish_catch_up(session)) {
+    return SealKind::kNone;
+  }
+  // The seal of a pull stops writes on its target, for the commit of the import.
+  const bool must_freeze =
+      job.request_id || session.unfrozen_seal_count >= context_.config.max_unfrozen_seal_count ||
+      session.freeze_timeout_count > 0 ||
+      count_import_fingerprints(context_.keyspace) > kMaxUnfrozenSealFingerprintCount;
+  if ((must_freeze && !context_.poll_deadline(*session.earliest_freeze_time)) ||
+      !context_.drain_locks(job.slots)) {
+    return SealKind::kNone;
+  }
+  return must_freeze ? SealKind::kFrozen : SealKind::kUnfrozen;
+}
+
+MigrationSource::SealKind MigrationSource::send_next_chunk(const OutgoingMigration& job,
+                                                           Session& session, size_t target_bytes,
+                                                           bool may_seal) {
   if (!session.copier) {
     session.copier = std::make_unique<SlotCopier>(context_.keyspace, job.slots, kMaxBacklogBytes);
     session.copier->get_pacer().set_min_stall_timeout(kTargetStallTimeout);
@@ -232,27 +295,26 @@ bool MigrationSource::send_next_chunk(const OutgoingMigration& job, Session& ses
       context_.environment.now, session.copier->get_backlog_bytes(),
       context_.config.migration_timeout);
 
-  std::optional<uint64_t> sealed_key_count;
+  SealKind seal = SealKind::kNone;
   if (session.copier->is_caught_up()) {
-    if (!session.catch_up_chunk_count) {
-      begin_catch_up(session);
-    }
-    if (!session.earliest_seal_time) {
-      session.earliest_seal_time = context_.environment.now +
-                                   (is_handoff_imminent(job) ? Duration{} : kAnnouncementDuration);
-    }
-    if (may_seal && finish_catch_up(session) &&
-        context_.poll_deadline(*session.earliest_seal_time) && context_.drain_locks(job.slots)) {
-      session.copier->delete_aliases(effects);
-      sealed_key_count = sum_slot_counters(context_.keyspace, job.slots).key_count;
-    }
+    seal = select_seal(job, session, may_seal);
   } else {
     context_.request_wakeup(context_.environment.now);
   }
+  std::optional<uint64_t> sealed_key_count;
+  if (seal != SealKind::kNone) {
+    session.copier->delete_aliases(effects);
+    sealed_key_count = sum_slot_counters(context_.keyspace, job.slots).key_count;
+  }
+  if (seal == SealKind::kUnfrozen) {
+    ++session.unfrozen_seal_count;
+    session.sealed_imports_digest = read_imports_digest(context_.keyspace, job.slots);
+  }
+  session.is_sealed = session.is_target_prepared = false;
   if (!effects.empty() || sealed_key_count) {
     send_new_chunk(job, session, std::move(effects), sealed_key_count);
   }
-  return sealed_key_count.has_value();
+  return seal;
 }
 
 void MigrationSource::send_new_chunk(const OutgoingMigration& job, Session& session,
@@ -260,6 +322,7 @@ void MigrationSource::send_new_chunk(const OutgoingMigration& job, Session& sess
   if (session.window.is_empty()) {
     session.retry_timer.restart_timer(context_.environment.now, kMinTransferRetryInterval);
   }
+  session.is_sealed = sealed_key_count.has_value();
   session.window.append_chunk(
       std::move(effects),
       sealed_key_count ? std::optional(make_seal(context_, job, *sealed_key_count)) : std::nullopt);
@@ -268,7 +331,7 @@ void MigrationSource::send_new_chunk(const OutgoingMigration& job, Session& sess
   if (!sealed_key_count || session.copied_index > context_.environment.commit_index) {
     return send_data(job, session, session.window.get_sent_count() - 1);
   }
-  // The target prepares while the freeze commits. Its copy is served only after the handoff, which
+  // The target prepares while this batch commits. Its copy is served only after the handoff, which
   // follows in the same term. Earlier chunks may still be waiting for their batch's commit.
   const uint64_t sequence = session.window.get_acknowledged_count();
   context_.messenger.send_speculatively(

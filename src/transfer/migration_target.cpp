@@ -264,10 +264,7 @@ void MigrationTarget::handle_message(const TransferSender& sender, const Migrati
   DeferredChunks& deferred_chunks = get_session(*job).deferred_chunks;
   for (size_t index = job->chunk_count + deferred_chunks.count_chunks() - data.first_sequence;
        index < data.chunks.size(); ++index) {
-    if (job->state == TargetState::kPrepared) {
-      // A chunk after a seal shows that the source has committed to resuming writes.
-      update_job(*job, [](IncomingMigration& record) { record.state = TargetState::kReceiving; });
-    }
+    revoke_seal(*job);
     if (const Status status = context_.check_clock_skew(sender); !status) {
       return abort_job(*job, status.get_error().message);
     }
@@ -291,6 +288,12 @@ void MigrationTarget::handle_message(const TransferSender& sender, const Migrati
   get_session(*job).is_acknowledgement_delayed = is_delayed;
   if (!is_delayed) {
     context_.messenger.send_to_primary(sender.shard_id, make_progress(*job));
+  }
+}
+
+void MigrationTarget::revoke_seal(const IncomingMigration& job) {
+  if (job.state == TargetState::kPrepared) {
+    update_job(job, [](IncomingMigration& record) { record.state = TargetState::kReceiving; });
   }
 }
 
@@ -321,6 +324,7 @@ Status MigrationTarget::stage_deferred_chunks(const IncomingMigration& job) {
   Session& session = get_session(job);
   DeferredChunks& chunks = session.deferred_chunks;
   while (!chunks.is_empty()) {
+    revoke_seal(job);
     const Result<ChunkOutcome> outcome = stage_chunk(job, chunks.get_first());
     if (!outcome) {
       return outcome.get_error();

@@ -76,6 +76,8 @@ class MigrationTarget {
   // here.
   MigrationProgress make_progress(const IncomingMigration& job, bool has_missing_chunks = false);
   void renew_lease(const IncomingMigration& job);
+  // For a chunk after a seal, which shows that the source will never hand off that seal's copy.
+  void revoke_seal(const IncomingMigration& job);
   template <typename Modifier>
   void update_job(const IncomingMigration& job, Modifier modifier);
   const IncomingMigration& create_job(IncomingMigration job);

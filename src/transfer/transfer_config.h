@@ -18,6 +18,9 @@ struct TransferConfig {
   // A source resumes writes if its target has not prepared within this time, and tries again later
   // with twice the time.
   Duration freeze_timeout = 250ms;
+  // A source seals a copy this often while it accepts writes, each of which revokes the seal. Only
+  // then does it freeze the slots before a seal. See journal/handoff-without-freeze.md.
+  unsigned max_unfrozen_seal_count = 8;
   // For tests: a job with one of these slots stays frozen once its target has prepared. See
   // journal/setslot.md.
   SlotSet paused_handoff_slots;

@@ -173,12 +173,22 @@ StepProgress TransferManager::advance_migrations() {
     context.messenger.release_buffers();
     return StepProgress::kDone;
   }
-  if (context.keyspace.get_open_effects().empty()) {
+  // A copier has not seen the open effects.
+  const auto is_batch_empty = [this] {
+    return components_->context.keyspace.get_open_effects().empty();
+  };
+  if (is_batch_empty()) {
+    source.freeze_prepared_slots();
+  }
+  if (is_batch_empty()) {
     source.send_chunks();
   } else {
     context.request_wakeup(context.environment.now);
   }
   process_messages();
+  if (is_batch_empty()) {
+    source.freeze_prepared_slots();  // Before another batch of writes can revoke the seal.
+  }
   source.run_timers();
   target.run_timers();
   return target.admit_queued_jobs();

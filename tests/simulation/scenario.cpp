@@ -60,6 +60,7 @@ ClusterOptions draw_cluster_options(Random& random, const FeatureSet& features) 
   settings.replication.snapshot_chunk_bytes = draw_size(256, 6);
   settings.transfer.max_bytes_per_iteration = draw_size(256, 6);
   settings.transfer.max_window_bytes = draw_size(settings.transfer.max_bytes_per_iteration, 3);
+  settings.transfer.max_unfrozen_seal_count = options.random_seed % 3 * 4;
   settings.transfer.max_unprepared_key_count = 1;
   settings.transfer.prepared_keys_per_iteration = 2;
   settings.transfer.import_grace = Milliseconds(draw_size(100, 4));

@@ -4,6 +4,7 @@
 #include "topology/cluster_map.h"
 #include "topology/gossip_messages.h"
 #include "transaction/outcome_messages.h"
+#include "transfer/owner_position.h"
 #include "transfer/transfer_manager.h"
 #include "transfer/transfer_messages.h"
 #include "unit/node/paused_handoff.h"
@@ -115,9 +116,12 @@ class RecoveredShardTest : public testing::Test {
   RecoveryCoordinator coordinator{cluster};
 };
 
-class UncommittedTransactionTest : public RecoveredShardTest {
+// The parameter is max_unfrozen_seal_count.
+class UncommittedTransactionTest : public RecoveredShardTest,
+                                   public testing::WithParamInterface<unsigned> {
  protected:
   void start_migration() {
+    first.get_services().settings.transfer.max_unfrozen_seal_count = GetParam();
     ASSERT_EQ(run_command(first, {"MSET", key, "free", other_key, "free"}), "OK");
     ASSERT_EQ(run_command(first, {"CLUSTER", "MIGRATESLOTS", "SLOTSRANGE", "1", "1", "NODE",
                                   format_node_id(neighbor)}),
@@ -131,9 +135,12 @@ class UncommittedTransactionTest : public RecoveredShardTest {
     BlockingClient client = cluster.connect_to(first);
     client.send_command({"MSET", key, "sold", key + "order", "paid", other_key, "sold"});
     const Keyspace& keyspace = first.get_services().keyspace;
-    ASSERT_TRUE(world.run_until(
-        [&] { return keyspace.get_slot_state(Slot{1}) == SlotState::kMigrating; }, 100ms));
-    ASSERT_EQ(keyspace.get_slot_counters(Slot{1}).key_count, 2);
+    const auto has_sealed_write = [&] {
+      return keyspace.get_slot_counters(Slot{1}).key_count == 2 &&
+             read_owner_position(keyspace).index ==
+                 first.get_services().log.get_last_position().index.value;
+    };
+    ASSERT_TRUE(world.run_until(has_sealed_write, 100ms));
     world.run_for(seal_duration);
 
     first.lose_power();
@@ -149,7 +156,9 @@ class UncommittedTransactionTest : public RecoveredShardTest {
   const std::string other_key = get_hash_tag(Slot{2});
 };
 
-TEST_F(UncommittedTransactionTest, MigrationCopyKeepsNoPartOfAnUncommittedTransaction) {
+INSTANTIATE_TEST_SUITE_P(Seals, UncommittedTransactionTest, testing::Values(0, 8));
+
+TEST_P(UncommittedTransactionTest, MigrationCopyKeepsNoPartOfAnUncommittedTransaction) {
   start_migration();
   neighbor.set_extra_disk_latency(10ms);
   ASSERT_TRUE(
@@ -159,7 +168,7 @@ TEST_F(UncommittedTransactionTest, MigrationCopyKeepsNoPartOfAnUncommittedTransa
 }
 
 // The copier has caught up, so it reads the write in the batch that executes it.
-TEST_F(UncommittedTransactionTest, MigrationCopyKeepsNoPartOfAForwardedTransaction) {
+TEST_P(UncommittedTransactionTest, MigrationCopyKeepsNoPartOfAForwardedTransaction) {
   start_migration();
   for (Machine* machine : cluster.get_shard_of(neighbor).machines) {
     machine->set_extra_disk_latency(30ms);

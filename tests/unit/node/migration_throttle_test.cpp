@@ -54,6 +54,7 @@ TEST_F(MigrationThrottleTest, ThrottledPipelineDoesNotOvertakeAWaiter) {
     machine->set_extra_disk_latency(400ms);
   }
   primary.get_services().settings.transfer.freeze_timeout = 5ms;
+  primary.get_services().settings.transfer.max_unfrozen_seal_count = 0;
   ASSERT_EQ(client.run_command({"CLUSTER", "MIGRATESLOTS", "SLOTSRANGE", "1", "1", "NODE",
                                 format_node_id(foreign_primary)}),
             "OK");

@@ -61,7 +61,7 @@ class StalledChunkTest : public MigrationTest {
       }
       cluster.run_step();
     }
-    return get_latest_migration(source).state == "failover-paused";
+    return get_latest_migration(source).state.starts_with("failover-");
   }
 
   Endpoint source_endpoint;
@@ -371,6 +371,7 @@ TEST(MigrationFailoverTest, FinishesAfterFailoverOfEitherSideAtEveryStep) {
 }
 
 TEST_F(MigrationTest, ResumesWritesWhileTargetIsSilentAndFinishesLater) {
+  cluster.config.max_unfrozen_seal_count = 0;
   fill_slot(0, 10);
   ASSERT_EQ(start_migration(0, 0), "OK");
   ASSERT_TRUE(cluster.run_until([&] { return source.get_slot_state(0) == SlotState::kMigrating; }));
@@ -422,6 +423,7 @@ TEST_F(MigrationTest, PreparedTargetWaitsForDecisionBeyondTimeout) {
 }
 
 TEST_F(MigrationTest, PreparedTargetLearnsAbortThatSourceHasForgotten) {
+  cluster.config.max_unfrozen_seal_count = 0;
   fill_slot(0, 10);
   ASSERT_EQ(start_migration(0, 0), "OK");
   ASSERT_TRUE(cluster.run_until([&] { return source.get_slot_state(0) == SlotState::kMigrating; }));
@@ -608,6 +610,7 @@ TEST_F(MigrationTest, RemovalOfTargetEndsHandoff) {
 class RemovedSourceTest : public MigrationTest {
  protected:
   void SetUp() override {
+    cluster.config.max_unfrozen_seal_count = 0;
     ASSERT_EQ(start_migration(0, 0), "OK");
     ASSERT_TRUE(
         cluster.run_until([&] { return source.get_slot_state(0) == SlotState::kMigrating; }));

@@ -49,6 +49,7 @@ class RandomizedRun {
                        .import_idle_timeout = 600ms,
                        .migration_timeout = 700ms,
                        .freeze_timeout = Milliseconds(2 + random_.draw_below(60)),
+                       .max_unfrozen_seal_count = static_cast<unsigned>(seed % 3 * 4),
                        .max_window_bytes = size_t{512} << random_.draw_below(6),
                        .max_bytes_per_iteration = size_t{256} << random_.draw_below(5)};
     for (size_t index = 0; index < kShardCount; ++index) {
