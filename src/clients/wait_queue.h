@@ -53,6 +53,7 @@ class WaitQueue {
 
   // Includes the circuits that are blocked on keys.
   size_t count_connections() const;
+  bool is_empty() const { return waiters_.empty(); }
   MonotonicTime get_next_wakeup() const;
 
  private:

@@ -54,6 +54,8 @@ struct CommandFlags {
   bool changes_membership : 1 = false;  // The only write that a shard with one voter admits.
   // A ServerHandler that reports replicated state. On a primary its reply is held as a read's is.
   bool reads_replicated_state : 1 = false;
+  // A frequent ServerHandler that leaves no work for the control phases of a batch.
+  bool skips_control_phases : 1 = false;
   bool forbids_script : 1 = false;  // Other flags can imply it: see is_allowed_in_script.
   bool is_read_only_script : 1 = false;
   bool changes_catalog : 1 = false;  // Repeating it later can undo another change of ScriptCatalog.

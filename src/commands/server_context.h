@@ -113,6 +113,7 @@ struct NodeServices {
   ShardControl& shard;
   ClockReading now;
   ServingState serving_state = ServingState::kUnconfigured;  // Of the present batch.
+  bool needs_control_phases = true;  // An input has arrived for them. See ControlSchedule.
   ClientPause client_pause;
   bool is_membership_check_pending = false;
   RecoveryState recovery_state = RecoveryState::kCurrent;

@@ -685,6 +685,7 @@ bool Executor::dispatch_handler(const Request& request, Unit& unit, Attempt& att
         .waited = attempt.progress.retry_term ? attempt.progress.waited : Duration{},
         .now = command_time_};
     (*server_handler)(context, reply);
+    node_.needs_control_phases |= !request.command->flags.skips_control_phases;
     if (context.needs_later_time) {
       unit.outcome = {WaitReason::kLog};
     } else if (context.uses_now) {

@@ -1,5 +1,7 @@
 #include "node/backup_streams.h"
 
+#include <algorithm>
+
 #include "commands/backup_copier.h"
 #include "replication/replicated_log.h"
 
@@ -41,6 +43,11 @@ void BackupStreams::update_retention_record() {
     keyspace_.delete_record(kRetainedChangesRecordName);
     retention_end_time_ = MonotonicTime::max();
   }
+}
+
+bool BackupStreams::has_streams() const {
+  return !node_.backup.expired() || node_.log.are_proposals_paused() ||
+         !std::ranges::all_of(node_.continuous_backups, &std::weak_ptr<BackupCopier>::expired);
 }
 
 MonotonicTime BackupStreams::get_pause_end() const {

@@ -14,6 +14,7 @@ class BackupStreams {
   void advance_streams(bool is_confirmed_primary);
   // Sets or deletes kRetainedChangesRecordName. Requires that the node can propose.
   void update_retention_record();
+  bool has_streams() const;
   // The end of the pause of writes for the cut of an ordinary backup.
   MonotonicTime get_pause_end() const;
 

@@ -144,7 +144,7 @@ void EventLoop::run_primaries(MonotonicTime now) {
   for (const auto& node : nodes_) {
     if (node->has_urgent_input() ||
         (node->is_primary() && !is_between_ticks_ && node->get_next_wakeup() <= now)) {
-      node->run_batch(monitor_.get_timeout_extension());
+      node->run_batch({monitor_.get_timeout_extension(), is_ticking()});
       replying_nodes_.push_back(node.get());
     }
   }
@@ -171,7 +171,7 @@ void EventLoop::run_deferred_work(MonotonicTime now) {
   do {
     HostedNode& node = *deferred_nodes_.front();
     deferred_nodes_.pop_front();
-    node.run_deferred_work(monitor_.get_timeout_extension());
+    node.run_deferred_work({monitor_.get_timeout_extension(), is_ticking()});
   } while (!deferred_nodes_.empty() && host_.read_clocks().monotonic - start_time < slice);
 }
 

@@ -15,31 +15,42 @@ HostedNode::HostedNode(Node& node, LoopHost& host)
 
 Node& HostedNode::modify_node() {
   has_urgent_input_ = true;
+  node_.request_control_phases();
   return begin_input();
 }
 
 Node& HostedNode::begin_input() {
-  has_input_ = true;
+  has_input_ = has_client_time_ = true;
   node_.set_time(host_.read_clocks());
   return node_;
 }
 
+Node& HostedNode::begin_commit_input() {
+  has_commit_input_ = true;
+  node_.set_log_time(host_.read_clocks());
+  return node_;
+}
+
 ClientReceiver& HostedNode::get_client_receiver() {
-  return (has_input_ ? node_ : begin_input()).get_client_receiver();
+  has_input_ = true;
+  if (!std::exchange(has_client_time_, true)) {
+    node_.set_time(host_.read_clocks());
+  }
+  return node_.get_client_receiver();
 }
 
 void HostedNode::handle_disk_completion(const DiskCompletion& completion) {
   const LogScope scope(port_);
-  begin_input().handle_disk_completion(completion);
-  has_commit_input_ |= completion.lane == DiskLane::kLog;
+  (completion.lane == DiskLane::kLog ? begin_commit_input() : begin_input())
+      .handle_disk_completion(completion);
 }
 
 void HostedNode::handle_peer_message(const Endpoint& sender, PeerChannel channel,
                                      std::string_view message) {
   const LogScope scope(port_);
-  begin_input().handle_peer_message(sender, channel, message);
+  (channel == PeerChannel::kReplication ? begin_commit_input() : begin_input())
+      .handle_peer_message(sender, channel, message);
   if (channel == PeerChannel::kReplication) {
-    has_commit_input_ = true;
     message_time_ = services_.now.monotonic;
   }
   has_urgent_input_ |= channel == PeerChannel::kSnapshot || channel == PeerChannel::kPubSub;
@@ -106,20 +117,26 @@ bool HostedNode::run_commit_step() {
   }
   const LogScope scope(port_);
   const CommitStepResult result = node_.run_commit_step();
+  if (result == CommitStepResult::kIdle) {
+    wakeup_time_ = std::min(wakeup_time_, node_.get_control_wakeup());
+    return false;
+  }
+  has_input_ = true;
   has_urgent_input_ |= result == CommitStepResult::kNeedsBatch;
   oldest_held_time_ = node_.get_oldest_held_time();
   return result == CommitStepResult::kReleasedReplies;
 }
 
-void HostedNode::run_batch(Duration timeout_extension) {
+void HostedNode::run_batch(const BatchOptions& options) {
   const LogScope scope(port_);
   node_.set_time(host_.read_clocks());
-  node_.set_timeout_extension(timeout_extension);
-  has_input_ = has_urgent_input_ = has_commit_input_ = has_deferred_batch_ = false;
+  node_.set_timeout_extension(options.timeout_extension);
+  has_input_ = has_urgent_input_ = has_client_time_ = has_commit_input_ = has_deferred_batch_ =
+      false;
   needs_background_jobs_ = true;
   batch_time_ = services_.now.monotonic;
   wakeup_time_ = MonotonicTime::max();  // Until the background jobs have run.
-  node_.run_batch();
+  node_.run_batch(options.is_paced);
   oldest_held_time_ = node_.get_oldest_held_time();
   is_primary_ = services_.serving_state == ServingState::kPrimary;
 }
@@ -135,9 +152,9 @@ bool HostedNode::defer_work(bool needs_batch) {
          !std::exchange(has_deferred_work_, true);
 }
 
-void HostedNode::run_deferred_work(Duration timeout_extension) {
+void HostedNode::run_deferred_work(const BatchOptions& options) {
   if (has_deferred_batch_) {
-    run_batch(timeout_extension);
+    run_batch(options);
     send_replies();
   }
   const LogScope scope(port_);

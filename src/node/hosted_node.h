@@ -6,6 +6,11 @@
 
 namespace slotkv {
 
+struct BatchOptions {
+  Duration timeout_extension{};
+  bool is_paced = false;  // See Node::run_batch.
+};
+
 // A node as a member of an event loop. All of the node's input passes through this class, which
 // gives the node the time, attributes its log lines, and records when it must run.
 class HostedNode final : public PeerReceiver, public ClientReceiver {
@@ -37,7 +42,9 @@ class HostedNode final : public PeerReceiver, public ClientReceiver {
   // For the event loop.
 
   // The time by which the node needs a batch.
-  MonotonicTime get_next_wakeup() const { return has_input_ ? MonotonicTime::min() : wakeup_time_; }
+  MonotonicTime get_next_wakeup() const {
+    return has_input_ || has_commit_input_ ? MonotonicTime::min() : wakeup_time_;
+  }
   // Whether its next batch must not wait for a tick.
   bool has_urgent_input() const { return has_urgent_input_; }
   // Whether the last batch has left work for the next one.
@@ -54,16 +61,18 @@ class HostedNode final : public PeerReceiver, public ClientReceiver {
   void set_loop_delays(const LoopDelays& delays) { node_.set_loop_delays(delays); }
   // See Node. Returns whether send_replies must follow.
   bool run_commit_step();
-  void run_batch(Duration timeout_extension);
+  void run_batch(const BatchOptions& options);
   void send_replies();
   // Adds a batch to the deferred work if `needs_batch`. Returns whether the node now has such work,
   // and had none at the last call. The background jobs of each batch are always deferred.
   bool defer_work(bool needs_batch);
-  void run_deferred_work(Duration timeout_extension);
+  void run_deferred_work(const BatchOptions& options);
 
  private:
   // Returns the node for an input that needs a batch by the next tick.
   Node& begin_input();
+  // The same for an input that needs a commit step, which decides about the batch.
+  Node& begin_commit_input();
   ClientReceiver& get_client_receiver();
 
   Node& node_;
@@ -75,9 +84,10 @@ class HostedNode final : public PeerReceiver, public ClientReceiver {
   MonotonicTime message_time_;
   MonotonicTime oldest_held_time_ = MonotonicTime::max();
   bool is_primary_ = false;
-  // These three are about the time since the last batch.
+  // These four are about the time since the last batch.
   bool has_input_ = true;
   bool has_urgent_input_ = true;
+  bool has_client_time_ = false;
   bool has_commit_input_ = false;  // A commit step clears it too.
   bool needs_background_jobs_ = false;
   bool has_deferred_batch_ = false;

@@ -23,6 +23,10 @@ ClientReceiver& Node::get_client_receiver() { return *replica_; }
 
 void Node::set_time(ClockReading now) { replica_->set_time(now); }
 
+void Node::set_log_time(ClockReading now) { replica_->set_log_time(now); }
+
+void Node::request_control_phases() { replica_->request_control_phases(); }
+
 void Node::set_timeout_extension(Duration extension) {
   replica_->get_log().set_timeout_extension(extension);
 }
@@ -45,6 +49,7 @@ void Node::handle_peer_message(const Endpoint& sender, PeerChannel channel,
     replica_->handle_peer_message(sender, channel, message);
   } else if (const std::optional<GossipMessage> decoded =
                  shared_->gossip.handle_message(sender, message, get_services().now.monotonic)) {
+    replica_->request_control_phases();
     replica_->get_manager().handle_gossip(sender, decoded->body);
   }
 }
@@ -65,8 +70,8 @@ void Node::handle_disk_completion(const DiskCompletion& completion) {
   replica_->handle_disk_completion(completion);
 }
 
-void Node::run_batch() {
-  replica_->run_batch();
+void Node::run_batch(bool is_paced) {
+  replica_->run_batch(is_paced);
   shared_->gossip.flush_output(replica_->get_log().get_node_id(), get_services().now.monotonic);
 }
 
@@ -79,6 +84,8 @@ void Node::run_background_jobs() { replica_->run_background_jobs(); }
 MonotonicTime Node::get_next_wakeup() const {
   return std::min(replica_->get_next_wakeup(), shared_->gossip.get_next_wakeup());
 }
+
+MonotonicTime Node::get_control_wakeup() const { return replica_->get_control_wakeup(); }
 
 MonotonicTime Node::get_oldest_held_time() const { return replica_->get_oldest_held_time(); }
 

@@ -34,6 +34,8 @@ class Node {
   // after receiving a peer message, and again after receiving the batch's requests. A request could
   // otherwise run at a time before it was sent, and see a key that has expired.
   void set_time(ClockReading now);
+  // Suffices for replication messages and log completions, and for a commit step after them.
+  void set_log_time(ClockReading now);
   // See ReplicatedLog::set_timeout_extension.
   void set_timeout_extension(Duration extension);
   void set_loop_delays(const LoopDelays& delays);
@@ -55,9 +57,12 @@ class Node {
   void handle_disk_completion(const DiskCompletion& completion);
 
   // Executes the requests that have arrived, and emits peer messages and disk requests.
-  void run_batch();
+  // While `is_paced`, another batch is cheap to schedule, so this one may postpone its control
+  // phases.
+  void run_batch(bool is_paced);
   // The small part of a batch that advances the commits in progress: it acknowledges entries and
-  // releases replies, but runs no timer or request. A batch must follow soon.
+  // releases replies, but runs no timer or request. A batch must follow soon, unless it returns
+  // kIdle.
   CommitStepResult run_commit_step();
   // Sends the released replies and closes finished connections. Must follow run_batch and
   // kReleasedReplies before any input. The caller can first flush peer messages and log writes.
@@ -68,6 +73,9 @@ class Node {
   // The latest time for the next iteration if no input arrives.
   MonotonicTime get_next_wakeup() const;
 
+  // The same, if only kIdle commit steps have run since the last call of get_next_wakeup.
+  MonotonicTime get_control_wakeup() const;
+
   // The time of the oldest batch that awaits its commit, or the maximum.
   MonotonicTime get_oldest_held_time() const;
 
@@ -76,6 +84,9 @@ class Node {
   // Adopts the users and the cluster secret of `settings`, and closes the connections of the users
   // that it removes or gives another role.
   void replace_credentials(const NodeSettings& settings);
+
+  // The next batch runs them. Call it for any input other than a message, completion or request.
+  void request_control_phases();
 
   // Starts an orderly stop: a primary transfers leadership, and held replies are resolved.
   void begin_shutdown();

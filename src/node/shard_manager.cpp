@@ -67,7 +67,6 @@ void ShardManager::run_before_requests() {
   arbiter_.run_timers();
   locator_.run_timers();
   health_.sample_write_capacity(now);
-  sample_disk_space();
 }
 
 void ShardManager::sample_disk_space() {
@@ -91,8 +90,6 @@ Result<bool> ShardManager::request_log_space(uint64_t byte_count) {
 void ShardManager::run_after_requests(bool can_propose) {
   registrar_.answer_queries(is_confirmed_primary());
   registrar_.run_timers(node_.now.monotonic, can_propose && is_confirmed_primary());
-  catalog_.run_timers(is_confirmed_primary(), can_propose);
-  has_routing_change_ |= catalog_.take_progress();
   spreader_.run_timers(can_propose && is_confirmed_primary());
   // A primary's move costs a failover, and the move of hot replicas may relieve its loop first.
   const LoopLoad& loop = node_.load_profile->get_loop_load();
@@ -100,6 +97,16 @@ void ShardManager::run_after_requests(bool can_propose) {
                            (!is_confirmed_primary() || loop.node_load_percent > 0);
   move_arbiter_.run_timers(needs_lease,
                            /*may_grant=*/!spreader_.is_spreading() && node_.backup.expired());
+}
+
+void ShardManager::advance_catalog(bool can_propose) {
+  catalog_.run_timers(is_confirmed_primary(), can_propose);
+  has_routing_change_ |= catalog_.take_progress();
+}
+
+bool ShardManager::is_settled() const {
+  return is_serving_state(node_.serving_state) && !membership_check_.is_pending() &&
+         node_.recovery_state == RecoveryState::kCurrent && node_.is_catalog_complete;
 }
 
 MoveAdvice ShardManager::get_move_advice() const {

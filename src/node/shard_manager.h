@@ -41,6 +41,11 @@ class ShardManager final : public ShardControl {
   void run_before_requests();
   Result<bool> request_log_space(uint64_t byte_count);  // See TransferEnvironment.
   void run_after_requests(bool can_propose);
+  // These two follow the last two phases, and also run in a batch that postpones its phases.
+  void sample_disk_space();
+  void advance_catalog(bool can_propose);
+  // Whether the phases have only periodic work, until their ControlInputs change.
+  bool is_settled() const;
   MonotonicTime get_next_wakeup() const;
 
   // Returns the owners of the slots whose status has changed since the last call.
@@ -78,7 +83,6 @@ class ShardManager final : public ShardControl {
  private:
   ServingState read_serving_state() const;
   void update_recovery_state();
-  void sample_disk_space();
 
   NodeServices& node_;
   Keyspace& keyspace_;

@@ -6,6 +6,12 @@
 #include "util/features.h"
 
 namespace slotkv {
+namespace {
+
+// An import changes such records in every batch. The control plane reacts to none of them at once.
+constexpr std::string_view kTransferRecordPrefix = "transfer/";
+
+}  // namespace
 
 ShardReplica::ShardReplica(NodeSettings settings, SharedServices& shared, ClockReading now,
                            const RandomSeeds& seeds)
@@ -21,7 +27,7 @@ ShardReplica::ShardReplica(NodeSettings settings, SharedServices& shared, ClockR
                 transfers_, shared.scripts, feeds_,    event_demand_, shared.io.peers,
                 *this,      manager_,       now},
       executor_(services_, keyspace_, queued_transaction_bytes_, seeds.executor) {
-  keyspace_.set_max_memory_bytes(settings_.memory.max_memory_bytes);
+  apply_memory_limits();
   clients_.get_import_flow().set_max_socket_count(shared.io.clients.get_max_connection_count());
   clients_.get_import_flow().set_shared_source_count(shared.io.clients.find_shared_source_count());
   services_.replies = &state_machine_.get_replies();
@@ -31,11 +37,18 @@ ShardReplica::ShardReplica(NodeSettings settings, SharedServices& shared, ClockR
 }
 
 void ShardReplica::set_time(ClockReading now) {
+  set_log_time(now);
+  clients_.set_time(now.monotonic);
+}
+
+void ShardReplica::set_log_time(ClockReading now) {
   services_.now = now;
   log_.set_time(now);
+}
+
+void ShardReplica::apply_memory_limits() {
   log_.set_memory_limits(settings_.memory, services_.cluster_settings->has_memory_limit());
   keyspace_.set_max_memory_bytes(settings_.memory.max_memory_bytes);
-  clients_.set_time(now.monotonic);
 }
 
 void ShardReplica::replace_credentials(const NodeSettings& settings) {
@@ -92,37 +105,90 @@ void ShardReplica::handle_peer_disconnect(const Endpoint& peer, PeerChannel chan
 }
 
 void ShardReplica::handle_disk_completion(const DiskCompletion& completion) {
-  statistics_.disk_error_count += completion.status ? 0 : 1;
+  if (!completion.status) [[unlikely]] {
+    ++statistics_.disk_error_count;
+    request_control_phases();
+  }
   log_.handle_disk_completion(completion);
 }
 
-void ShardReplica::run_batch() {
+void ShardReplica::run_batch(bool is_paced) {
   ++statistics_.batch_count;
+  is_paced_ = is_paced;
   has_served_between_entries_ = false;
-  statistics_.sample_call_count(services_.now.monotonic);
   advance_log();
   release_replies();
   run_requests();
   run_transfers();
-  if (is_primary()) {
+  if (has_control_phases_ && is_primary()) {
     shutdown_.transfer_leadership(services_.now.monotonic);
   }
   log_.flush_output();
-  grant_import_quota();
+  if (has_transfer_phases_) {
+    grant_import_quota();
+  }
+  needs_background_jobs_ |= has_control_phases_ || is_primary();
+  services_.needs_control_phases |= has_control_phases_ && !is_settled();
+}
+
+ControlInputs ShardReplica::read_control_inputs() const {
+  return {log_.get_serving_role(), log_.get_term(), log_.get_committed_membership().position,
+          shared_.cluster_map.get_version()};
+}
+
+bool ShardReplica::are_control_phases_due() const {
+  return !is_paced_ || services_.needs_control_phases || keyspace_.has_changed_slots() ||
+         control_schedule_.is_due(services_.now.monotonic, read_control_inputs(),
+                                  log_.get_end_offset());
+}
+
+bool ShardReplica::is_settled() const {
+  return manager_.is_settled() && !shutdown_.is_stopping() && !backup_streams_.has_streams() &&
+         (is_primary() || pipeline_.is_empty());
+}
+
+// Memory that is being freed may be what a request waits for.
+void ShardReplica::run_background_jobs() {
+  if (needs_background_jobs_ || !wait_queue_.is_empty()) {
+    background_jobs_.run_jobs(can_propose());
+    needs_background_jobs_ = scheduler_.has_work();
+  }
 }
 
 // Runs the log's timers, and passes on what it has applied, rolled back or loaded since the last
 // batch. No later phase changes the role.
 void ShardReplica::advance_log() {
-  manager_.run_before_log_timers();
-  shutdown_.prepare_exit_if_finished(services_.now.monotonic, has_successor());
+  has_control_phases_ = are_control_phases_due();
+  if (has_control_phases_) {
+    manager_.run_before_log_timers();
+    shutdown_.prepare_exit_if_finished(services_.now.monotonic, has_successor());
+  }
   log_.run_timers();
-  for (const std::string& name : keyspace_.take_changed_records()) {
+  const std::vector<std::string> record_names = keyspace_.take_changed_records();
+  for (const std::string& name : record_names) {
     manager_.handle_record_change(name);
     transfers_.handle_record_change(name);
     notifier_.handle_record_change(name);
+    has_control_phases_ |= !name.starts_with(kTransferRecordPrefix);
   }
+  has_control_phases_ = has_control_phases_ || are_control_phases_due();
+  has_transfer_phases_ = has_control_phases_ || is_primary() || !record_names.empty() ||
+                         keyspace_.has_open_copiers() ||
+                         transfers_.get_next_wakeup() != MonotonicTime::max();
+  has_control_phases_ ? begin_control_phases() : control_schedule_.record_postponement();
+}
+
+void ShardReplica::begin_control_phases() {
+  services_.needs_control_phases = false;
+  control_schedule_.record_run(services_.now.monotonic, read_control_inputs(),
+                               log_.get_end_offset());
+  statistics_.sample_call_count(services_.now.monotonic);
   manager_.update_serving_state();
+  apply_memory_limits();
+  if (manager_.is_confirmed_primary() &&
+      std::exchange(last_primary_term_, log_.get_term()) != log_.get_term()) {
+    ++statistics_.won_election_count;
+  }
 }
 
 // The next entry may lock their keys again. See ReplicaDrains.
@@ -139,14 +205,23 @@ void ShardReplica::serve_reads_between_entries() {
 // The replies of a deposed primary become redirects, so they need this batch's admission state.
 void ShardReplica::release_replies() {
   notifier_.flush_if_due();  // A message precedes the reply to its publisher.
-  begin_batch();
+  if (has_control_phases_) {
+    backup_streams_.advance_streams(manager_.is_confirmed_primary());
+  }
+  if (has_transfer_phases_) {
+    begin_transfer_batch();
+  }
+  executor_.begin_batch();
   pipeline_.resolve_batches(log_, executor_.get_admission_state(), services_.now.monotonic);
   notifier_.send_invalidations();
 }
 
 // The effects of this phase form one log entry.
 void ShardReplica::run_requests() {
-  manager_.run_before_requests();
+  if (has_control_phases_) {
+    manager_.run_before_requests();
+  }
+  manager_.sample_disk_space();
   report_routing_change();
   wait_queue_.wake_connections();
   outcome_exchange_.begin_batch(
@@ -157,6 +232,7 @@ void ShardReplica::run_requests() {
        .primary_term = manager_.is_confirmed_primary() ? log_.get_term().value : 0,
        .can_propose = can_propose()});
   request_runner_.run_requests();
+  has_control_phases_ |= services_.needs_control_phases;
   outcome_exchange_.finish_batch();
   notifier_.send_invalidations();
   notifier_.flush_if_due();
@@ -164,16 +240,25 @@ void ShardReplica::run_requests() {
     notifier_.add_effects();
     backup_streams_.update_retention_record();
   }
-  transfers_.finish_client_batch();
-  reclaim_expired_keys();
+  if (has_transfer_phases_) {
+    transfers_.finish_client_batch();
+    reclaim_expired_keys();
+  }
   seal_batch();
 }
 
 // The transfers have their own log entry, so that the copiers have seen the requests' effects.
 void ShardReplica::run_transfers() {
-  pace_copiers();
-  manager_.run_after_requests(can_propose());
-  transfers_.run_jobs(log_.get_last_position().index.value + 1);
+  if (has_transfer_phases_) {
+    pace_copiers();
+  }
+  if (has_control_phases_) {
+    manager_.run_after_requests(can_propose());
+  }
+  manager_.advance_catalog(can_propose());
+  if (has_transfer_phases_) {
+    transfers_.run_jobs(log_.get_last_position().index.value + 1);
+  }
   seal_batch();
   report_routing_change();
 }
@@ -188,9 +273,14 @@ CommitStepResult ShardReplica::run_commit_step() {
     return CommitStepResult::kNeedsBatch;
   }
   log_.flush_commit_output();
+  if (!log_.needs_full_flush() && !keyspace_.has_changed_records() && !are_control_phases_due()) {
+    control_schedule_.record_postponement();
+    return CommitStepResult::kIdle;
+  }
   if (!pipeline_.can_release_batch(log_)) {
     return CommitStepResult::kNoReplies;
   }
+  clients_.set_time(services_.now.monotonic);
   executor_.update_read_position();
   pipeline_.resolve_batches(log_, executor_.get_admission_state(), services_.now.monotonic);
   notifier_.send_invalidations();
@@ -226,11 +316,12 @@ MonotonicTime ShardReplica::get_next_wakeup() const {
   const MonotonicTime pause_end = log_.are_proposals_paused()
                                       ? std::max(backup_streams_.get_pause_end(), now)
                                       : MonotonicTime::max();
-  return std::min(
-      {pause_end, log_.get_next_wakeup(), manager_.get_next_wakeup(), notifier_.get_next_wakeup(),
-       log_.compute_wakeup(transfers_.get_next_wakeup()), clients_.get_next_wakeup(),
-       wait_queue_.get_next_wakeup(), pipeline_.get_next_wakeup(), reclaimer_.get_next_wakeup(),
-       outcome_exchange_.get_next_wakeup(), shutdown_.get_next_wakeup(now, has_successor())});
+  return std::min({pause_end, control_schedule_.get_next_wakeup(), log_.get_next_wakeup(),
+                   manager_.get_next_wakeup(), notifier_.get_next_wakeup(),
+                   log_.compute_wakeup(transfers_.get_next_wakeup()), clients_.get_next_wakeup(),
+                   wait_queue_.get_next_wakeup(), pipeline_.get_next_wakeup(),
+                   reclaimer_.get_next_wakeup(), outcome_exchange_.get_next_wakeup(),
+                   shutdown_.get_next_wakeup(now, has_successor())});
 }
 
 ClientTotals ShardReplica::get_client_totals() const {
@@ -240,12 +331,8 @@ ClientTotals ShardReplica::get_client_totals() const {
   return totals;
 }
 
-void ShardReplica::begin_batch() {
+void ShardReplica::begin_transfer_batch() {
   const bool is_primary = manager_.is_confirmed_primary();
-  backup_streams_.advance_streams(is_primary);
-  if (is_primary && std::exchange(last_primary_term_, log_.get_term()) != log_.get_term()) {
-    ++statistics_.won_election_count;
-  }
   clients_.get_import_flow().release_former_sources(transfers_);
   const bool can_run_transfers =
       is_primary && log_.has_proposal_capacity() && !log_.has_single_voter() &&
@@ -271,7 +358,6 @@ void ShardReplica::begin_batch() {
          return manager_.request_log_space(byte_count);
        }});
   clients_.get_import_flow().set_max_buffer_bytes(transfers_.get_max_source_buffer_bytes());
-  executor_.begin_batch();
 }
 
 void ShardReplica::reclaim_expired_keys() {

@@ -4,6 +4,7 @@
 #include "node/background_jobs.h"
 #include "node/backup_streams.h"
 #include "node/commit_step.h"
+#include "node/control_schedule.h"
 #include "node/keyspace_state_machine.h"
 #include "node/replica_shutdown.h"
 #include "node/request_runner.h"
@@ -27,6 +28,8 @@ class ShardReplica final : public ClientReceiver, private NodeControl {
   ReplicaShutdown& get_shutdown() { return shutdown_; }
 
   void set_time(ClockReading now);
+  void set_log_time(ClockReading now);
+  void request_control_phases() { services_.needs_control_phases = true; }
   void replace_credentials(const NodeSettings& settings);
 
   void handle_client_connected(ClientId id, std::string remote_address) override {
@@ -50,11 +53,12 @@ class ShardReplica final : public ClientReceiver, private NodeControl {
   void handle_peer_disconnect(const Endpoint& peer, PeerChannel channel);
   void handle_disk_completion(const DiskCompletion& completion);
 
-  void run_batch();
+  void run_batch(bool is_paced);
   CommitStepResult run_commit_step();
   void send_replies();
-  void run_background_jobs() { background_jobs_.run_jobs(can_propose()); }
+  void run_background_jobs();
   MonotonicTime get_next_wakeup() const;
+  MonotonicTime get_control_wakeup() const { return control_schedule_.get_next_wakeup(); }
   MonotonicTime get_oldest_held_time() const { return pipeline_.get_oldest_held_time(); }
 
  private:
@@ -82,7 +86,13 @@ class ShardReplica final : public ClientReceiver, private NodeControl {
   void run_transfers();
   void grant_import_quota();
 
-  void begin_batch();
+  ControlInputs read_control_inputs() const;
+  bool are_control_phases_due() const;
+  // Whether the node has only routine work, so that its next batches may postpone those phases.
+  bool is_settled() const;
+  void begin_control_phases();
+  void apply_memory_limits();
+  void begin_transfer_batch();
   void reclaim_expired_keys();
   void seal_batch();
   void pace_copiers();
@@ -136,7 +146,13 @@ class ShardReplica final : public ClientReceiver, private NodeControl {
   ReplicaShutdown shutdown_{log_, shared_.cluster_map, statistics_};
   BackupStreams backup_streams_{services_, keyspace_};
   Term last_primary_term_;
+  ControlSchedule control_schedule_;
   bool has_served_between_entries_ = false;  // Since the last batch.
+  bool needs_background_jobs_ = false;
+  // These are about the present or last batch.
+  bool is_paced_ = false;
+  bool has_control_phases_ = true;
+  bool has_transfer_phases_ = true;
 };
 
 }  // namespace slotkv

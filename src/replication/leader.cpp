@@ -623,13 +623,21 @@ void RaftLeader::try_establish() {
            log_.get_commit().index.value);
 }
 
+// The leaders of a server send their heartbeats together, so that the replies share one packet.
+Duration RaftLeader::compute_heartbeat_delay() const {
+  const Duration interval = config_.heartbeat_interval;
+  return std::ranges::any_of(replicators_, &Replicator::is_link_shared)
+             ? interval - clock_.get_reading().monotonic.time_since_epoch() % interval
+             : interval;
+}
+
 void RaftLeader::run_timers() {
   confirm_shard_time();
   if (!status_.is_established) {
     try_establish();
   }
   if (is_heartbeat_due()) {
-    heartbeat_time_ = clock_.get_time() + config_.heartbeat_interval;
+    heartbeat_time_ = clock_.get_time() + compute_heartbeat_delay();
     update_replicators();
     if (is_serving() && needs_disk_probe()) {
       append_empty_entry();
@@ -708,9 +716,8 @@ void RaftLeader::flush_replicators() {
     const bool is_in_quorum = missing_count > 0 && replicator.is_replicating() &&
                               membership.has_voter(get_member_id(replicator));
     missing_count -= is_in_quorum ? 1 : 0;
-    replicator.set_eager(
-        is_in_quorum || needs_every_member || messenger_.is_link_shared(replicator.get_peer()),
-        missing_count == 0 ? hedge_time : clock_.get_time());
+    replicator.set_eager(is_in_quorum || needs_every_member || replicator.is_link_shared(),
+                         missing_count == 0 ? hedge_time : clock_.get_time());
     replicator.flush_output(leadership_transfer_ && leadership_transfer_->is_successor_ready &&
                             leadership_transfer_->successor_id == get_member_id(replicator));
     if (const auto start_time = replicator.get_wait_start_time(); is_in_quorum && start_time) {

@@ -112,6 +112,7 @@ class RaftLeader {
   void update_confirmed_round();
   void try_establish();
   void confirm_shard_time();
+  Duration compute_heartbeat_delay() const;
   void record_clock_sample(const ReplicationHeader& header, const AppendReply& reply);
   void update_replicators();
   void update_trim_index();

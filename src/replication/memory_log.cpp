@@ -16,10 +16,16 @@ const MemoryLog::Record& MemoryLog::get_record(LogIndex index) const {
 }
 
 LogPosition MemoryLog::get_position(LogIndex index) const {
+  if (index == last_.index) {
+    return last_;
+  }
   return index == base_.index ? base_ : get_entry(index).get_position();
 }
 
 uint64_t MemoryLog::get_end_offset(LogIndex index) const {
+  if (index == last_.index) {
+    return last_offset_;
+  }
   return index == base_.index ? base_offset_ : get_record(index).end_offset;
 }
 
@@ -47,12 +53,13 @@ uint64_t MemoryLog::get_memory_bytes() const {
 
 void MemoryLog::append_entry(LogEntry entry) {
   SLOTKV_CHECK(entry.get_position().index == last_.index + 1);
-  const uint64_t end_offset = get_end_offset(last_.index) + entry.get_encoded().size();
+  last_offset_ += entry.get_encoded().size();
   last_ = entry.get_position();
-  records_.push_back({std::move(entry), end_offset});
+  records_.push_back({std::move(entry), last_offset_});
 }
 
 void MemoryLog::truncate_after(LogIndex index) {
+  last_offset_ = get_end_offset(index);
   last_ = get_position(index);
   while (records_.size() > index - base_.index) {
     records_.pop_back();
@@ -67,7 +74,7 @@ void MemoryLog::drop_first_entry() {
 }
 
 void MemoryLog::reset_to(LogPosition base) {
-  base_offset_ = get_end_offset(last_.index);
+  base_offset_ = last_offset_;
   base_ = last_ = base;
   records_.clear();
 }

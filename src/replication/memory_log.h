@@ -19,6 +19,7 @@ class MemoryLog {
   LogPosition get_position(LogIndex index) const;
   // The total size of the entries through `index`, from an arbitrary origin.
   uint64_t get_end_offset(LogIndex index) const;
+  uint64_t get_last_offset() const { return last_offset_; }
 
   // Whether `position` is the base or that of an entry.
   bool contains(LogPosition position) const;
@@ -46,6 +47,7 @@ class MemoryLog {
   LogPosition base_;
   LogPosition last_;
   uint64_t base_offset_ = 0;
+  uint64_t last_offset_ = 0;
 };
 
 }  // namespace slotkv

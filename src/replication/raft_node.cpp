@@ -436,6 +436,7 @@ void RaftNode::run_timers() {
 }
 
 void RaftNode::flush_output() {
+  has_unflushed_message_ = false;
   if (bootstrap_request_) {
     bootstrap_shard(*std::exchange(bootstrap_request_, std::nullopt));
   }
@@ -472,6 +473,13 @@ void RaftNode::flush_commit_output() {
     follower_.flush_output(/*is_serving=*/true);
   }
   log_.get_writer().submit_early_request(clock_.get_time());
+}
+
+bool RaftNode::needs_full_flush() const {
+  return leader_ || has_unflushed_message_ || !log_.get_writer().is_hard_state_durable() ||
+         log_.get_writer().get_next_wakeup() != MonotonicTime::max() ||
+         checkpoint_output_.get_phase() != CheckpointOutput::Phase::kClosed ||
+         disk_budget_.is_tight() || disk_budget_.get_log_space();
 }
 
 MonotonicTime RaftNode::get_next_wakeup() const {

@@ -42,6 +42,7 @@ class RaftNode {
   void run_timers();
   void flush_output();
   void flush_commit_output();
+  bool needs_full_flush() const;
   MonotonicTime get_next_wakeup() const;
 
   Status request_bootstrap(ShardId shard_id, NodeId founder_id, std::vector<Member> members,
@@ -173,6 +174,8 @@ class RaftNode {
   // The node has stored its shard's first entries, and no member has contacted it.
   bool is_awaiting_founder_ = false;
   bool is_spare_ = false;
+  // Since flush_output, a message has arrived that flush_commit_output does not complete.
+  bool has_unflushed_message_ = false;
   MonotonicTime next_adoption_time_ = MonotonicTime::min();
   JoinRestriction join_restriction_;
   MembershipEvidence evidence_;

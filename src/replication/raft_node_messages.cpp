@@ -76,6 +76,7 @@ bool RaftNode::can_raise_term(const ReplicationMessage& message) const {
 }
 
 void RaftNode::handle_message(const Endpoint& sender, ReplicationMessage& message) {
+  has_unflushed_message_ |= !has_body<AppendRequest, ReadIndexReply>(message);
   if (!is_configured_ && is_unsolicited(message)) {
     adopt_identity(message);
   }

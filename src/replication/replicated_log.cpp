@@ -90,6 +90,12 @@ void ReplicatedLog::handle_message(const Endpoint& sender, std::string_view mess
 
 void ReplicatedLog::flush_commit_output() { node_->flush_commit_output(); }
 
+bool ReplicatedLog::needs_full_flush() const { return node_->needs_full_flush(); }
+
+uint64_t ReplicatedLog::get_end_offset() const {
+  return node_->get_log().get_entries().get_last_offset();
+}
+
 void ReplicatedLog::handle_peer_disconnect(const Endpoint& peer) {
   node_->handle_peer_disconnect(peer);
 }

@@ -79,6 +79,10 @@ class ReplicatedLog : public StoredStateLoader {
   // The part of flush_output that a commit waits for: the next log write, and a replica's
   // acknowledgement. A kPrimary or kReplica may call it between iterations.
   void flush_commit_output();
+  // False if that has completed all input since flush_output, as on a replica that only follows.
+  bool needs_full_flush() const;
+  // The total size of the entries, from an arbitrary origin.
+  uint64_t get_end_offset() const;
 
   // Requests of a kPrimary.
 

@@ -281,7 +281,7 @@ MonotonicTime Replicator::schedule_commit_notification() {
 // Congestion lengthens the round trip, and must get fewer packets rather than more hedges. A
 // replicator with nothing in flight is not delayed, and a shared link is paced by the event loop.
 MonotonicTime Replicator::compute_paced_send_time() const {
-  return wait_start_time_ && !messenger_.is_link_shared(peer_)
+  return wait_start_time_ && !is_link_shared_
              ? last_send_time_ + detector_.get_smoothed_round_trip() / kMaxSmallMessagesPerRoundTrip
              : last_send_time_;
 }
@@ -353,7 +353,9 @@ void Replicator::send_request(bool should_campaign) {
   sent_commit_index_ = std::min(request.commit_index, get_sent_index());
   commit_notification_time_ = MonotonicTime::max();
   last_send_time_ = clock_.get_time();
-  needs_heartbeat_ = false;
+  if (std::exchange(needs_heartbeat_, false)) {
+    is_link_shared_ = messenger_.is_link_shared(peer_);
+  }
   update_wait_start_time();
 }
 

@@ -39,6 +39,8 @@ class Replicator {
   const std::optional<AppendReply>& get_last_reply() const { return last_reply_; }
   const std::optional<NodeProfile>& get_profile() const { return profile_; }
   const FailureDetector& get_detector() const { return detector_; }
+  // See PeerSender. As of the last heartbeat.
+  bool is_link_shared() const { return is_link_shared_; }
   bool is_responsive() const { return detector_.is_responsive(); }
   bool is_serving() const { return is_responsive() && last_reply_ && last_reply_->is_serving; }
   bool is_replicating() const {
@@ -148,6 +150,7 @@ class Replicator {
   bool is_paused_ = false;
   bool is_throttled_ = false;
   bool is_eager_ = true;
+  bool is_link_shared_ = false;
   bool needs_heartbeat_ = true;
   RetryBackoff snapshot_backoff_ = kSnapshotBackoff;
 };

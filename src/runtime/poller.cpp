@@ -34,6 +34,11 @@ void Poller::change_interest(const FileDescriptor& descriptor, PollToken token, 
   SLOTKV_CHECK(control_descriptor(EPOLL_CTL_MOD, descriptor, token, interest) == 0);
 }
 
+void Poller::defer_descriptor(const FileDescriptor& descriptor) {
+  SLOTKV_CHECK(
+      ::epoll_ctl(get_instance(PollScope::kUrgent), EPOLL_CTL_DEL, descriptor.get(), nullptr) == 0);
+}
+
 void Poller::remove_descriptor(const FileDescriptor& descriptor, EventSource source) {
   SLOTKV_CHECK(control_descriptor(EPOLL_CTL_DEL, descriptor, {source}, 0) == 0);
 }
@@ -70,7 +75,7 @@ int Poller::control_descriptor(int operation, const FileDescriptor& descriptor, 
       .data = {.u64 = token.id << kSourceBits | static_cast<uint64_t>(token.source)}};
   const int result =
       ::epoll_ctl(get_instance(PollScope::kAll), operation, descriptor.get(), &event);
-  if (result != 0 || token.source == deferrable_source_) {
+  if (result != 0 || token.source == deferrable_source_ || token.is_deferrable) {
     return result;
   }
   return ::epoll_ctl(get_instance(PollScope::kUrgent), operation, descriptor.get(), &event);

@@ -24,13 +24,15 @@ enum class EventSource : uint8_t {
   kHttpListener,
 };
 
-// kUrgent omits the descriptors of the poller's deferrable source.
+// kUrgent omits the descriptors of the poller's deferrable source, and those with a deferrable
+// token.
 enum class PollScope : uint8_t { kAll, kUrgent };
 
 // Names the owner of a descriptor. IDs are never reused, so a stale event finds no owner.
 struct PollToken {
   EventSource source = EventSource::kClient;
-  uint64_t id = 0;  // Below 2^56.
+  uint64_t id = 0;             // Below 2^56.
+  bool is_deferrable = false;  // Not reported in events.
 };
 
 struct PollEvent {
@@ -54,6 +56,8 @@ class Poller {
 
   Status add_descriptor(const FileDescriptor& descriptor, PollToken token, uint32_t interest);
   void change_interest(const FileDescriptor& descriptor, PollToken token, uint32_t interest);
+  // Later calls for `descriptor`, which must not be deferrable yet, need a deferrable token.
+  void defer_descriptor(const FileDescriptor& descriptor);
   void remove_descriptor(const FileDescriptor& descriptor, EventSource source);
 
   // The result is valid until the next call.

@@ -287,6 +287,8 @@ class Keyspace {
   // Each returns what changed, by any means including rollback and clear, since its last call.
   std::vector<Slot> take_changed_slots() { return state_.tables.take_changed_slots(); }
   std::vector<std::string> take_changed_records();
+  bool has_changed_slots() const { return state_.tables.has_changed_slots(); }
+  bool has_changed_records() const { return !state_.changed_records.empty(); }
 
   // For tests and diagnostics. Both take time proportional to the data.
 

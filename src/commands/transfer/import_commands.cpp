@@ -251,7 +251,7 @@ void execute_import_setrecords(ServerContext& context, ReplyWriter& reply) {
 constexpr auto kCommands = std::to_array<CommandSpec>({
     {"import|abort", 3, execute_import_abort, {}, kChangesTransferJobs,
      "Rolls an import back."},
-    {"import|apply", -6, execute_import_apply, {}, kChangesTransferJobs,
+    {"import|apply", -6, execute_import_apply, {}, kAppliesImportedCommand,
      "Runs a numbered write command against an import's staging area."},
     {"import|begin", -6, execute_import_begin, {}, kChangesTransferJobs,
      "Opens an import into slots that this shard is to own."},

@@ -9,6 +9,11 @@ namespace slotkv {
 
 inline constexpr CommandFlags kChangesTransferJobs = {
     .is_admin = true, .forbids_transaction = true, .requires_primary = true};
+inline constexpr CommandFlags kAppliesImportedCommand = [] {
+  CommandFlags flags = kChangesTransferJobs;
+  flags.skips_control_phases = true;
+  return flags;
+}();
 inline constexpr CommandFlags kReadsTransferJobs = {.is_admin = true,
                                                     .reads_replicated_state = true};
 

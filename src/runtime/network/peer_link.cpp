@@ -28,6 +28,11 @@ Status PeerLink::start_polling() {
   return poller_.add_descriptor(stream_.get_socket(), {EventSource::kPeerLink, id_}, EPOLLIN);
 }
 
+void PeerLink::defer_events() {
+  poller_.defer_descriptor(stream_.get_socket());
+  is_deferrable_ = true;
+}
+
 void PeerLink::set_peer_busy(bool is_busy) {
   set_acknowledgement_timeout(stream_.get_socket(), is_busy ? 0ms : kAcknowledgementTimeout);
 }
@@ -133,7 +138,8 @@ Status PeerLink::send_output_locked() {
   is_socket_full_ = !output.empty() && !stream_.is_send_waiting_for_input();
   const uint32_t interest = is_socket_full_ ? EPOLLIN | EPOLLOUT : EPOLLIN;
   if (std::exchange(interest_, interest) != interest) {
-    poller_.change_interest(stream_.get_socket(), {EventSource::kPeerLink, id_}, interest);
+    poller_.change_interest(stream_.get_socket(), {EventSource::kPeerLink, id_, is_deferrable_},
+                            interest);
   }
   return {};
 }

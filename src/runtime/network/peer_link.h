@@ -26,6 +26,8 @@ class PeerLink {
 
   // Sets the socket options and starts polling.
   Status start_polling();
+  // From now on, the link does not end a poll of PollScope::kUrgent.
+  void defer_events();
   // A busy peer reads nothing, and the kernel applies the acknowledgement timeout to its closed
   // receive window too. So the timeout is suspended meanwhile.
   void set_peer_busy(bool is_busy);
@@ -64,6 +66,7 @@ class PeerLink {
   PeerSession session_;
   size_t receive_bytes_ = 2 * kMaxHandshakeMessageBytes;  // Grows while reads fill it.
   bool is_socket_full_ = false;
+  bool is_deferrable_ = false;
   uint32_t interest_ = EPOLLIN;
 };
 

@@ -103,6 +103,8 @@ class PeerPort final : public PeerSender {
   PeerIndex index_;
   Endpoint endpoint_;
   Listener listener_;
+  // A member uses its two replication routes in every tick. These save the lookup in `routes_`.
+  std::array<PeerRoute*, 2> recent_routes_{};
   PeerReceiver* receiver_ = nullptr;  // Null until the node is started.
   std::array<EndpointMap<std::unique_ptr<PeerRoute>>, kPeerChannelCount> routes_;
 };

@@ -163,20 +163,36 @@ std::optional<FormatVersion> PeerRouter::find_peer_version(const PeerPort& node,
   return started_nodes_.contains(peer) ? std::optional(format_version_) : std::nullopt;
 }
 
-PeerRoute& PeerRouter::use_route(PeerPort& node, const Endpoint& peer, PeerChannel channel) {
+PeerRoute& PeerRouter::get_route(PeerPort& node, const Endpoint& peer, PeerChannel channel) {
+  if (channel == PeerChannel::kReplication) {
+    for (PeerRoute* route : node.recent_routes_) {
+      if (route != nullptr && route->endpoint.port == peer.port &&
+          route->endpoint.host == peer.host) {
+        return *route;
+      }
+    }
+  }
   std::unique_ptr<PeerRoute>& route = node.routes_[static_cast<size_t>(channel)][peer];
   if (route == nullptr) [[unlikely]] {
     route =
         std::make_unique<PeerRoute>(PeerRoute{.node = node, .endpoint = peer, .channel = channel});
   }
-  route->activity_time = now_;
-  if (now_ >= route->alias_deadline && route->queue.empty()) [[unlikely]] {
-    detach_route(*route);
-  }
-  if (route->link == nullptr) {
-    resolve_route(*route);
+  if (channel == PeerChannel::kReplication) {
+    node.recent_routes_ = {route.get(), node.recent_routes_.front()};
   }
   return *route;
+}
+
+PeerRoute& PeerRouter::use_route(PeerPort& node, const Endpoint& peer, PeerChannel channel) {
+  PeerRoute& route = get_route(node, peer, channel);
+  route.activity_time = now_;
+  if (now_ >= route.alias_deadline && route.queue.empty()) [[unlikely]] {
+    detach_route(route);
+  }
+  if (route.link == nullptr) {
+    resolve_route(route);
+  }
+  return route;
 }
 
 void PeerRouter::resolve_route(PeerRoute& route) {
@@ -418,6 +434,7 @@ void PeerRouter::report_disconnects() {
 void PeerRouter::sweep_routes() {
   delivered_frames_.shrink_to_fit();
   for (const auto& [index, node] : nodes_) {
+    node->recent_routes_ = {};
     for (auto& routes : node->routes_) {
       erase_if(routes, [this](const auto& entry) {
         PeerRoute& route = *entry.second;

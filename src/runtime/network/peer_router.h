@@ -87,6 +87,7 @@ class PeerRouter {
   EndpointMap<RemoteNode>& get_directory(PeerChannel channel) {
     return directories_[static_cast<size_t>(channel)];
   }
+  static PeerRoute& get_route(PeerPort& node, const Endpoint& peer, PeerChannel channel);
   void for_each_route(const std::function<void(PeerRoute&)>& visit);
   // Attaches a route without a destination to a local node or to a link of the directory.
   void resolve_route(PeerRoute& route);

@@ -241,6 +241,11 @@ void PeerTransport::report_partial_frame(PeerLinkEntry& entry) {
 }
 
 void PeerTransport::complete_handshake(PeerLinkEntry& entry) {
+  // A paced node handles these messages at its next tick, so waking it earlier gains nothing.
+  if (entry.get_channel() == PeerChannel::kGossip ||
+      entry.get_channel() == PeerChannel::kTransfer) {
+    entry.link.defer_events();
+  }
   entry.link.enqueue_renewal();
   if (!kSharedLinksFeature.is_enabled(entry.link.get_handshake().get_common_version())) {
     select_plain_link(entry);

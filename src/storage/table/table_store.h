@@ -39,6 +39,7 @@ class TableStore {
   // Changes only the result of get_slot_state.
   void override_slot_state(Slot slot, SlotState state) { states_[slot.value] = state; }
   std::vector<Slot> take_changed_slots();
+  bool has_changed_slots() const { return !changed_slots_.empty(); }
 
   EntryTable* find_served_table(Slot slot) const { return served_tables_[slot.value]; }
   EntryTable* find_table(TableId id) const {

@@ -66,6 +66,21 @@ class SharedPeerLinkTest : public testing::Test {
   RecordingPeer& right_b = right.add_node();
 };
 
+TEST_F(SharedPeerLinkTest, GossipAndTransferMessagesEndNoUrgentPoll) {
+  for (const PeerChannel channel :
+       {PeerChannel::kReplication, PeerChannel::kGossip, PeerChannel::kTransfer}) {
+    left_a.send_to(right_a, "first", channel);
+    ASSERT_TRUE(run_until([&] { return right_a.messages.size() == 1; }));
+    left_a.send_to(right_a, "second", channel);
+    left.transport.flush_messages();
+    ASSERT_THAT(right.poller.wait_for_events(30s), testing::SizeIs(1));
+    EXPECT_EQ(right.poller.wait_for_events(0s, PollScope::kUrgent).size(),
+              channel == PeerChannel::kReplication ? 1 : 0);
+    ASSERT_TRUE(run_until([&] { return right_a.messages.size() == 2; }));
+    right_a.messages.clear();
+  }
+}
+
 TEST_F(SharedPeerLinkTest, FortyNodesOnEachSideDialOneLinkEachAndKeepOne) {
   constexpr size_t kNodeCount = 40;
   while (left.nodes.size() < kNodeCount) {
