@@ -26,7 +26,7 @@ constexpr double kRequestsPerEvidence = 40;
 constexpr double kExcessSharePerEvidence = 0.15;
 // A burst or a stall can falsify a trial by any amount, so none decides alone.
 constexpr double kMaxOpenLoopEvidence = 1;
-constexpr double kMaxClosedLoopEvidence = 2.5;
+constexpr double kMaxClosedLoopEvidence = 1.5;
 constexpr double kEvidenceToStartTicks = 2.5;
 constexpr double kEvidenceToStopTicks = 5;
 // After a change of the load or of the mode.
@@ -101,6 +101,11 @@ void BatchPacer::record_arrivals(Duration start_offset, Duration end_offset,
 void BatchPacer::finish_trial() {
   const auto [unpaced_count, paced_count] = *trial_;
   trial_.reset();
+  // Stalls falsify trials in both directions, whereas throttled clients never gain from ticks.
+  if (is_paced_ && paced_count > unpaced_count + kRequestsPerEvidence) {
+    contrary_evidence_ = 0;
+    return;
+  }
   const double excess = unpaced_count - kMaxRateRatio * paced_count;
   const double throttling_evidence = std::clamp(
       excess / std::max(kRequestsPerEvidence,

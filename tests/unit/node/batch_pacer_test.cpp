@@ -141,6 +141,27 @@ TEST_F(BatchPacerTest, PacesAnOpenLoopWithFewRequestsInEachTrial) {
   EXPECT_LT(get_unpaced_share(), 0.1);
 }
 
+// A stalled disk makes a backlogged open loop arrive at a rate that changes every few milliseconds.
+TEST_F(BatchPacerTest, KeepsPacingAnOpenLoopWithAnErraticRate) {
+  set_request_bytes(10);
+  run_open_loop();
+  Random random(2);
+  Duration remaining_duration{};
+  int64_t requests_per_ms = 0;
+  double unpaced_share = 0;
+  for (int index = 0; index < 10; ++index) {
+    run_load([&](Duration elapsed) {
+      if ((remaining_duration -= elapsed) <= Duration{}) {
+        remaining_duration = 10ms;
+        requests_per_ms = 10 << random.draw_below(5);
+      }
+      return elapsed * requests_per_ms / 1ms;
+    });
+    unpaced_share += get_unpaced_share() / 10;
+  }
+  EXPECT_LT(unpaced_share, 0.25);
+}
+
 TEST_F(BatchPacerTest, RecognizesBothKindsOfLoopWithALongInterval) {
   set_interval(16ms);
   set_request_bytes(10);
