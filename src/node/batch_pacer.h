@@ -13,7 +13,6 @@ struct BatchSummary {
   Duration gossip_time{};  // At `start_time`.
   uint64_t request_count = 0;
   uint64_t lockstep_request_count = 0;
-  uint64_t input_count = 0;  // Connections that sent something.
   uint64_t input_bytes = 0;
 
   // A full batch gains nothing from a delay, and may have left input in its sockets.

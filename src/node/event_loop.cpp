@@ -3,7 +3,6 @@
 #include <algorithm>
 
 #include "commands/server_context.h"
-#include "replication/replicated_log.h"
 
 namespace slotkv {
 namespace {
@@ -12,18 +11,6 @@ namespace {
 constexpr Duration kDeferredSlice = 50us;
 // Replies to proxies share a send with those of the deferred work, unless that takes this long.
 constexpr Duration kMaxClientFlushInterval = 1ms;
-
-std::optional<CommitProgress> find_commit_progress(const NodeServices& services) {
-  const ReplicatedLog& log = services.log;
-  if (log.get_serving_role() != ServingRole::kPrimary) {
-    return std::nullopt;
-  }
-  return CommitProgress{.last_index = log.get_last_position().index,
-                        .commit_index = log.get_commit_index(),
-                        .write_count = log.get_sync_durations().count_events(),
-                        .write_duration = log.get_sync_durations().get_sum(),
-                        .request_count = services.statistics.request_count};
-}
 
 }  // namespace
 
@@ -77,7 +64,7 @@ PollPlan EventLoop::plan_poll(MonotonicTime host_wakeup) {
       node->set_loop_delays(delays);
     }
   }
-  return {now, deadline, std::max(tick_time, commit_pacer_.get_next_batch_time())};
+  return {now, deadline, tick_time};
 }
 
 void EventLoop::run_iteration(bool has_polled_clients) {
@@ -109,9 +96,6 @@ void EventLoop::run_iteration(bool has_polled_clients) {
       node->schedule_batch();
     }
   }
-  commit_pacer_.record_progress(
-      nodes_.size() == 1 ? find_commit_progress(nodes_.front()->get_services()) : std::nullopt,
-      now);
   if (deferred_nodes_.empty()) {
     record_batch();
   }
@@ -237,7 +221,6 @@ void EventLoop::record_batch() {
     const NodeStatistics& statistics = node->get_services().statistics;
     totals.request_count += statistics.request_count;
     totals.lockstep_request_count += statistics.lockstep_request_count;
-    totals.input_count += statistics.input_count;
     totals.input_bytes += statistics.input_bytes;
   }
   has_batch_had_input_ = totals.input_bytes != paced_totals_.input_bytes &&
@@ -252,10 +235,8 @@ void EventLoop::record_batch() {
         .gossip_time = nodes_.front()->get_node().get_gossip_time(*start_time),
         .request_count = totals.request_count - previous.request_count,
         .lockstep_request_count = totals.lockstep_request_count - previous.lockstep_request_count,
-        .input_count = totals.input_count - previous.input_count,
         .input_bytes = totals.input_bytes - previous.input_bytes};
     pacer_.record_batch(batch, ticks_.get_interval());
-    commit_pacer_.record_batch(batch, nodes_.front()->get_services().settings.batch_interval);
   }
 }
 

@@ -7,7 +7,6 @@
 #include "health/loop_delay_meter.h"
 #include "health/loop_monitor.h"
 #include "node/batch_pacer.h"
-#include "node/commit_pacer.h"
 #include "node/hosted_node.h"
 #include "node/loop_load_meter.h"
 #include "node/tick_grid.h"
@@ -55,7 +54,7 @@ class EventLoop {
   void release_commits();
   void run_primaries(MonotonicTime now);
   void run_deferred_work(MonotonicTime now);
-  // Tells the pacers about the requests of the last poll of the clients, once they have run.
+  // Tells the pacer about the requests of the last poll of the clients, once they have run.
   void record_batch();
 
   void send_replies();
@@ -78,8 +77,7 @@ class EventLoop {
   LoopDelayMeter delay_meter_;
   LoopLoadMeter load_meter_;
   BatchPacer pacer_;
-  CommitPacer commit_pacer_;
-  BatchSummary paced_totals_;  // The nodes' counters at the last batch that the pacers have seen.
+  BatchSummary paced_totals_;  // The nodes' counters at the last batch that the pacer has seen.
   std::optional<MonotonicTime> unrecorded_batch_time_;
   bool has_batch_had_input_ = false;
   MonotonicTime client_poll_time_;
