@@ -1,6 +1,5 @@
 """A cluster of the previous release is upgraded node by node while it serves."""
 
-import os
 import shutil
 import socket
 import time
@@ -117,8 +116,7 @@ def test_cluster_restart_upgrades_agents_and_nodes_behind_proxies(
     load = start_load(cluster, proxies=proxies)
     seed = cluster.get_seed().address
     for agent in cluster.agents:
-        # With more than two cores for each of the three hosts, an agent starts two servers.
-        os.sched_setaffinity(agent.pid, sorted(os.sched_getaffinity(0))[:6])
+        agent.limit_cores(6)  # Two for each of the three hosts, which gives each one server.
 
     for name in ("slotkv-server", "slotkv-agent", "slotkv-proxy", "slotkv"):
         install_program(get_program(name), directory)

@@ -1,5 +1,6 @@
 """Controls one slotkv-agent process of a local cluster."""
 
+import os
 import re
 from collections.abc import Sequence
 from pathlib import Path
@@ -25,6 +26,10 @@ class Agent(ServerProcess):
         path = self.directory / "assignment"
         text = path.read_text() if path.exists() else ""
         return {int(port): int(index) for port, index in re.findall(r"(\d+) = (\d+)", text)}
+
+    def limit_cores(self, max_core_count: int) -> None:
+        """After its next restart, the agent derives its default --servers from these cores."""
+        os.sched_setaffinity(self.pid, sorted(os.sched_getaffinity(0))[:max_core_count])
 
     def start(self) -> None:
         """Starts only the agent: it adopts the running nodes, and the others stay down."""

@@ -128,6 +128,7 @@ def test_upgrade_to_shared_servers_keeps_the_connection_limit(start_cluster, tmp
         shutil.copy(find_previous_release(3) / name, directory)
     cluster = start_cluster(2, SETTINGS, program_directory=directory, host_count=3)
     agent = cluster.agents[0]
+    agent.limit_cores(6)  # Two for each of the three hosts, which gives it one server.
     for process in (agent, *agent.nodes):
         resource.prlimit(process.pid, resource.RLIMIT_NOFILE, (descriptor_limit,) * 2)
     expected_count = connections_per_node * len(agent.nodes)
