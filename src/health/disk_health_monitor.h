@@ -34,6 +34,7 @@ class DiskHealthMonitor {
 
   void record_submission(DiskOperation operation, size_t entry_bytes = 0);
   // Each completes the oldest operation of its lane.
+  void record_write_extension(size_t entry_bytes) { log_entry_bytes_ += entry_bytes; }
   void record_log_completion(const Status& status);
   void record_bulk_completion(const Status& status);
 

@@ -42,11 +42,9 @@ PollPlan EventLoop::plan_poll(MonotonicTime host_wakeup) {
                                   ? now
                                   : std::max(node->get_next_wakeup(), tick_time));
   }
-  if (is_write_deferred_) {
-    wakeup = std::min(wakeup, ticks_.get_gather_deadline(now));
-  }
-  if (is_client_flush_due_) {
-    wakeup = std::min(wakeup, tick_time);
+  wakeup = std::min(wakeup, write_time_);
+  if (reply_gatherer_.has_replies()) {
+    wakeup = std::min(wakeup, is_ticking() ? reply_gatherer_.get_deadline() : now);
   }
   const MonotonicTime deadline =
       deferred_nodes_.empty() ? std::max(std::min(wakeup, host_wakeup), now) : now;
@@ -74,22 +72,21 @@ void EventLoop::run_iteration(bool has_polled_clients) {
   transfer_scheduler_.begin_iteration(now, nodes_.size());
   is_between_ticks_ &= !has_polled_clients;
   if (has_polled_clients) {
-    record_batch();
-    unrecorded_batch_time_ = client_poll_time_ = now;
-    ticks_.record_tick(now, host_.read_tick_clock(), compute_tick_interval());
+    begin_tick(now);
   }
 
   host_.deliver_disk_completions();
   host_.flush_peer_messages();  // A replica acknowledges its write before it applies more entries.
   host_.deliver_peer_events(now);
-  release_commits();
+  release_commits(now);
   host_.deliver_client_events(now);
   run_primaries(now);
   run_deferred_work(now);
   host_.flush_peer_messages();
   start_log_write_unless_gathering();
-  is_client_flush_due_ |=
-      deferred_nodes_.empty() || now - client_flush_time_ >= kMaxClientFlushInterval;
+  if (deferred_nodes_.empty() || now - client_flush_time_ >= kMaxClientFlushInterval) {
+    reply_gatherer_.record_replies(now);
+  }
   flush_client_output_if_due();
   if (gossip_group_->take_shared_change()) {
     for (const auto& node : nodes_) {
@@ -110,17 +107,32 @@ Duration EventLoop::compute_tick_interval() const {
   return nodes_.size() > 1 ? 2 * interval : interval;
 }
 
-void EventLoop::release_commits() {
+void EventLoop::begin_tick(MonotonicTime now) {
+  record_batch();
+  unrecorded_batch_time_ = now;
+  if (is_ticking()) {
+    for (const auto& node : nodes_) {
+      write_gatherer_.record_append(node->get_append_time());
+    }
+    write_gatherer_.finish_tick();
+  }
+  ticks_.record_tick(now, host_.read_tick_clock(), compute_tick_interval());
+  reply_gatherer_.record_tick(now, ticks_.get_interval(), find_oldest_held_time());
+}
+
+void EventLoop::run_commit_steps(MonotonicTime now) {
   for (const auto& node : nodes_) {
     if (node->run_commit_step()) {
       replying_nodes_.push_back(node.get());
+      reply_gatherer_.record_replies(now);
     }
   }
+}
+
+void EventLoop::release_commits(MonotonicTime now) {
+  run_commit_steps(now);
   start_log_write_unless_gathering();
-  if (!replying_nodes_.empty()) {
-    send_replies();
-    is_client_flush_due_ = true;
-  }
+  send_replies();
   flush_client_output_if_due();
 }
 
@@ -131,6 +143,11 @@ void EventLoop::run_primaries(MonotonicTime now) {
       node->run_batch({monitor_.get_timeout_extension(), is_ticking()});
       replying_nodes_.push_back(node.get());
     }
+  }
+  if (replying_nodes_.size() > 1) {
+    // The previous tick's write often ends meanwhile. Its acknowledgements share the next send.
+    host_.deliver_disk_completions();
+    run_commit_steps(now);
   }
   host_.flush_peer_messages();  // The replicas work on these batches while replies are sent.
   start_log_write_unless_gathering();
@@ -166,47 +183,45 @@ void EventLoop::send_replies() {
   replying_nodes_.clear();
 }
 
-// A batch of an earlier tick that is still uncommitted shows that commits are slow.
-bool EventLoop::is_commit_expected(MonotonicTime now) const {
-  if (!is_ticking() || now >= ticks_.get_next_time()) {
-    return false;
-  }
+MonotonicTime EventLoop::find_oldest_held_time() const {
   MonotonicTime held_time = MonotonicTime::max();
   for (const auto& node : nodes_) {
     held_time = std::min(held_time, node->get_oldest_held_time());
   }
-  return held_time >= client_poll_time_ && held_time != MonotonicTime::max();
+  return held_time;
 }
 
-// All replies of a tick share one send to each proxy, and one wake-up there. See
-// journal/sends-per-tick.md.
 void EventLoop::flush_client_output_if_due() {
-  if (!is_client_flush_due_) {
+  if (!reply_gatherer_.has_replies()) {
     return;
   }
   const MonotonicTime now = host_.read_clocks().monotonic;
-  if (is_commit_expected(now)) {
+  const MonotonicTime held_time = find_oldest_held_time();
+  if (is_ticking() && now < reply_gatherer_.get_deadline() &&
+      reply_gatherer_.is_commit_expected(held_time)) {
     return;
   }
-  is_client_flush_due_ = false;
+  reply_gatherer_.record_send(held_time);
   client_flush_time_ = now;
   host_.flush_client_output(
       {pacer_.should_delay() ? ticks_.get_interval() : Duration{}, ticks_.get_next_time()});
 }
 
 void EventLoop::start_log_write_unless_gathering() {
-  is_write_deferred_ = false;
-  if (is_ticking()) {
-    const MonotonicTime now = host_.read_clocks().monotonic;
-    is_write_deferred_ = now < ticks_.get_gather_deadline(now) &&
-                         std::ranges::any_of(
-                             nodes_,
-                             [&](const auto& node) {
-                               return ticks_.is_append_expected(now, node->get_append_time());
-                             });
-  }
-  if (!is_write_deferred_) {
+  write_time_ = MonotonicTime::max();
+  if (!is_ticking()) {
     host_.start_log_write();
+    return;
+  }
+  const MonotonicTime now = host_.read_clocks().monotonic;
+  const bool is_append_expected = std::ranges::any_of(nodes_, [&](const auto& node) {
+    return write_gatherer_.is_append_expected(node->get_append_time());
+  });
+  if (const MonotonicTime time = write_gatherer_.get_write_time(now, is_append_expected);
+      time > now) {
+    write_time_ = time;
+  } else if (host_.start_log_write()) {
+    write_gatherer_.record_write(now, is_append_expected);
   }
 }
 

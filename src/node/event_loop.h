@@ -9,7 +9,9 @@
 #include "node/batch_pacer.h"
 #include "node/hosted_node.h"
 #include "node/loop_load_meter.h"
+#include "node/reply_gatherer.h"
 #include "node/tick_grid.h"
+#include "node/write_gatherer.h"
 #include "topology/gossip_group.h"
 #include "transfer/transfer_scheduler.h"
 #include "util/warning_throttle.h"
@@ -51,15 +53,16 @@ class EventLoop {
   bool is_ticking() const { return has_batch_had_input_ && pacer_.should_delay(); }
   Duration compute_tick_interval() const;
   // The phases of an iteration, in their order.
-  void release_commits();
+  void begin_tick(MonotonicTime now);
+  void release_commits(MonotonicTime now);
   void run_primaries(MonotonicTime now);
   void run_deferred_work(MonotonicTime now);
   // Tells the pacer about the requests of the last poll of the clients, once they have run.
   void record_batch();
 
+  void run_commit_steps(MonotonicTime now);
   void send_replies();
-  // Whether the primaries' batches of this tick should commit before the next one.
-  bool is_commit_expected(MonotonicTime now) const;
+  MonotonicTime find_oldest_held_time() const;
   void flush_client_output_if_due();
   void start_log_write_unless_gathering();
 
@@ -72,7 +75,9 @@ class EventLoop {
   std::shared_ptr<GossipGroup> gossip_group_ = std::make_shared<GossipGroup>();
   TickGrid ticks_;
   bool is_between_ticks_ = false;  // As of the last plan.
-  bool is_write_deferred_ = false;
+  ReplyGatherer reply_gatherer_;
+  WriteGatherer write_gatherer_{ticks_};
+  MonotonicTime write_time_ = MonotonicTime::max();  // Set while the log write is deferred.
   LoopMonitor monitor_;
   LoopDelayMeter delay_meter_;
   LoopLoadMeter load_meter_;
@@ -80,9 +85,7 @@ class EventLoop {
   BatchSummary paced_totals_;  // The nodes' counters at the last batch that the pacer has seen.
   std::optional<MonotonicTime> unrecorded_batch_time_;
   bool has_batch_had_input_ = false;
-  MonotonicTime client_poll_time_;
   MonotonicTime client_flush_time_;
-  bool is_client_flush_due_ = false;
   WarningThrottle warnings_;
 };
 

@@ -23,7 +23,8 @@ class LoopHost {
   // Sends the nodes' output for proxies. May deliver handle_client_writable.
   virtual void flush_client_output(const TickSchedule& schedule) = 0;
   // Starts one group commit of the submitted log writes, unless there are none or one is running.
-  virtual void start_log_write() = 0;
+  // Returns false if one is running, which the submitted writes must await.
+  virtual bool start_log_write() = 0;
 };
 
 }  // namespace slotkv

@@ -11,9 +11,17 @@ HardState& DurableLogWriter::modify_hard_state() {
   return hard_state_;
 }
 
+void DurableLogWriter::mark_log_durable() {
+  durable_index_ = entries_.get_last().index;
+  if (inflight_) {
+    inflight_->is_extensible = false;
+  }
+}
+
 void DurableLogWriter::handle_truncation(LogIndex index) {
   durable_index_ = std::min(durable_index_, index);
   if (inflight_ && inflight_->last_index) {
+    inflight_->is_extensible &= index >= *inflight_->last_index;
     inflight_->last_index = std::min(*inflight_->last_index, index);
   }
 }
@@ -93,9 +101,8 @@ MonotonicTime DurableLogWriter::get_next_wakeup() const {
 
 void DurableLogWriter::submit_next_request(MonotonicTime now) {
   if (inflight_) {
-    return;
-  }
-  if (now >= get_activation_time()) {
+    extend_write();
+  } else if (now >= get_activation_time()) {
     inflight_ = InflightRequest{.start_time = now, .is_activation = true};
     ActivateCheckpoint request = activation_->request;
     if (can_replace_unwritten_entries()) {
@@ -108,20 +115,35 @@ void DurableLogWriter::submit_next_request(MonotonicTime now) {
   }
 }
 
+WriteLog DurableLogWriter::take_entries_after(LogIndex index) {
+  WriteLog write;
+  const LogIndex last_index = entries_.get_last().index;
+  write.entries.reserve(last_index - index);
+  while (index < last_index) {
+    write.entries.push_back(entries_.get_entry(++index));
+    write.requires_sync = write.requires_sync || state_machine_.requires_sync(write.entries.back());
+    inflight_->last_index = index;
+    inflight_->is_extensible = true;
+  }
+  return write;
+}
+
 void DurableLogWriter::submit_write(MonotonicTime now) {
   inflight_ = InflightRequest{.start_time = now, .hard_state_version = hard_state_version_};
-  WriteLog write;
+  WriteLog write = take_entries_after(durable_index_);
   if (!is_hard_state_durable()) {
     write.hard_state = hard_state_;
   }
-  const LogIndex last_index = entries_.get_last().index;
-  write.entries.reserve(last_index - durable_index_);
-  for (LogIndex index = durable_index_ + 1; index <= last_index; ++index) {
-    write.entries.push_back(entries_.get_entry(index));
-    write.requires_sync = write.requires_sync || state_machine_.requires_sync(write.entries.back());
-    inflight_->last_index = index;
-  }
   disk_.submit_request(std::move(write));
+}
+
+// Otherwise a node that has missed one group commit would be one behind until it has no new entry.
+// No entry may become durable before the hard state with its term.
+void DurableLogWriter::extend_write() {
+  if (inflight_->is_extensible && *inflight_->last_index < entries_.get_last().index &&
+      is_hard_state_durable() && !activation_ && disk_.can_extend_write()) {
+    disk_.extend_write(take_entries_after(*inflight_->last_index));
+  }
 }
 
 }  // namespace slotkv

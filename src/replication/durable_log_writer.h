@@ -10,8 +10,9 @@
 
 namespace slotkv {
 
-// Drives DiskLane::kLog with one request in flight. Whatever is appended meanwhile forms the next
-// group commit. A failed request is repeated until it succeeds.
+// Drives DiskLane::kLog with one request in flight. Whatever is appended meanwhile joins it until
+// its group commit starts, and then forms the next one. A failed request is repeated until it
+// succeeds.
 class DurableLogWriter {
  public:
   DurableLogWriter(const MemoryLog& entries, const StateMachine& state_machine, DiskQueue& disk)
@@ -26,7 +27,7 @@ class DurableLogWriter {
 
   LogIndex get_durable_index() const { return durable_index_; }
   // Records that loading or a snapshot made the whole log durable.
-  void mark_log_durable() { durable_index_ = entries_.get_last().index; }
+  void mark_log_durable();
   // The entries after `index` are being replaced.
   void handle_truncation(LogIndex index);
 
@@ -63,12 +64,16 @@ class DurableLogWriter {
     bool is_activation = false;
     uint64_t hard_state_version = 0;
     std::optional<LogIndex> last_index;  // Absent if it has no entries.
+    bool is_extensible = false;          // Whether it has entries, none of which has been replaced.
   };
 
   bool can_replace_unwritten_entries() const;
   MonotonicTime get_activation_time() const;
   MonotonicTime get_write_time() const;
+  // Returns the entries after `index`, which become part of the request in flight.
+  WriteLog take_entries_after(LogIndex index);
   void submit_write(MonotonicTime now);
+  void extend_write();
   void complete_write(const InflightRequest& write, const Status& status, MonotonicTime now);
 
   const MemoryLog& entries_;

@@ -15,12 +15,10 @@ DiskOperation classify_request(const DiskRequest& request) {
   return std::holds_alternative<BeginCheckpoint>(request) ? kCheckpointStart : kCheckpointWrite;
 }
 
-size_t count_entry_bytes(const DiskRequest& request) {
+size_t count_entry_bytes(std::span<const LogEntry> entries) {
   size_t byte_count = 0;
-  if (const auto* write = std::get_if<WriteLog>(&request)) {
-    for (const LogEntry& entry : write->entries) {
-      byte_count += entry.get_encoded().size();
-    }
+  for (const LogEntry& entry : entries) {
+    byte_count += entry.get_encoded().size();
   }
   return byte_count;
 }
@@ -28,8 +26,15 @@ size_t count_entry_bytes(const DiskRequest& request) {
 }  // namespace
 
 void ObservedDiskQueue::submit_request(DiskRequest request) {
-  monitor_.record_submission(classify_request(request), count_entry_bytes(request));
+  const auto* write = std::get_if<WriteLog>(&request);
+  monitor_.record_submission(classify_request(request),
+                             write != nullptr ? count_entry_bytes(write->entries) : 0);
   disk_.submit_request(std::move(request));
+}
+
+void ObservedDiskQueue::extend_write(const WriteLog& extension) {
+  monitor_.record_write_extension(count_entry_bytes(extension.entries));
+  disk_.extend_write(extension);
 }
 
 void ObservedDiskQueue::record_completion(const DiskCompletion& completion) {

@@ -11,6 +11,8 @@ class ObservedDiskQueue final : public DiskQueue {
   ObservedDiskQueue(DiskQueue& disk, DiskHealthMonitor& monitor) : disk_(disk), monitor_(monitor) {}
 
   void submit_request(DiskRequest request) override;
+  bool can_extend_write() const override { return disk_.can_extend_write(); }
+  void extend_write(const WriteLog& extension) override;
   bool poll_checkpoint_turn(bool is_due) override { return disk_.poll_checkpoint_turn(is_due); }
   std::optional<uint64_t> read_free_bytes() override { return disk_.read_free_bytes(); }
   DiskDemand exchange_demand(const DiskDemand& demand) override {

@@ -69,7 +69,7 @@ class Server final : private LoopHost, private NodeHost {
   void flush_client_output(const TickSchedule& schedule) override {
     multiplexer_.flush_output(schedule, read_monotonic_clock());
   }
-  void start_log_write() override { disk_scheduler_.start_log_write(); }
+  bool start_log_write() override { return disk_scheduler_.start_log_write(); }
   void flush_peer_messages() override { peers_.flush_messages(); }
 
   ProcessUsage read_usage_share(uint16_t port) override;

@@ -126,6 +126,11 @@ class DiskQueue {
   virtual ~DiskQueue() = default;
   // Never blocks and never calls back. Every request gets exactly one DiskCompletion.
   virtual void submit_request(DiskRequest request) = 0;
+  // Whether the only outstanding request of DiskLane::kLog is a WriteLog that still waits for its
+  // group commit.
+  virtual bool can_extend_write() const { return false; }
+  // Adds the entries of `extension`, which follow its last one, to that request.
+  virtual void extend_write(const WriteLog& /*extension*/) {}
   // Returns whether a checkpoint that `is_due` may begin. The nodes of a server write one at a
   // time, in the order in which they became due. A node loses its position when it is no longer
   // due.

@@ -39,6 +39,21 @@ void NodeDiskQueue::submit_request(DiskRequest request) {
   }
 }
 
+bool NodeDiskQueue::can_extend_write() const {
+  return scheduler_ != nullptr &&
+         lanes_[static_cast<size_t>(DiskLane::kLog)].requests.size() == 1 &&
+         std::ranges::count(scheduler_->pending_writers_, this) > 0;
+}
+
+void NodeDiskQueue::extend_write(const WriteLog& extension) {
+  auto& write = std::get<WriteLog>(get_queue(DiskLane::kLog).requests.front());
+  SLOTKV_CHECK(are_consecutive(extension.entries) &&
+               extension.entries.front().get_position().index ==
+                   write.entries.back().get_position().index + 1);
+  write.entries.insert(write.entries.end(), extension.entries.begin(), extension.entries.end());
+  write.requires_sync |= extension.requires_sync;
+}
+
 bool NodeDiskQueue::poll_checkpoint_turn(bool is_due) {
   if (scheduler_ == nullptr || is_leaving_) {
     return is_due;
@@ -168,9 +183,9 @@ void DiskScheduler::complete_request(NodeDiskQueue& queue, DiskLane lane) {
   advance_node(queue);
 }
 
-void DiskScheduler::start_log_write() {
+bool DiskScheduler::start_log_write() {
   if (is_log_write_in_progress() || !has_pending_log_write()) {
-    return;
+    return !is_log_write_in_progress();
   }
   group_writers_.swap(pending_writers_);
   for (NodeDiskQueue* queue : group_writers_) {
@@ -185,6 +200,7 @@ void DiskScheduler::start_log_write() {
   executor_.start_task({DiskTaskKind::kCommit,
                         [this] { DataDirectory::commit_writes(log_, group_); },
                         [this] { finish_group_commit(); }});
+  return true;
 }
 
 void DiskScheduler::finish_group_commit() {

@@ -21,6 +21,8 @@ class NodeDiskQueue final : public DiskQueue {
       : directory_(directory), read_free_bytes_(std::move(read_free_bytes)) {}
 
   void submit_request(DiskRequest request) override;
+  bool can_extend_write() const override;
+  void extend_write(const WriteLog& extension) override;
   bool poll_checkpoint_turn(bool is_due) override;
   std::optional<uint64_t> read_free_bytes() override {
     return read_free_bytes_ ? std::optional(read_free_bytes_()) : std::nullopt;
@@ -84,7 +86,8 @@ class DiskScheduler {
   bool has_pending_log_write() const { return !pending_writers_.empty(); }
   bool is_log_write_in_progress() const { return !group_.empty(); }
   // Starts the group commit of all waiting entries, unless one is in progress or there are none.
-  void start_log_write();
+  // Returns false if one was in progress.
+  bool start_log_write();
 
  private:
   friend class NodeDiskQueue;

@@ -119,7 +119,7 @@ class Server final : public ClientIo, LoopHost, DiskExecutor {
   void flush_client_output(const TickSchedule& schedule) override {
     process_->multiplexer.flush_output(schedule, read_clocks().monotonic);
   }
-  void start_log_write() override { process_->disk_scheduler.start_log_write(); }
+  bool start_log_write() override { return process_->disk_scheduler.start_log_write(); }
   void start_task(DiskTask task) override;
 
   LogOptions make_log_options(Durability durability) const;

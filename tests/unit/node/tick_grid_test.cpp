@@ -24,22 +24,5 @@ TEST(TickGridTest, TickJustBeforeItsTimeIsNotRepeated) {
   EXPECT_EQ(record_tick_at(-100us).get_next_time(), kTickTime + 2ms);
 }
 
-TEST(TickGridTest, ExpectsOnlyNodesThatWereInTimeForThePreviousTick) {
-  const TickGrid grid = record_tick_at(20us);
-  const MonotonicTime now = kTickTime + 100us;
-  EXPECT_TRUE(grid.is_append_expected(now, kTickTime - 2ms + 200us));
-  EXPECT_FALSE(grid.is_append_expected(now, kTickTime - 900us));
-  EXPECT_FALSE(grid.is_append_expected(now, kTickTime - 4ms));
-  EXPECT_FALSE(grid.is_append_expected(now, kTickTime + 50us));
-  EXPECT_EQ(grid.get_gather_deadline(now), kTickTime + 1ms);
-}
-
-TEST(TickGridTest, EarlyEntriesOfAPeerWaitForTheImminentTick) {
-  const TickGrid grid = record_tick_at(0us);
-  const MonotonicTime now = kTickTime + 1900us;
-  EXPECT_TRUE(grid.is_append_expected(now, kTickTime));
-  EXPECT_EQ(grid.get_gather_deadline(now), kTickTime + 3ms);
-}
-
 }  // namespace
 }  // namespace slotkv
