@@ -442,6 +442,10 @@ void ClientTable::send_output_parts(ClientConnection& connection) {
 void ClientTable::update_buffers(ClientConnection& connection) {
   memory_.update_charges(connection);
   import_flow_.update_charge(connection);
+  // Sources send in turns, so the allocator gives each the same resident buffer.
+  if (connection.is_import_source && connection.input.empty()) [[unlikely]] {
+    connection.input = {};
+  }
   release_capacity(connection.input, estimate_request_bytes(connection));
   release_capacity(connection.held_replies);
   release_capacity(connection.output);

@@ -290,6 +290,9 @@ MigrationSource::SealKind MigrationSource::send_next_chunk(const OutgoingMigrati
     session.copied_index = context_.environment.next_log_index - 1;
   }
   ByteBuffer effects;
+  if (context_.pacer.needs_turns() && !session.copier->has_copied_all_keys()) {
+    effects.prepare_append(target_bytes + target_bytes / 4);  // Saves the copies of its growth.
+  }
   session.copier->read_chunk(target_bytes, effects);
   session.has_missed_backlog_deadline |= !session.backlog_monitor.record_chunk(
       context_.environment.now, session.copier->get_backlog_bytes(),

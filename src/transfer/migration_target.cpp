@@ -306,6 +306,9 @@ uint64_t MigrationTarget::count_deferred_bytes() const {
 }
 
 void MigrationTarget::trim_deferred_chunks() {
+  if (sessions_.empty()) [[likely]] {
+    return;
+  }
   const uint64_t max_bytes = subtract_saturating(context_.budget.get_message_limit(),
                                                  uint64_t{context_.messenger.get_queued_bytes()});
   uint64_t byte_count = count_deferred_bytes();

@@ -41,8 +41,8 @@ void ShardRoute::handle_partial_message(const Endpoint& last_hop, MonotonicTime 
   }
 }
 
-RouteProbe ShardRoute::take_probe(MonotonicTime now) {
-  const bool has_traffic = now < idle_deadline_;
+RouteProbe ShardRoute::take_probe(MonotonicTime now, bool has_migrations) {
+  const bool has_traffic = has_migrations && now < idle_deadline_;
   next_probe_time_ = has_traffic ? now + kProbeInterval : MonotonicTime::max();
   return {.selected_relay = incoming_relay_, .needs_reply = has_traffic};
 }

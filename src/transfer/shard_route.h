@@ -18,7 +18,8 @@ class ShardRoute {
   static constexpr Duration kProbeInterval = 50ms;
   // The selected path is replaced if it is silent for this long while another one delivers.
   static constexpr Duration kPathTimeout = 3 * kProbeInterval;
-  // Probing continues for this long after the last message. It exceeds every retry interval.
+  // Probing continues for this long after the last message, unless the shard's migrations end. It
+  // exceeds every retry interval.
   static constexpr Duration kIdleTimeout = 1s;
 
   // The node that has sent the shard's message with the highest term, if there is one.
@@ -34,7 +35,7 @@ class ShardRoute {
 
   MonotonicTime get_next_probe_time() const { return next_probe_time_; }
   // Returns the probe that is due, and schedules the next one.
-  RouteProbe take_probe(MonotonicTime now);
+  RouteProbe take_probe(MonotonicTime now, bool has_migrations);
 
  private:
   uint64_t term_ = 0;

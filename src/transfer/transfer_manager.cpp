@@ -132,7 +132,9 @@ void TransferManager::run_jobs(uint64_t next_log_index) {
     publishing_slots_ = list_publishing_slots(context.jobs);
     record_owner_term(context);
   }
-  context.request_wakeup(context.messenger.send_due_probes());
+  const bool has_migrations =
+      !context.jobs.outgoing.is_empty() || !context.jobs.incoming.is_empty();
+  context.request_wakeup(context.messenger.send_due_probes(has_migrations));
 }
 
 void TransferManager::advance_jobs() {

@@ -43,15 +43,15 @@ void TransferMessenger::send_on_all_paths(ShardId shard_id, TransferMessageBody 
   }
 }
 
-MonotonicTime TransferMessenger::send_due_probes() {
+MonotonicTime TransferMessenger::send_due_probes(bool has_migrations) {
   if (environment_.now < next_probe_time_) [[likely]] {
     return next_probe_time_;
   }
   next_probe_time_ = MonotonicTime::max();
   for (auto& [shard_id, route] : routes_) {
     if (environment_.now >= route.get_next_probe_time()) {
-      const TransferMessage message =
-          make_message(shard_id, route.take_probe(environment_.now), /*should_relay=*/true);
+      const TransferMessage message = make_message(
+          shard_id, route.take_probe(environment_.now, has_migrations), /*should_relay=*/true);
       for (const Endpoint& recipient : list_members(shard_id, route)) {
         send_message(peers_, recipient, message);
       }

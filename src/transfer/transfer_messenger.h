@@ -34,7 +34,7 @@ class TransferMessenger {
   // Also makes every replica relay the message, for one that cannot wait for a path's timeout.
   void send_on_all_paths(ShardId shard_id, TransferMessageBody body);
   // Returns when to call it again. Only for a primary.
-  MonotonicTime send_due_probes();
+  MonotonicTime send_due_probes(bool has_migrations);
 
   // Another node than the primary relays or drops the message. A primary queues it if it fits into
   // `max_bytes`, of which `deferred_bytes` are taken by chunks that give way to all but other

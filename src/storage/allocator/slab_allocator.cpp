@@ -40,7 +40,7 @@ constexpr size_t get_size_class(size_t block_bytes) {
     return block_bytes / 4 - 1;
   }
   const size_t exponent = std::bit_width(block_bytes - 1) - 1;
-  return 8 * (exponent - 1) + ((block_bytes - 1) >> (exponent - 3));
+  return 16 * (exponent - 5) + ((block_bytes - 1) >> (exponent - 4));
 }
 
 bool is_slab_block(size_t byte_count) {

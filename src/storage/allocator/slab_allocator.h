@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <array>
 #include <bit>
 #include <cstddef>
@@ -19,8 +20,9 @@ namespace slotkv {
 using PrefaultHandler = std::function<void(std::span<char>)>;
 
 // Allocates blocks of up to kMaxSlabBlockBytes from 64 KiB slabs, and larger ones as whole pages.
-// Size classes are 4 bytes apart from 8 to 128 bytes and 8 apart up to 256, then eight to each
-// doubling. A slab block is aligned to each power of two, up to 64, that divides its size class.
+// Size classes are 4 bytes apart from 8 to 128 bytes and 8 apart up to 256, then 16 to each
+// doubling, or eight for whole pages. A slab block is aligned to each power of two, up to 64, that
+// divides its size class.
 //
 // An empty slab serves any size class, and an empty 2 MiB chunk of slabs is unmapped. Chunks use
 // huge pages once the heap is large, except while the pages of one of their slabs are discarded.
@@ -98,8 +100,8 @@ class SlabAllocator {
     void remove_slab(Slab& slab);
   };
 
-  static constexpr size_t kSizeClassCount = 106;
-  static constexpr size_t kSlabShareStep = 32;  // Divides each size class above 256 bytes.
+  static constexpr size_t kSizeClassCount = 148;
+  static constexpr size_t kSlabShareStep = 16;  // Divides each size class above 256 bytes.
   using SlabShareTable = std::array<uint16_t, kMaxSlabBlockBytes / kSlabShareStep + 1>;
   static const SlabShareTable kSlabShareBytes;
 
@@ -107,9 +109,9 @@ class SlabAllocator {
     // A branch would be mispredicted for mixed sizes. The subtraction wraps around below 9.
     size_t step = size_t{4} << static_cast<int>(byte_count - 9 > 128 - 9);
     if (byte_count > 256) {
-      step = std::bit_floor(byte_count - 1) / 8;
-      if (byte_count > kMaxSlabBlockBytes && step < 4096) {
-        step = 4096;
+      step = std::bit_floor(byte_count - 1) / 16;
+      if (byte_count > kMaxSlabBlockBytes) {
+        step = std::max<size_t>(2 * step, 4096);
       }
     }
     return (byte_count + step - 1) & ~(step - 1);

@@ -34,19 +34,19 @@ std::vector<Slot> TableStore::take_changed_slots() {
 }
 
 EntryTable* TableStore::find_staged_table(TableId id) const {
-  if (staged_tables_.empty()) {
+  if (staged_tables_.empty() || !staged_tables_[id.slot.value]) {
     return nullptr;
   }
-  const auto& tables = staged_tables_[id.slot.value];
+  const auto& tables = *staged_tables_[id.slot.value];
   const auto iterator = tables.find(id.staging_id);
   return iterator == tables.end() ? nullptr : iterator->second;
 }
 
 std::optional<TableId> TableStore::find_next_staged_table(TableId id) const {
-  if (staged_tables_.empty()) {
+  if (staged_tables_.empty() || !staged_tables_[id.slot.value]) {
     return std::nullopt;
   }
-  const auto& tables = staged_tables_[id.slot.value];
+  const auto& tables = *staged_tables_[id.slot.value];
   const auto iterator = tables.upper_bound(id.staging_id);
   return iterator == tables.end() ? std::nullopt : std::optional(TableId{id.slot, iterator->first});
 }
@@ -54,7 +54,10 @@ std::optional<TableId> TableStore::find_next_staged_table(TableId id) const {
 std::vector<TableId> TableStore::list_staged_tables() const {
   std::vector<TableId> ids;
   for (size_t index = 0; index < staged_tables_.size(); ++index) {
-    for (const auto& [staging_id, table] : staged_tables_[index]) {
+    if (!staged_tables_[index]) {
+      continue;
+    }
+    for (const auto& [staging_id, table] : *staged_tables_[index]) {
       ids.push_back({make_slot(index), staging_id});
     }
   }
@@ -163,7 +166,11 @@ void TableStore::link_table(TableId id, EntryTable& table) {
   update_counters(id.staging_id, {}, table.get_counters());
   if (id.staging_id) {
     staged_tables_.resize(kSlotCount);
-    staged_tables_[id.slot.value].emplace(id.staging_id, &table);
+    std::unique_ptr<StagedTables>& tables = staged_tables_[id.slot.value];
+    if (!tables) {
+      tables = std::make_unique<StagedTables>();
+    }
+    tables->emplace(id.staging_id, &table);
     StagedSlots& staged = staged_slots_[id.staging_id];
     staged.has_table.set(id.slot.value);
     ++staged.table_count;
@@ -180,7 +187,11 @@ EntryTable* TableStore::detach_table(TableId id) {
   discard_merges(id);
   update_counters(id.staging_id, table->get_counters(), {});
   if (id.staging_id) {
-    staged_tables_[id.slot.value].erase(id.staging_id);
+    std::unique_ptr<StagedTables>& tables = staged_tables_[id.slot.value];
+    tables->erase(id.staging_id);
+    if (tables->empty()) {
+      tables.reset();
+    }
     StagedSlots& staged = staged_slots_.at(id.staging_id);
     staged.has_table.reset(id.slot.value);
     if (--staged.table_count == 0) {
@@ -207,7 +218,7 @@ EntryTable* TableStore::compact_table(TableId id) {
   if (table == nullptr || !find_merges(id.slot).empty()) {  // A merge refers to its inputs.
     return table;
   }
-  EntryTable*& link = id.staging_id ? staged_tables_[id.slot.value].at(id.staging_id)
+  EntryTable*& link = id.staging_id ? staged_tables_[id.slot.value]->at(id.staging_id)
                                     : served_tables_[id.slot.value];
   return link = context_.allocator.compact_object(table);
 }

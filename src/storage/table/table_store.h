@@ -4,6 +4,7 @@
 #include <bitset>
 #include <list>
 #include <map>
+#include <memory>
 #include <ranges>
 #include <vector>
 
@@ -196,7 +197,9 @@ class TableStore {
   mutable std::list<ExpiryForecast> forecasts_;
   mutable PatternIndexCache pattern_indexes_{served_tables_};
 
-  std::vector<std::map<StagingId, EntryTable*>> staged_tables_;  // By slot. Empty until first used.
+  using StagedTables = std::map<StagingId, EntryTable*>;
+  // By slot, and null for one without staged tables. Empty until first used.
+  std::vector<std::unique_ptr<StagedTables>> staged_tables_;
   struct StagedSlots {
     std::bitset<kSlotCount> has_table;
     size_t table_count = 0;

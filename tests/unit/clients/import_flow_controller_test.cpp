@@ -32,5 +32,23 @@ TEST(ImportFlowControllerTest, SourcesOfAllNodesShareAQuarterOfTheDescriptors) {
   EXPECT_EQ(admit_sources(first_node, 10), 7);
 }
 
+TEST(ImportFlowControllerTest, SourceWithoutInputKeepsNoBuffer) {
+  NodeSettings settings;
+  NodeStatistics statistics;
+  RecordingClientIo io;
+  ClientTable clients{settings, statistics, io};
+  clients.get_import_flow().set_max_socket_count(40);
+  const ClientId id{1};
+  clients.open_connection(id, "source");
+  ClientConnection& source = clients.get_connection(id);
+  ASSERT_TRUE(clients.get_import_flow().admit_source(source));
+  clients.receive_input(id, std::string(64 * kKiB, 'x'));
+  source.input.consume_front(source.input.size());
+
+  clients.flush_connections();
+
+  EXPECT_EQ(source.input.capacity(), 0);
+}
+
 }  // namespace
 }  // namespace slotkv

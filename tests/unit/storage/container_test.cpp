@@ -32,6 +32,13 @@ TEST(SlabAllocatorTest, BlocksOfAllSizesKeepTheirContents) {
   EXPECT_LE(allocator.count_chunks(), 1);
 }
 
+TEST(SlabAllocatorTest, KeyBesideAValueOfAPowerOfTwoWastesAtMostOneFifteenth) {
+  for (const size_t value_bytes : {512, 1024, 2048, 4096}) {
+    const size_t byte_count = value_bytes + 40;
+    EXPECT_LE(SlabAllocator::get_block_bytes(byte_count), byte_count + byte_count / 15);
+  }
+}
+
 TEST(SlabAllocatorTest, EmptySlabsServeAnotherSizeClass) {
   constexpr size_t kBlockCount = 200000;
   SlabAllocator allocator;

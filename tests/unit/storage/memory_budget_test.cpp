@@ -186,7 +186,7 @@ TEST_F(StagingFragmentationTest, ReplicaWithoutBackgroundWorkStaysWithinItsLimit
 }
 
 TEST(SlabTailTest, UnchargedTailsAreBelowOnePercentInEverySizeClass) {
-  for (size_t byte_count = 64; byte_count <= SlabAllocator::kMaxSlabBlockBytes; byte_count += 32) {
+  for (size_t byte_count = 64; byte_count <= SlabAllocator::kMaxSlabBlockBytes; byte_count += 16) {
     SlabAllocator allocator;
     std::vector<void*> blocks;
     while (allocator.get_allocated_bytes() < 7 * kMiB / 2) {
