@@ -151,7 +151,8 @@ TEST_F(BatchPacerTest, KeepsPacingAnOpenLoopWithAnErraticRate) {
   double unpaced_share = 0;
   for (int index = 0; index < 10; ++index) {
     run_load([&](Duration elapsed) {
-      if ((remaining_duration -= elapsed) <= Duration{}) {
+      remaining_duration -= elapsed;
+      if (remaining_duration <= Duration{}) {
         remaining_duration = 10ms;
         requests_per_ms = 10 << random.draw_below(5);
       }
