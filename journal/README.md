@@ -16,6 +16,7 @@ code of its time, and the [manual](../docs/README.md) describes the present prod
 - [The cost of a tick](tick-cost.md)
 - [Sends and wake-ups in a tick](sends-per-tick.md)
 - [Closed loops on a node's own log and links](closed-loops.md)
+- [Trials that tell closed loops from open ones](pacing-trials.md)
 - [One scheduler, and waiters that cost nothing](work-scheduler.md)
 - [Why F1 missed 50,000 checkouts/s, and fairness toward slow requests](slow-request-fairness.md)
 - [The execution timeout](execution-timeout.md)
@@ -75,6 +76,7 @@ code of its time, and the [manual](../docs/README.md) describes the present prod
 - [The split of Node](node-split.md)
 - [Many nodes on one event loop](shared-event-loop.md)
 - [Many nodes in one process, under an agent that only supervises](shared-servers.md)
+- [How many servers an agent starts, and why a split did little](default-server-count.md)
 - [One peer link for each pair of servers](shared-peer-links.md)
 - [Sockets, peer links and TLS](networking.md)
 - [A saturated network](congestion.md)
