@@ -1,12 +1,12 @@
 #pragma once
 
 #include <algorithm>
-#include <bit>
 #include <cstdint>
 #include <functional>
 #include <vector>
 
 #include "proxy/cross_shard/predecessors.h"
+#include "proxy/number_bitmap.h"
 
 namespace slotkv {
 
@@ -48,28 +48,38 @@ struct CachedDispatch {
 };
 
 // One CachedDispatch for each request of a pipeline, by PendingRequest::number. A dispatch visits
-// the unanswered ones after each reply. Those can be a few among thousands, so a bitmap lists them.
+// the unanswered ones after each reply. Those can be a few among thousands, so bitmaps list them.
 // See journal/deep-pipelines.md.
 class DispatchCache {
  public:
   // The result is valid until an entry is added or removed.
-  CachedDispatch& get_entry(uint64_t number) { return entries_[number - first_number_]; }
-  void mark_as_answered(uint64_t number) { get_word(number) &= ~get_mask(number); }
+  const CachedDispatch& get_entry(uint64_t number) const {
+    return entries_[number - first_number_];
+  }
+  // Requires an unanswered request.
+  void set_entry(uint64_t number, const CachedDispatch& entry) {
+    entries_[number - first_number_] = entry;
+    entry.is_sent() ? unsent_.erase_number(number) : unsent_.insert_number(number);
+  }
+  void mark_as_answered(uint64_t number) {
+    unanswered_.erase_number(number);
+    unsent_.erase_number(number);
+  }
   // The request is unanswered, and its next dispatch may have any result.
   void invalidate_entry(uint64_t number) {
-    get_word(number) |= get_mask(number);
-    get_entry(number).kind = CachedDispatch::Kind::kUnknown;
+    unanswered_.insert_number(number);
+    unsent_.insert_number(number);
+    entries_[number - first_number_].kind = CachedDispatch::Kind::kUnknown;
   }
 
-  // Returns the first unanswered request from `number` on, or else the number of the next entry.
+  uint64_t get_end_number() const { return first_number_ + entries_.size(); }
+  // Returns the first unanswered request from `number` on, or else get_end_number.
   uint64_t find_unanswered_number(uint64_t number) const {
-    const uint64_t end_number = first_number_ + entries_.size();
-    for (; number < end_number; number += kWordBits - number % kWordBits) {
-      if (const uint64_t bits = unanswered_words_[get_word_index(number)] >> number % kWordBits) {
-        return number + std::countr_zero(bits);
-      }
-    }
-    return end_number;
+    return unanswered_.find_number(number, get_end_number());
+  }
+  // The same, but skips the entries for which is_sent is true.
+  uint64_t find_unsent_number(uint64_t number) const {
+    return unsent_.find_number(number, get_end_number());
   }
   // A request can become unanswered again only while an earlier one is unanswered.
   uint64_t get_first_unanswered_number() const {
@@ -81,8 +91,7 @@ class DispatchCache {
     return *entries_[get_first_unanswered_number() - first_number_].request;
   }
   bool is_answered(uint64_t number) const {
-    return number < first_number_ ||
-           (unanswered_words_[get_word_index(number)] & get_mask(number)) == 0;
+    return number < first_number_ || !unanswered_.contains(number);
   }
   void remove_answered_requests(Predecessors& predecessors) const {
     if (predecessors.prefix_end < get_first_unanswered_number()) {
@@ -93,10 +102,8 @@ class DispatchCache {
     singles.erase(std::ranges::remove_if(singles, is_removed).begin(), singles.end());
   }
   void append_entry(PendingRequest& request) {
-    const uint64_t number = first_number_ + entries_.size();
     entries_.emplace_back().request = &request;
-    unanswered_words_.resize(get_word_index(number) + 1);
-    get_word(number) |= get_mask(number);
+    invalidate_entry(get_end_number() - 1);
   }
   // Takes amortized constant time.
   void remove_entries_before(uint64_t number) {
@@ -105,9 +112,8 @@ class DispatchCache {
       return;
     }
     entries_.erase(entries_.begin(), entries_.begin() + static_cast<ptrdiff_t>(removed_count));
-    unanswered_words_.erase(
-        unanswered_words_.begin(),
-        unanswered_words_.begin() + static_cast<ptrdiff_t>(get_word_index(number)));
+    unanswered_.remove_numbers_before(number);
+    unsent_.remove_numbers_before(number);
     first_number_ = number;
     if (entries_.empty() && entries_.capacity() > kMaxIdleCapacity) {
       entries_.shrink_to_fit();
@@ -116,16 +122,10 @@ class DispatchCache {
 
  private:
   static constexpr size_t kMaxIdleCapacity = 128;
-  static constexpr uint64_t kWordBits = 64;
-
-  static uint64_t get_mask(uint64_t number) { return uint64_t{1} << number % kWordBits; }
-  size_t get_word_index(uint64_t number) const {
-    return number / kWordBits - first_number_ / kWordBits;
-  }
-  uint64_t& get_word(uint64_t number) { return unanswered_words_[get_word_index(number)]; }
 
   std::vector<CachedDispatch> entries_;
-  std::vector<uint64_t> unanswered_words_;  // One bit for each entry.
+  NumberBitmap unanswered_;
+  NumberBitmap unsent_;  // A subset of those.
   uint64_t first_number_ = 1;
   mutable uint64_t first_unanswered_number_ = 1;  // A lower bound.
 };

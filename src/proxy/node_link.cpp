@@ -3,6 +3,7 @@
 #include "proxy/resp_text.h"
 #include "util/log.h"
 #include "util/partial_input.h"
+#include "util/prefetch.h"
 #include "util/serialization.h"
 
 namespace slotkv {
@@ -60,6 +61,32 @@ void NodeLink::send_data(LinkCircuit& circuit, FrameHeader header, std::string_v
   circuit.unsent_header = header;
   circuit.unsent.append(bytes);
   send_unsent(circuit);
+}
+
+void NodeLink::prefetch_state() const {
+  // The fields from `endpoint_` on serve no request.
+  const char* bytes = reinterpret_cast<const char*>(this);
+  for (; bytes < reinterpret_cast<const char*>(&endpoint_); bytes += kCacheLineBytes) {
+    prefetch_object(*bytes);
+  }
+}
+
+void NodeLink::prefetch_send_state() const {
+  if (!idle_circuits_.empty()) {
+    prefetch_object(*idle_circuits_.back());
+  }
+  __builtin_prefetch(output_.get_view().data() + output_.size(), /*rw=*/1);
+}
+
+void NodeLink::prefetch_circuits(std::string_view bytes, PrefetchedCircuits& circuits) const {
+  while (circuits.size() < circuits.capacity() && input_.empty()) {
+    const std::optional<Frame> frame = take_frame(bytes);
+    if (!frame || frame->header.circuit_index >= circuits_.size()) {
+      return;
+    }
+    circuits.push_back(&circuits_[frame->header.circuit_index]);
+    prefetch_object(*circuits.back());
+  }
 }
 
 void NodeLink::send_hangup(const LinkCircuit& circuit) {

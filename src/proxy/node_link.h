@@ -1,5 +1,6 @@
 #pragma once
 
+#include <boost/container/static_vector.hpp>
 #include <boost/unordered/unordered_flat_set.hpp>
 #include <deque>
 #include <optional>
@@ -16,6 +17,9 @@ namespace slotkv {
 
 struct LinkCircuit;
 
+// The number of requests or replies whose state is prefetched together.
+inline constexpr size_t kMaxPrefetchCount = 32;
+
 // The user of a circuit. It may release or close any circuit during either call.
 class CircuitReceiver {
  public:
@@ -25,6 +29,8 @@ class CircuitReceiver {
                                    ReadPosition position) = 0;
   // The owner no longer has the circuit. If `is_clean`, no unanswered request has run or will run.
   virtual void handle_circuit_closed(bool is_clean) = 0;
+  // A hint that handle_circuit_data is about to be called.
+  virtual void prefetch_reply_state() const {}
 
  protected:
   ~CircuitReceiver() = default;
@@ -62,6 +68,8 @@ struct ViewVersion {
 
   friend bool operator==(const ViewVersion&, const ViewVersion&) = default;
 };
+
+using PrefetchedCircuits = boost::container::static_vector<const LinkCircuit*, kMaxPrefetchCount>;
 
 // The proxy's end of its link to the node at one endpoint. It reconnects by itself.
 class NodeLink : public AutoUnlinkHook {
@@ -135,6 +143,12 @@ class NodeLink : public AutoUnlinkHook {
   void release_circuit(LinkCircuit& circuit);
   // For any other circuit. Its owner gets no further call.
   void close_circuit(LinkCircuit& circuit);
+
+  // Hints. The other two read what the first has loaded.
+  void prefetch_state() const;
+  void prefetch_send_state() const;
+  // Adds those that have a frame in `bytes`, which are the next input, until `circuits` is full.
+  void prefetch_circuits(std::string_view bytes, PrefetchedCircuits& circuits) const;
 
   void set_subscribed(bool is_subscribed);
   // Must follow each change of the credentials.

@@ -122,7 +122,7 @@ class Proxy final : public ClientReceiver, private ClientIo, private ClientDirec
          clients_.at(connection.session.id)->get_pipeline().attach_invalidations(invalidations);
        }}};
   std::deque<std::pair<MonotonicTime, ClientId>> ended_clients_;  // With their next check.
-  RequestList requests_;
+  ParsedRequests requests_;
   ByteBuffer scratch_;
 };
 

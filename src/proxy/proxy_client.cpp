@@ -25,7 +25,7 @@ bool has_legacy_node(LinkTable& links) {
 
 }  // namespace
 
-bool ProxyClient::run_requests(RequestList& requests, ByteBuffer& scratch) {
+bool ProxyClient::run_requests(ParsedRequests& requests, ByteBuffer& scratch) {
   Session& session = connection_.session;
   if (session.blocked) [[unlikely]] {
     pipeline_.advance_waiter();
@@ -41,6 +41,7 @@ bool ProxyClient::run_requests(RequestList& requests, ByteBuffer& scratch) {
   const uint64_t initial_request_count = finished_request_count_;
   session.last_request_time = proxy_.now;
   connection_.parser.release_arguments();
+  requests.clear();
   bool is_unblocked = true;
   size_t discarded_bytes = 0;
   for (bool has_more_input = true; is_unblocked && has_more_input && !session.is_closing;) {
@@ -101,7 +102,7 @@ bool ProxyClient::advance_operation(ReplyWriter& reply) {
   return progress != OperationRunner::Progress::kQueued;
 }
 
-bool ProxyClient::run_next_request(RequestList& requests, ReplyWriter& reply,
+bool ProxyClient::run_next_request(ParsedRequests& requests, ReplyWriter& reply,
                                    bool& has_more_input) {
   const std::string_view input =
       connection_.input.get_view().substr(parse_offset_ - connection_.input_offset);
@@ -109,31 +110,33 @@ bool ProxyClient::run_next_request(RequestList& requests, ReplyWriter& reply,
   if (!has_more_input || !pipeline_.accepts_requests() || proxy_.is_stopping) {
     return !has_more_input;
   }
-  const RequestLimits& limits = connection_.session.is_authenticated()
-                                    ? proxy_.settings.common.requests
-                                    : kUnauthenticatedLimits;
-  requests.clear();
-  const ParseResult result =
-      connection_.parser.parse_request(input, limits, requests.get_argument_sink());
-  if (result.status == ParseStatus::kIncomplete) {
-    has_more_input = false;
-    return true;
-  }
-  if (result.status == ParseStatus::kInvalid) [[unlikely]] {
-    if (pipeline_.is_empty()) {
-      proxy_.clients.close_with_error(connection_, connection_.parser.get_error());
+  if (requests.is_empty()) {
+    const RequestLimits& limits = connection_.session.is_authenticated()
+                                      ? proxy_.settings.common.requests
+                                      : kUnauthenticatedLimits;
+    const ParseStatus status = requests.parse_first_request(connection_.parser, input, limits);
+    if (status == ParseStatus::kIncomplete) {
+      has_more_input = false;
+      return true;
     }
-    return pipeline_.is_empty();
+    if (status == ParseStatus::kInvalid) [[unlikely]] {
+      if (pipeline_.is_empty()) {
+        proxy_.clients.close_with_error(connection_, connection_.parser.get_error());
+      }
+      return pipeline_.is_empty();
+    }
+    requests.parse_further_requests(input, limits);
+    pipeline_.prefetch_routes(requests.get_list());
   }
-  const Request request = requests.finish_request(KeyHasher(0));
-  if (!request.arguments.empty() && !run_request(request, result.request_bytes, reply)) {
+  const auto [request, request_bytes] = requests.take_request();
+  if (!request.arguments.empty() && !run_request(request, request_bytes, reply)) {
     return false;
   }
   if (Session& session = connection_.session; session.tracking && !session.transaction.is_open())
       [[unlikely]] {
     session.tracking->finish_command(request.command != nullptr ? request.command->name : "");
   }
-  parse_offset_ += result.request_bytes;
+  parse_offset_ += request_bytes;
   finished_request_count_ += request.arguments.empty() || operation_ ? 0 : 1;
   connection_.lockstep.record_request();
   ++proxy_.client_statistics.request_count;

@@ -3,6 +3,7 @@
 #include "proxy/command_policy.h"
 #include "proxy/node_broadcast.h"
 #include "proxy/operation_runner.h"
+#include "proxy/parsed_requests.h"
 #include "proxy/pipeline_delay_estimator.h"
 
 namespace slotkv {
@@ -19,7 +20,7 @@ class ProxyClient {
 
   // Returns false if requests remain that must wait for replies or for the client to read.
   // `requests` and `scratch` are working memory.
-  bool run_requests(RequestList& requests, ByteBuffer& scratch);
+  bool run_requests(ParsedRequests& requests, ByteBuffer& scratch);
   // Zero unless a cluster-wide command is running.
   Duration get_operation_duration() const {
     return operation_ ? proxy_.now - operation_start_time_ : Duration{};
@@ -31,7 +32,7 @@ class ProxyClient {
 
  private:
   // These return false if the request must be passed again later.
-  bool run_next_request(RequestList& requests, ReplyWriter& reply, bool& has_more_input);
+  bool run_next_request(ParsedRequests& requests, ReplyWriter& reply, bool& has_more_input);
   bool run_request(const Request& request, size_t request_bytes, ReplyWriter& reply);
   bool run_command(const Request& request, size_t request_bytes, ReplyWriter& reply);
   bool advance_operation(ReplyWriter& reply);

@@ -182,6 +182,7 @@ void RequestPipeline::advance_pipeline(bool needs_dispatch) {
 
 void RequestPipeline::output_replies() {
   while (first_request_ && first_request_->state == State::kAnswered) {
+    prefetch_later_replies();
     if (first_request_->shared_read) [[unlikely]] {
       output_shared_reply(*first_request_);
     }

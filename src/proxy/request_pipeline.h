@@ -93,6 +93,10 @@ class RequestPipeline {
   // For a circuit in ProxyServices::blocked_circuits. Wakes the client if its request must move.
   void check_waiter_route();
 
+  // Hints that precede submit_request, and the events of a circuit.
+  void prefetch_routes(const RequestList& requests) const;
+  void prefetch_shard_state(ShardIndex shard_index) const;
+
   // Events of a SharedReadCircuit.
   void handle_shared_reply(PendingRequest& request, const SharedBytes& reply,
                            ReadPosition position);
@@ -322,6 +326,7 @@ class RequestPipeline {
   void discard_watch(WatchState& watch);
   std::string take_reply(PendingRequest& request);
   void output_replies();
+  void prefetch_later_replies() const;
   size_t count_unsent_bytes() const {
     return connection_.output.size() + connection_.shared_values.get_value_bytes();
   }
@@ -351,7 +356,8 @@ class RequestPipeline {
   uint64_t last_request_number_ = 0;
   uint64_t reservation_number_ = 1;
   uint64_t reservation_map_version_ = 0;
-  ShardLinks* write_shard_ = nullptr;  // Of the last unanswered write among the reservations.
+  uint64_t dispatched_map_version_ = 0;  // Of the last dispatch that has reached all requests.
+  ShardLinks* write_shard_ = nullptr;    // Of the last unanswered write among the reservations.
   bool has_writes_on_several_shards_ = false;  // Or one that is not sent.
   bool is_blocked_ = false;
   // No request has been answered or invalidated since the start of dispatch_waiting_requests.

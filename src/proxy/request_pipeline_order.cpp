@@ -150,9 +150,15 @@ void RequestPipeline::dispatch_waiting_requests() {
   clear_reservations();
   is_blocked_ = doubt_count_ > 0;
   are_reservations_current_ = true;
-  for (uint64_t number = dispatch_cache_.get_first_unanswered_number();
-       number <= last_request_number_ && !is_blocked_;
-       number = dispatch_cache_.find_unanswered_number(number + 1)) {
+  // A sent request matters only after a change of the routes, and for record_unanswered_write.
+  const bool has_new_routes = dispatched_map_version_ != reservation_map_version_;
+  const auto find_next_number = [&](uint64_t number) {
+    return has_new_routes || (written_slots_ && !has_writes_on_several_shards_)
+               ? dispatch_cache_.find_unanswered_number(number)
+               : dispatch_cache_.find_unsent_number(number);
+  };
+  for (uint64_t number = find_next_number(dispatch_cache_.get_first_unanswered_number());
+       number <= last_request_number_ && !is_blocked_; number = find_next_number(number + 1)) {
     if (const CachedDispatch& cached = dispatch_cache_.get_entry(number);
         !renew_reservation(cached, number)) {
       PendingRequest& request = *cached.request;
@@ -160,6 +166,7 @@ void RequestPipeline::dispatch_waiting_requests() {
       reserve_shards(request);
     }
   }
+  dispatched_map_version_ = is_blocked_ ? dispatched_map_version_ : reservation_map_version_;
 }
 
 void RequestPipeline::reserve_shards(PendingRequest& request) {
@@ -192,10 +199,9 @@ void RequestPipeline::reserve_shards(PendingRequest& request) {
     record_unanswered_write(request.shard);
   }
   if (!is_cacheable) [[unlikely]] {
-    dispatch_cache_.get_entry(request.number).kind = DispatchKind::kUnknown;
-    return;
+    return dispatch_cache_.invalidate_entry(request.number);
   }
-  dispatch_cache_.get_entry(request.number) = {
+  const CachedDispatch entry{
       .request = &request,
       .map_version = routes.get_version(),
       .shard_index = owner->index,
@@ -205,6 +211,7 @@ void RequestPipeline::reserve_shards(PendingRequest& request) {
       .awaits_prefix = request.predecessors->prefix_end != 0,
       .may_write = request.route.may_write,
       .has_script = request.route.has_script};
+  dispatch_cache_.set_entry(request.number, entry);
 }
 
 DispatchKind RequestPipeline::classify_dispatch(const PendingRequest& request) const {

@@ -69,6 +69,7 @@ class RoutingTable {
   uint64_t get_route_version(uint16_t shard_index) const { return route_versions_[shard_index]; }
   void handle_departure_change(const NodeLink& link);
   ShardLinks* find_owner(Slot slot) const { return shards_[owner_indexes_[slot.value]].get(); }
+  uint16_t get_owner_index(Slot slot) const { return owner_indexes_[slot.value]; }  // Or zero.
   ShardLinks& get_shard_at(uint16_t index) const { return *shards_[index]; }
   // A slot that has an owner never loses it.
   std::optional<Slot> find_slot_without_owner() const {

@@ -2,6 +2,7 @@
 
 #include "proxy/node_link.h"
 #include "util/partial_input.h"
+#include "util/prefetch.h"
 #include "util/serialization.h"
 
 namespace slotkv {
@@ -105,14 +106,49 @@ void ServerConnection::receive_input(std::string_view bytes) {
     return links_.at(0)->receive_input(bytes);
   }
   const Status status = consume_input(input_, bytes, [this](std::string_view& input) -> Status {
-    while (const std::optional<Chunk> chunk = take_frame<ChunkHeader>(input)) {
-      SLOTKV_RETURN_IF_ERROR(handle_chunk(*chunk));
+    while (size_t chunk_count = prefetch_replies(input)) {
+      for (; chunk_count > 0; --chunk_count) {
+        SLOTKV_RETURN_IF_ERROR(handle_chunk(*take_frame<ChunkHeader>(input)));
+      }
     }
     return {};
   });
   if (!status) [[unlikely]] {
     disconnect(status.get_error().message);
   }
+}
+
+// Each pass follows one pointer that the previous one has loaded, so that the cache misses of the
+// replies overlap. See journal/proxy-cpu.md.
+size_t ServerConnection::prefetch_replies(std::string_view input) const {
+  constexpr size_t kMaxChunkCount = kMaxPrefetchCount / 2;
+  boost::container::static_vector<std::pair<const NodeLink*, std::string_view>, kMaxChunkCount>
+      payloads;
+  size_t chunk_count = 0;
+  for (std::optional<Chunk> chunk;
+       chunk_count < kMaxChunkCount && (chunk = take_frame<ChunkHeader>(input)); ++chunk_count) {
+    if (const auto entry = links_.find(chunk->header.link_number); entry != links_.end()) {
+      entry->second->prefetch_state();
+      payloads.emplace_back(entry->second, chunk->payload);
+    }
+  }
+  PrefetchedCircuits circuits;
+  for (const auto& [link, payload] : payloads) {
+    link->prefetch_circuits(payload, circuits);
+  }
+  for (const LinkCircuit* circuit : circuits) {
+    constexpr size_t kOwnerBytes = 4 * kCacheLineBytes;  // They cover a ShardCircuit.
+    for (size_t offset = 0; circuit->owner != nullptr && offset < kOwnerBytes;
+         offset += kCacheLineBytes) {
+      prefetch_object(reinterpret_cast<const char*>(circuit->owner)[offset]);
+    }
+  }
+  for (const LinkCircuit* circuit : circuits) {
+    if (circuit->owner != nullptr) {
+      circuit->owner->prefetch_reply_state();
+    }
+  }
+  return chunk_count;
 }
 
 Status ServerConnection::handle_chunk(const Chunk& chunk) {

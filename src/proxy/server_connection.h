@@ -65,6 +65,8 @@ class ServerConnection {
   void disconnect(std::string_view reason);
 
  private:
+  // Returns the number of complete chunks at the start of `input` that it has covered.
+  size_t prefetch_replies(std::string_view input) const;
   Status handle_chunk(const Chunk& chunk);
   Status handle_greeting(std::string_view payload);
   Status handle_schedule(std::string_view payload);

@@ -1,6 +1,7 @@
 #include "proxy/shard_circuit.h"
 
 #include "proxy/request_pipeline.h"
+#include "util/prefetch.h"
 
 namespace slotkv {
 
@@ -32,6 +33,13 @@ void ShardCircuit::await_reply(PendingRequest& request) {
   request.next_in_circuit = nullptr;
   (first_request_ == nullptr ? first_request_ : last_request_->next_in_circuit) = &request;
   last_request_ = &request;
+}
+
+void ShardCircuit::prefetch_reply_state() const {
+  if (first_request_ != nullptr) {
+    prefetch_object(*first_request_);
+  }
+  pipeline.prefetch_shard_state(shard.index);
 }
 
 void ShardCircuit::handle_circuit_data(LinkCircuit& circuit, std::string_view bytes,

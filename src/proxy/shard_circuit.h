@@ -70,6 +70,7 @@ class ShardCircuit final : public AutoUnlinkHook, private CircuitReceiver {
   void handle_circuit_data(LinkCircuit& circuit, std::string_view bytes,
                            ReadPosition position) override;
   void handle_circuit_closed(bool is_clean) override;
+  void prefetch_reply_state() const override;
 
   LinkCircuit* circuit_;         // Null once the node has closed it.
   uint64_t final_write_id_ = 0;  // Its `next_write_id` at that time.

@@ -39,5 +39,21 @@ TEST(DispatchCacheTest, FindsEachUnansweredRequest) {
   }
 }
 
+TEST(DispatchCacheTest, SentRequestIsSkippedUntilItIsInvalidated) {
+  DispatchCache cache;
+  PendingRequest request;
+  for (uint64_t number = 1; number <= 200; ++number) {
+    cache.append_entry(request);
+    cache.set_entry(number, {.kind = number == 150 ? CachedDispatch::Kind::kAwaitsShard
+                                                   : CachedDispatch::Kind::kSent});
+  }
+  EXPECT_EQ(cache.find_unsent_number(1), 150);
+  cache.invalidate_entry(70);
+  EXPECT_EQ(cache.find_unsent_number(1), 70);
+  cache.mark_as_answered(150);
+  EXPECT_EQ(cache.find_unsent_number(71), cache.get_end_number());
+  EXPECT_EQ(cache.find_unanswered_number(71), 71);
+}
+
 }  // namespace
 }  // namespace slotkv
