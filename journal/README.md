@@ -106,6 +106,7 @@ code of its time, and the [manual](../docs/README.md) describes the present prod
 ## Migration, import and backup
 
 - [The slot handoff](handoff-protocol.md)
+- [A handoff without a freeze](handoff-without-freeze.md)
 - [SETSLOT runs the one migration job](setslot.md)
 - [A handoff across a broken link](broken-links.md)
 - [Slot stream](slot-stream.md)
@@ -113,6 +114,7 @@ code of its time, and the [manual](../docs/README.md) describes the present prod
 - [Transfers and the slower replica](lagging-replica.md)
 - [Transfers take turns](transfer-scheduler.md)
 - [Transfers at the customer's density](transfers-at-density.md)
+- [The CPU time of transfers](transfer-cpu-time.md)
 - [The import budget](import-budget.md)
 - [The import pipeline, the cut-over and backups](import-pipeline.md)
 - [Importing files exactly](import-files.md)
