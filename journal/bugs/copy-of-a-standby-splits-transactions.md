@@ -19,7 +19,7 @@ are refused meanwhile, and a cut is valid only if all shards have the same chang
 | One transaction for each of the source's | A position has the latest value of each key, so transactions that share a key merge |
 | Refuse all reads and copies of a standby | It removes a documented use |
 
-**Cost.** An unavailable shard of the standby stops the positions of all. A killed mirror's locks delay readers for 1 s. A standby is unreadable during its first copy, while
+**Cost.** An unavailable shard of the standby stops the positions of all, and can [lock the keys of one](standby-keys-locked-beside-a-dead-decider.md). A killed mirror's locks delay readers for 1 s. A standby is unreadable during its first copy, while
 all keys are sent again, and while a key is refused. Every request tests one more setting. At 150,000 operations/s, the lag p99 went from 84-86 ms to 89-91 ms, and only the first copy was applied in pieces (`benchmarks.measure_mirror`, two alternating runs each, on a shared machine).
 
 **Open.** A Redis target has neither transactions across nodes nor a way to refuse only other clients' reads, so its readers can still see such a part.
@@ -27,3 +27,4 @@ all keys are sent again, and while a key is refused. Every request tests one mor
 
 **Tests.** `test_mirror_transactions.py` and `test_standby_shows_no_half_of_a_transaction_across_its_shards`. Two tests had waited for half of a position, and now wait for the
 timeout of the paused shard: `test_promotion_completes_the_position_of_a_killed_mirror` and `test_restarted_mirror_reports_no_unapplied_position`.
+The first thereby stopped covering a partly applied position, which `test_promotion_of_a_partial_position` covers now.

@@ -5,6 +5,7 @@ import itertools
 import pytest
 
 from harness import ReplyError, make_key, wait_until
+from harness.archives import read_wall_time, restore_values
 from harness.background import repeat_in_background
 from harness.imports import run_failing_import, run_import
 from harness.programs import run_program
@@ -103,12 +104,15 @@ def test_part_of_an_oversized_position_is_neither_served_nor_copied(
     source.execute("MSET", KEYS[0], 1, KEYS[1], OVERSIZED_VALUE)
 
     wait_until(lambda: "refuses keys" in mirror.read_output(), "half of it is applied")
-    follower.wait_until_current()
+    wait_until(lambda: INCOMPLETE_TEXT in follower.read_output(), "the follower warns")
     with pytest.raises(ReplyError, match=f"TRYAGAIN.*{INCOMPLETE_TEXT}"):
         standby.shards[0].wait_for_primary().execute("GET", KEYS[0])
     backup = run_backup(standby, tmp_path / "backup", "--timeout", 2, check=False)
     assert backup.returncode == 1 and INCOMPLETE_TEXT in backup.stderr
-    assert INCOMPLETE_TEXT in run_failing_import(restored_copy, follower.directory)
+    until_flag = f"--until={read_wall_time()}"
+    assert INCOMPLETE_TEXT in run_failing_import(restored_copy, follower.directory, until_flag)
+    assert INCOMPLETE_TEXT in run_import(restored_copy, follower.directory).stderr
+    assert read_keys(restored_copy) == ["0", "0"]
     wait_until(lambda: INCOMPLETE_TEXT in second_mirror.read_output(), "the second mirror waits")
     assert read_keys(mirrored_copy) == ["0", "0"]
 
@@ -116,6 +120,77 @@ def test_part_of_an_oversized_position_is_neither_served_nor_copied(
     mirror.wait_until_current()
     second_mirror.wait_until_current()
     assert read_keys(standby) == read_keys(mirrored_copy) == ["1", OVERSIZED_VALUE]
+
+
+def test_retention_keeps_the_last_complete_time(mirrored_pair, start_cluster, start_follower):
+    source, standby, mirror = mirrored_pair
+    target = start_cluster(1)
+    follower = start_follower(standby, "--retention", 2)
+    follower.wait_until_current()
+    limited_primary = standby.shards[1].wait_for_primary()
+    limited_primary.execute("CONFIG", "SET", "proto-max-bulk-len", "1mb")
+    source.execute("MSET", KEYS[0], 1, KEYS[1], OVERSIZED_VALUE)
+    wait_until(lambda: "refuses keys" in mirror.read_output(), "half of it is applied")
+    incomplete_time = read_wall_time()
+    all_names = set()
+
+    def count_stream_files():
+        names = {path.name for path in follower.directory.glob("stream-*")}
+        all_names.update(names)
+        return len(names)
+
+    wait_until(lambda: count_stream_files() and len(all_names) >= 12, "the copies are renewed")
+    follower.kill()
+    follower.start()
+    wait_until(lambda: count_stream_files() and len(all_names) >= 20, "the copies are renewed")
+
+    assert restore_values(target, follower) == dict.fromkeys(KEYS, "0")
+    assert follower.list_ranges()[-1][1] < incomplete_time
+    wait_until(lambda: count_stream_files() <= 12, "the incomplete streams are deleted")
+    limited_primary.execute("CONFIG", "SET", "proto-max-bulk-len", "64mb")
+    mirror.wait_until_current()
+    follower.wait_until_current()
+    assert restore_values(target, follower) == {KEYS[0]: "1", KEYS[1]: OVERSIZED_VALUE}
+
+
+def test_promotion_of_a_partial_position(mirrored_pair):
+    source, standby, mirror = mirrored_pair
+    limited_primary = standby.shards[1].wait_for_primary()
+    limited_primary.execute("CONFIG", "SET", "maxmemory", "8mb")
+    source.execute("MSET", KEYS[0], 1, KEYS[1], OVERSIZED_VALUE)
+    wait_until(lambda: "refuses keys" in mirror.read_output(), "half of it is applied")
+    mirror.kill()
+    assert mirror.run_promote("--source-fenced", check=False).returncode == 1
+    limited_primary.execute("CONFIG", "SET", "maxmemory", "1gb")
+
+    mirror.promote_unplanned()
+
+    assert read_keys(standby) == ["1", OVERSIZED_VALUE]
+
+
+def test_dead_decider_locks_only_the_keys_of_its_position(mirrored_pair):
+    source, standby, mirror = mirrored_pair
+    unchanged_key, second_key = make_key(0, "unchanged"), make_key(0, "second")
+    source.execute("SET", unchanged_key, 0)
+    mirror.wait_until_current()
+    participant = standby.shards[0].wait_for_primary()
+    decider_nodes = standby.shards[1].nodes
+    for node in decider_nodes:
+        node.execute("CLIENT", "PAUSE", 600_000, "WRITE")
+    source.execute("MSET", KEYS[0], 1, second_key, 1, KEYS[1], 1)  # The smaller part decides.
+    decider = standby.shards[1].wait_for_primary()
+    wait_until(lambda: "cmd=txn" in decider.execute("CLIENT", "LIST"), "the decision is sent")
+    for node in decider_nodes:
+        node.kill()
+
+    assert participant.execute("GET", unchanged_key) == "0"
+    with pytest.raises(ReplyError, match="LOCKED"):
+        participant.execute("GET", KEYS[0])
+
+    for node in decider_nodes:
+        node.start()
+    mirror.wait_until_current()
+    assert read_keys(standby) == ["1", "1"]
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="see README.md#known-issues")

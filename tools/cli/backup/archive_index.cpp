@@ -9,6 +9,7 @@
 #include "cli/backup/checked_file.h"
 #include "cli/backup/restore_time.h"
 #include "cli/cluster/node_state.h"
+#include "util/mirror_names.h"
 
 namespace slotkv::cli {
 namespace {
@@ -21,6 +22,17 @@ using TimeSet = boost::icl::interval_set<int64_t>;  // Of Unix milliseconds.
 
 TimeSet::interval_type make_interval(TimeRange range) {
   return TimeSet::interval_type::closed(to_unix_ms(range.start), to_unix_ms(range.end));
+}
+
+TimeSet find_incomplete_times(const ArchivedStream& stream) {
+  TimeSet times;
+  for (const RestorablePeriod& loss : stream.slot_losses) {
+    if (loss.is_incomplete_standby()) {
+      times += make_interval({std::max(loss.times.start, stream.times.start),
+                              std::min(loss.times.end, stream.times.end)});
+    }
+  }
+  return times;
 }
 
 // The times at which each shard is required and has no stream.
@@ -66,6 +78,9 @@ std::vector<TimeRange> list_restorable_ranges(const ArchiveIndex& index) {
   }
   for (const auto& [shard_id, missing_times] : find_missing_times(index)) {
     times -= missing_times;
+  }
+  for (const ArchivedStream& stream : index.streams) {
+    times -= find_incomplete_times(stream);
   }
   std::vector<TimeRange> ranges;
   for (const auto& interval : times) {
@@ -151,6 +166,25 @@ std::vector<TimeRange> list_retained_ranges(const ArchiveIndex& index) {
   return retained_ranges;
 }
 
+bool has_incomplete_time(const ArchiveIndex& index, TimeRange times) {
+  return std::ranges::any_of(index.streams, [&](const ArchivedStream& stream) {
+    return boost::icl::intersects(find_incomplete_times(stream), make_interval(times));
+  });
+}
+
+bool is_superseded_incomplete_stream(const ArchiveIndex& index, const ArchivedStream& stream) {
+  return boost::icl::contains(find_incomplete_times(stream), make_interval(stream.times)) &&
+         std::ranges::any_of(index.streams, [&](const ArchivedStream& other) {
+           return other.shard_id == stream.shard_id && other.times.contains(stream.times.end + 1ms);
+         });
+}
+
+std::string describe_empty_archive(const ArchiveIndex& index) {
+  return std::string(has_incomplete_time(index, {UnixTime{}, UnixTime::max()})
+                         ? kIncompleteStandbyReason
+                         : "the first copy is unfinished");
+}
+
 std::string describe_gap(const ArchiveIndex& index, TimeRange gap) {
   std::vector<std::string> names;
   for (const auto& [shard_id, missing_times] : find_missing_times(index)) {
@@ -158,8 +192,11 @@ std::string describe_gap(const ArchiveIndex& index, TimeRange gap) {
       names.push_back(abbreviate_id(shard_id));
     }
   }
-  return format_text("gap from {} to {}, without shards {}", describe_restore_time(gap.start),
-                     describe_restore_time(gap.end), fmt::join(names, ", "));
+  const std::string cause = has_incomplete_time(index, gap)
+                                ? format_text("with {}=yes", kMirrorIncompleteSetting)
+                                : format_text("without shards {}", fmt::join(names, ", "));
+  return format_text("gap from {} to {}, {}", describe_restore_time(gap.start),
+                     describe_restore_time(gap.end), cause);
 }
 
 }  // namespace slotkv::cli

@@ -49,6 +49,10 @@ struct StreamEvent {
 struct RestorablePeriod {
   TimeRange times;
   SlotSet lost_slots;
+
+  // In ArchivedStream::slot_losses: the shard has kMirrorIncompleteSetting, so no slot is
+  // restorable.
+  bool is_incomplete_standby() const { return lost_slots.is_empty(); }
 };
 
 // A copy of one shard, and the writes that follow it.
@@ -67,7 +71,8 @@ struct ArchivedStream {
   uint64_t copy_bytes = 0;  // About the size of the file at the first mark.
   // On the archive's clock, which the marks share. Each later write has committed after this time.
   MonotonicTime end_commit_time;
-  std::vector<RestorablePeriod> slot_losses;  // Ascending. They may extend beyond `times`.
+  // They may extend beyond `times`. Those of either value of is_incomplete_standby are ascending.
+  std::vector<RestorablePeriod> slot_losses;
 
   bool is_restorable() const { return times.start <= times.end; }
   std::string get_file_name() const;
@@ -101,7 +106,13 @@ std::optional<UnixTime> find_newest_time(const ArchiveIndex& index, const SlotSe
 std::vector<UnixTime> list_newest_slot_times(const ArchiveIndex& index);
 // Returns the times whose streams the retention keeps. The first range has no end.
 std::vector<TimeRange> list_retained_ranges(const ArchiveIndex& index);
-// Names the shards for which `gap` is not restorable.
+// Whether a standby may have had only part of a mirror's position at one of `times`.
+bool has_incomplete_time(const ArchiveIndex& index, TimeRange times);
+// Whether that is so throughout `stream`, and another stream continues its shard.
+bool is_superseded_incomplete_stream(const ArchiveIndex& index, const ArchivedStream& stream);
+// Says why `index` has no restorable time.
+std::string describe_empty_archive(const ArchiveIndex& index);
+// Names the shards or the setting for which `gap` is not restorable.
 std::string describe_gap(const ArchiveIndex& index, TimeRange gap);
 
 }  // namespace slotkv::cli

@@ -9,6 +9,7 @@
 #include "cli/cluster/node_state.h"
 #include "cli/console.h"
 #include "cli/task_group.h"
+#include "util/mirror_names.h"
 #include "wal/posix_file_system.h"
 
 namespace slotkv::cli {
@@ -19,6 +20,14 @@ constexpr Milliseconds kMaxCutSpread = 5s;
 constexpr size_t kRestoreThreadCount = 8;
 constexpr size_t kMaxEarlierPrepareCount = 16384;  // For each shard.
 
+std::string describe_newest_time(const ArchiveIndex& index, UnixTime time) {
+  std::string text = "the newest restorable time is " + describe_restore_time(time);
+  if (has_incomplete_time(index, {time, UnixTime::max()})) {
+    text += format_text(". After that, {}", kIncompleteStandbyReason);
+  }
+  return text;
+}
+
 Result<TimeRange> find_restorable_range(const ArchiveIndex& index,
                                         const std::vector<TimeRange>& ranges, UnixTime time) {
   const auto range = std::ranges::lower_bound(ranges, time, {}, &TimeRange::end);
@@ -27,7 +36,7 @@ Result<TimeRange> find_restorable_range(const ArchiveIndex& index,
   }
   std::string reason;
   if (range == ranges.end()) {
-    reason = "the newest restorable time is " + describe_restore_time(ranges.back().end);
+    reason = describe_newest_time(index, ranges.back().end);
   } else if (range == ranges.begin()) {
     reason = "the oldest restorable time is " + describe_restore_time(range->start);
   } else {
@@ -280,7 +289,8 @@ Result<RestorePoint> select_restore_point(const ArchiveIndex& index,
                                           const SlotSet& required_slots) {
   const std::vector<TimeRange> ranges = list_restorable_ranges(index);
   if (ranges.empty()) {
-    return Error{"the continuous backup has no restorable time: its first copy is unfinished"};
+    return make_error("the continuous backup has no restorable time: {}",
+                      describe_empty_archive(index));
   }
   if (event_time) {
     return select_point_before(index, ranges, *event_time);
@@ -292,6 +302,9 @@ Result<RestorePoint> select_restore_point(const ArchiveIndex& index,
         "some slots are lost or reserved after {}. Omit them with --slots to restore the others "
         "as of {}",
         describe_restore_time(time), describe_restore_time(ranges.back().end));
+  }
+  if (!until_time && has_incomplete_time(index, {ranges.back().end, UnixTime::max()})) {
+    print_warning("{}", describe_newest_time(index, ranges.back().end));
   }
   SLOTKV_RETURN_IF_ERROR(find_restorable_range(index, ranges, time));
   return select_streams(index, time);

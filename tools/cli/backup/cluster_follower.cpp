@@ -13,6 +13,7 @@
 #include "cli/console.h"
 #include "cli/random_id.h"
 #include "client/stop_signal.h"
+#include "util/mirror_names.h"
 #include "util/retry_backoff.h"
 
 namespace slotkv::cli {
@@ -134,6 +135,11 @@ class ClusterFollower {
     }
     release_removed_shards(map);
     ranges_ = list_restorable_ranges(index_);
+    const bool is_incomplete = has_incomplete_time(
+        index_, {ranges_.empty() ? UnixTime{} : ranges_.back().end, UnixTime::max()});
+    if (!std::exchange(is_standby_incomplete_, is_incomplete) && is_incomplete) {
+      print_warning("new times are not restorable while {}", kIncompleteStandbyReason);
+    }
     drop_expired_streams(obsolete_names);
     SLOTKV_RETURN_IF_ERROR(write_archive_index(directory_, index_));
     for (const std::string& name : obsolete_names) {
@@ -251,12 +257,19 @@ class ClusterFollower {
 
   void drop_expired_streams(std::vector<std::string>& obsolete_names) {
     const std::vector<TimeRange> retained_ranges = list_retained_ranges(index_);
+    std::set<uint64_t> superseded_ids;
+    for (const ArchivedStream& stream : index_.streams) {
+      if (is_superseded_incomplete_stream(index_, stream)) {
+        superseded_ids.insert(stream.id);
+      }
+    }
     std::erase_if(index_.streams, [&](const ArchivedStream& stream) {
       const auto overlaps_stream = [&](TimeRange range) {
         return stream.times.end >= range.start && stream.times.start <= range.end;
       };
-      const bool is_expired =
-          std::ranges::none_of(retained_ranges, overlaps_stream) && !is_recording(stream);
+      const bool is_expired = (std::ranges::none_of(retained_ranges, overlaps_stream) ||
+                               superseded_ids.contains(stream.id)) &&
+                              !is_recording(stream);
       if (is_expired) {
         obsolete_names.push_back(stream.get_file_name());
       }
@@ -337,7 +350,8 @@ class ClusterFollower {
   ArchiveIndex index_;
   std::vector<TimeRange> ranges_;
   std::vector<TimeRange> reported_ranges_;
-  const Duration clock_offset_;  // Of the archive's clock from the local monotonic one.
+  bool is_standby_incomplete_ = false;  // After the last of `ranges_`.
+  const Duration clock_offset_;         // Of the archive's clock from the local monotonic one.
   std::map<ShardId, FollowedShard> shards_;
   std::list<StreamRecorder> released_recorders_;        // Until their threads end.
   std::pair<MonotonicTime, UnixTime> latest_catch_up_;  // Of any stream, with its end at that read.

@@ -1,7 +1,10 @@
 #include "cli/backup/stream_writer.h"
 
 #include "cli/backup/stream_file.h"
+#include "commands/cluster/cluster_settings.h"
+#include "transfer/control_records.h"
 #include "transfer/job_table.h"
+#include "util/mirror_names.h"
 #include "util/serialization.h"
 
 namespace slotkv::cli {
@@ -13,6 +16,15 @@ std::string get_import_name(const std::string& job_id) {
   return is_job_of_run ? job_id.substr(0, job_id.rfind('-')) : job_id;
 }
 
+// Returns the one of stream.slot_losses that has no end yet and is of the given kind, or null.
+RestorablePeriod* find_open_loss(ArchivedStream& stream, bool is_incomplete_standby) {
+  const auto loss = std::ranges::find_if(stream.slot_losses, [&](const RestorablePeriod& period) {
+    return period.times.end == UnixTime::max() &&
+           period.is_incomplete_standby() == is_incomplete_standby;
+  });
+  return loss == stream.slot_losses.end() ? nullptr : &*loss;
+}
+
 }  // namespace
 
 StreamWriter::StreamWriter(File& file, ArchivedStream stream)
@@ -20,6 +32,10 @@ StreamWriter::StreamWriter(File& file, ArchivedStream stream)
       progress_{std::move(stream)},
       file_bytes_(progress_.stream.file_bytes),
       mark_count_(progress_.stream.mark_count),
+      has_mirror_owner_(mark_count_ > 0),
+      is_mirror_incomplete_(find_open_loss(progress_.stream, /*is_incomplete_standby=*/true) !=
+                            nullptr),
+      was_incomplete_(is_mirror_incomplete_),
       last_catch_up_end_time_(progress_.stream.times.end) {
   for (const StreamEvent& event : progress_.stream.events) {
     if (event.kind == ArchiveEventKind::kImport) {
@@ -81,7 +97,37 @@ Status StreamWriter::handle_effect(const Effect& effect, std::string_view bytes)
     progress_.slot_owner_ids.insert(effect.status.owner);
   }
   detect_event(effect);
+  detect_standby_setting(effect);
   return {};
+}
+
+void StreamWriter::detect_standby_setting(const Effect& effect) {
+  if ((effect.kind != EffectKind::kSetRecord && effect.kind != EffectKind::kDeleteRecord) ||
+      !effect.name.starts_with(kCatalogRecordPrefix)) {
+    return;
+  }
+  const auto is_setting = [&](std::string_view name) {
+    return effect.name == format_text("{}{}{}", kCatalogRecordPrefix, kSettingKeyPrefix, name);
+  };
+  const auto decode_setting = [&] {
+    const CatalogEntry entry = decode_value<CatalogEntry>(effect.value).value_or(CatalogEntry{});
+    return std::string(get_setting_value(entry).value_or(""));
+  };
+  if (is_setting(kMirrorOwnerSetting)) {
+    has_mirror_owner_ = !decode_setting().empty();
+  } else if (is_setting(kMirrorIncompleteSetting)) {
+    is_mirror_incomplete_ = decode_setting() == "yes";
+  }
+}
+
+// A restore can end a shard up to kShardClockMargin before the chosen time.
+void StreamWriter::record_incomplete_change(UnixTime time, bool is_incomplete) {
+  if (is_incomplete) {
+    progress_.stream.slot_losses.push_back({{time, UnixTime::max()}});
+  } else {
+    find_open_loss(progress_.stream, /*is_incomplete_standby=*/true)->times.end =
+        time + kShardClockMargin;
+  }
 }
 
 void StreamWriter::detect_event(const Effect& effect) {
@@ -123,8 +169,15 @@ void StreamWriter::handle_mark(UnixTime time, const MarkDetails& details) {
   if (mark_count_++ == 0) {
     stream.times.start = time + kShardClockMargin;
   }
+  if (const bool is_incomplete = has_mirror_owner_ && is_mirror_incomplete_;
+      std::exchange(was_incomplete_, is_incomplete) != is_incomplete) {
+    incomplete_changes_.emplace_back(time, is_incomplete);
+  }
   if (!details.position) {
     return;
+  }
+  for (const auto& [change_time, is_incomplete] : std::exchange(incomplete_changes_, {})) {
+    record_incomplete_change(change_time, is_incomplete);
   }
   resumable_output_bytes_ = output_.size();
   stream.position = details.position;
@@ -137,15 +190,14 @@ void StreamWriter::handle_mark(UnixTime time, const MarkDetails& details) {
 
 // The slots have changed at an unknown time since `previous_end_time`.
 void StreamWriter::record_lost_slots(const SlotSet& slots, UnixTime previous_end_time) {
-  std::vector<RestorablePeriod>& losses = progress_.stream.slot_losses;
-  if (!losses.empty() && losses.back().times.end == UnixTime::max()) {
-    if (losses.back().lost_slots == slots) {
+  if (RestorablePeriod* loss = find_open_loss(progress_.stream, /*is_incomplete_standby=*/false)) {
+    if (loss->lost_slots == slots) {
       return;
     }
-    losses.back().times.end = progress_.stream.times.end;
+    loss->times.end = progress_.stream.times.end;
   }
   if (!slots.is_empty()) {
-    losses.push_back({{previous_end_time + 1ms, UnixTime::max()}, slots});
+    progress_.stream.slot_losses.push_back({{previous_end_time + 1ms, UnixTime::max()}, slots});
   }
 }
 

@@ -37,6 +37,8 @@ class StreamWriter {
  private:
   Status handle_effect(const Effect& effect, std::string_view bytes);
   void detect_event(const Effect& effect);
+  void detect_standby_setting(const Effect& effect);
+  void record_incomplete_change(UnixTime time, bool is_incomplete);
   void handle_mark(UnixTime time, const MarkDetails& details);
   Status write_output();
   void record_lost_slots(const SlotSet& slots, UnixTime previous_end_time);
@@ -53,6 +55,14 @@ class StreamWriter {
   ByteBuffer output_;
   std::vector<StreamEvent> untimed_events_;  // The next mark has their time.
   std::vector<StreamEvent> timed_events_;
+
+  // The settings that check_standby_complete reads. The index stores only their conjunction, and a
+  // resumed stream assumes an owner, since only a mirror sets the other.
+  bool has_mirror_owner_;
+  bool is_mirror_incomplete_ = false;
+  bool was_incomplete_ = false;  // The conjunction at the last mark.
+  // The times of the marks at which it has changed, since the last mark with a position.
+  std::vector<std::pair<UnixTime, bool>> incomplete_changes_;
 
   size_t resumable_output_bytes_ = 0;  // Of `output_`, through the last mark with a position.
   UnixTime last_catch_up_end_time_;

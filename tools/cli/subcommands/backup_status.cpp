@@ -126,7 +126,7 @@ Status run_backup_status(const std::string& directory, bool verifies_checksums, 
     return make_error("{} of the {} stream files are damaged", errors.size(), index.streams.size());
   }
   if (status.periods.empty()) {
-    return Error{"no time is restorable: the first copy is unfinished"};
+    return make_error("no time is restorable: {}", describe_empty_archive(index));
   }
   return {};
 }
