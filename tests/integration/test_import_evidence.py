@@ -97,6 +97,36 @@ def test_listed_replicas_may_be_chained_and_include_the_primary(cluster, start_r
     assert chained_replica.address in result.stdout and not result.stderr
 
 
+@pytest.mark.parametrize("aliased_index", [0, 1, 2], ids=["primary", "replica", "chained_replica"])
+def test_listed_alias_does_not_hide_a_promoted_replica(cluster, start_reference, aliased_index):
+    primary, replica = start_pair(start_reference)
+    servers = [primary, replica]
+    if aliased_index == len(servers):
+        servers.append(start_reference("valkey"))
+        servers[-1].replicate_from(replica)
+    promoted_replica = start_reference("valkey")
+    promoted_replica.replicate_from(primary)
+    promote_replica(primary, promoted_replica)
+    alias = f"localhost:{servers[aliased_index].port}"
+
+    error = run_failing_import(cluster, primary.url, "--follow", "--source-replicas", alias)
+
+    assert "may have been promoted" in error
+
+
+def test_server_with_an_alias_is_fenced_once(cluster, start_reference):
+    primary, replica = start_pair(start_reference)
+    chained_replica = start_reference("valkey")
+    chained_replica.replicate_from(replica)
+    addresses = f"localhost:{replica.port},localhost:{chained_replica.port}"
+
+    result = run_import(cluster, primary.url, "--follow", "--source-replicas", addresses)
+
+    assert result.stdout.count(f":{replica.port}") == 1 and not result.stderr
+    for server in (replica, chained_replica):
+        assert server.execute("CONFIG", "GET", "min-replicas-to-write")[1] != "0"
+
+
 @pytest.mark.parametrize("addresses", ["", "none,host:1", "host:1,", "host"])
 def test_malformed_replica_list_is_refused(addresses):
     arguments = ["--to", f"{HOST}:1", "--from", f"{HOST}:1", "--follow"]

@@ -1,5 +1,7 @@
 #include "cli/import/source_members.h"
 
+#include <ranges>
+
 #include "cli/console.h"
 #include "cli/import/source_fence.h"
 #include "cli/import/source_replicas.h"
@@ -88,11 +90,20 @@ Status SourceMembers::add_sentinel_servers() {
   return {};
 }
 
+int64_t SourceMembers::count_known_replicas(std::string_view run_id) const {
+  std::set<std::string> replica_ids;
+  for (const auto& [endpoint, member] : members_) {
+    if (member.has_synchronized && members_.at(member.upstream).run_id == run_id) {
+      replica_ids.insert(member.run_id.empty() ? format_endpoint(endpoint) : member.run_id);
+    }
+  }
+  return std::ssize(replica_ids);
+}
+
 Status SourceMembers::check_no_former_replica(const Endpoint& endpoint, std::string_view info) {
   Member& member = members_[endpoint];
   const int64_t synchronization_count = count_replica_synchronizations(info);
-  const int64_t replica_count = std::ranges::count_if(
-      members_, [&](const auto& entry) { return entry.second.upstream == endpoint; });
+  const int64_t replica_count = count_known_replicas(member.run_id);
   int64_t excess_count = synchronization_count - replica_count;
   std::string cause;
   if (member.is_followed && has_sentinel_) {
@@ -129,18 +140,31 @@ std::vector<Endpoint> SourceMembers::list_next_members(
 }
 
 Status SourceMembers::verify_topology() {
+  // The first endpoint and the reply to INFO of each standalone server, by its run ID.
+  std::map<std::string, std::pair<Endpoint, std::string>> servers;
   for (std::set<Endpoint> visited_endpoints;;) {
     const std::vector<Endpoint> endpoints = list_next_members(visited_endpoints);
     if (endpoints.empty()) {
-      return {};
+      break;
     }
     visited_endpoints.insert(endpoints.begin(), endpoints.end());
     const auto inspections = run_on_endpoints<Inspection>(
         endpoints, [this](const Endpoint& endpoint) { return inspect_member(endpoint); });
     for (size_t index = 0; index < endpoints.size(); ++index) {
       SLOTKV_RETURN_IF_ERROR(verify_member(endpoints[index], inspections[index]));
+      if (Member& member = members_.at(endpoints[index]); !is_cluster_ && !member.is_ignored) {
+        // A server with several addresses is fenced through one.
+        member.needs_fence &=
+            servers.try_emplace(member.run_id, endpoints[index], inspections[index]->topology.info)
+                .second;
+      }
     }
   }
+  // Only now is it known which members are aliases.
+  for (const auto& [endpoint, info] : std::views::values(servers)) {
+    SLOTKV_RETURN_IF_ERROR(check_no_former_replica(endpoint, info));
+  }
+  return {};
 }
 
 Result<SourceMembers::Inspection> SourceMembers::inspect_member(const Endpoint& endpoint) const {
@@ -193,9 +217,13 @@ Status SourceMembers::verify_member(const Endpoint& endpoint,
                                 inspection->listening_endpoints.end());
   } else if (member.is_followed) {
     primary_info_ = topology.info;
+  } else if (parse_upstream(topology.info) == member.upstream) {
+    member.has_synchronized |= client::find_info_field(topology.info, "master_replid") ==
+                               client::find_info_field(primary_info_, "master_replid");
   }
+  member.run_id = client::find_info_field(topology.info, "run_id").value_or("");
   add_connected_replicas(endpoint, topology);
-  return is_cluster_ ? Status{} : check_no_former_replica(endpoint, topology.info);
+  return {};
 }
 
 // A cluster node may not have heard of the others yet. A promoted replica remembers the replication
@@ -257,6 +285,7 @@ void SourceMembers::add_connected_replicas(const Endpoint& upstream,
     if (member.is_listed_by_operator) {
       member.upstream = upstream;  // It may be a chained replica.
     }
+    member.has_synchronized |= member.upstream == upstream;
   }
 }
 

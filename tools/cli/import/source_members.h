@@ -39,9 +39,11 @@ class SourceMembers {
 
  private:
   struct Member {
-    std::string id;     // In a cluster, if known.
-    Endpoint upstream;  // The node that listed it as a connected replica.
+    std::string id;      // In a cluster, if known.
+    Endpoint upstream;   // The node that listed it as a connected replica.
+    std::string run_id;  // Of a standalone server, once it has answered. Its aliases share it.
     bool is_followed = false;
+    bool has_synchronized = false;  // With `upstream`, which has therefore counted it.
     bool is_listed_by_sentinel = false;
     bool is_listed_by_operator = false;
     bool is_ignored = false;        // It could not be asked, and the options allow that.
@@ -61,6 +63,8 @@ class SourceMembers {
   std::vector<Endpoint> list_next_members(const std::set<Endpoint>& visited_endpoints) const;
   Result<Inspection> inspect_member(const Endpoint& endpoint) const;
   Status verify_member(const Endpoint& endpoint, const Result<Inspection>& inspection);
+  // Counts the distinct servers that are known to have synchronized with the one of `run_id`.
+  int64_t count_known_replicas(std::string_view run_id) const;
   // Fails if the server at the member's address may be an unrelated one.
   Status check_membership(const Member& member, const SourceTopology& topology) const;
   Status check_reported_topology(const Member& member, const Inspection& inspection) const;
