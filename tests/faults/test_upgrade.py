@@ -135,6 +135,36 @@ def test_cluster_restart_upgrades_agents_and_nodes_behind_proxies(
     run_program("slotkv", "cluster", "check", "--seed", seed, "--timeout", 60)
 
 
+@pytest.mark.parametrize("first_name", ["source", "standby"])
+def test_mirror_runs_throughout_the_upgrade(start_cluster, start_mirror, tmp_path, first_name):
+    directory = shutil.copytree(find_previous_release(4), tmp_path / "bin")
+    source, standby = (
+        start_cluster(2, LOG_SETTINGS, program_directory=directory, host_count=3) for _ in range(2)
+    )
+    keys = [make_key(0), make_key(16383)]
+    mirror = start_mirror(source, standby, program=directory / "slotkv")
+
+    def check_mirrored_write():
+        expected_values = [str(source.execute("INCR", key)) for key in keys]
+        mirror.wait_until_current()
+        assert [standby.execute("GET", key) for key in keys] == expected_values
+
+    check_mirrored_write()
+    for name in ("slotkv-server", "slotkv-agent", "slotkv"):
+        install_program(get_program(name), directory)
+    for cluster in (source, standby) if first_name == "source" else (standby, source):
+        run_restart(cluster)
+        for shard in cluster.shards:
+            wait_for_latest_version(shard)
+        check_mirrored_write()
+    mirror.terminate()
+    mirror.start()
+    check_mirrored_write()
+    mirror.promote_planned()
+
+    assert [standby.execute("INCR", key) for key in keys] == [5, 5]
+
+
 @pytest.mark.parametrize("is_proxy_old", [True, False], ids=["old_proxy", "new_proxy"])
 @from_each_release
 def test_proxy_of_either_release_serves_throughout_the_upgrade(
