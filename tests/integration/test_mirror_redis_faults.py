@@ -1,11 +1,19 @@
 """A mirror and its promotion under the failovers, pauses and client limits of a Redis target."""
 
+import shutil
+
 import pytest
 
 from harness import get_error_code, wait_until
-from harness.imports import run_import, unfence_source
+from harness.imports import (
+    KnownIssueError,
+    mark_known_issue,
+    run_failing_import,
+    run_import,
+    unfence_source,
+)
 from harness.programs import run_program
-from harness.reference_servers import REFERENCE_NAMES
+from harness.reference_servers import REFERENCE_NAMES, form_reference_cluster
 
 LIBRARY = "#!lua name=orders\nredis.register_function('get_one', function() return 1 end)"
 
@@ -81,6 +89,122 @@ def test_token_of_a_replica_that_was_disconnected_during_unfence_is_not_trusted(
 
     assert_mirror_keeps_order(mirror, replica)
     assert "newer writes" in mirror.wait_for_failure()
+
+
+@pytest.mark.parametrize("is_unfenced_server_running", [False, True])
+def test_reset_statistics_do_not_hide_a_failback(replicated_target, is_unfenced_server_running):
+    _, primary, replica, mirror = replicated_target
+    mirror.kill()
+    replica.execute("REPLICAOF", "NO", "ONE")
+    unfence_source(replica)
+    replica.execute("SET", "order", 1)
+    primary.replicate_from(replica)
+    wait_until(lambda: primary.execute("GET", "order"), "the key is replicated")
+    primary.execute("REPLICAOF", "NO", "ONE")
+    replica.replicate_from(primary)
+    primary.execute("CONFIG", "RESETSTAT")
+    if not is_unfenced_server_running:
+        replica.kill()
+        mirror.flags = ("--timeout", 1)
+
+    mirror.start()
+
+    assert_mirror_keeps_order(mirror, primary)
+    assert "newer writes" in mirror.wait_for_failure()
+
+
+def check_restarted_mirror_keeps_order(mirror, server):
+    mirror.set_target_address(server.address)
+    mirror.flags = ("--timeout", 1)
+    assert server.execute("GET", "order") == "1"
+    mirror.start()
+    wait_until(
+        lambda: mirror.process.poll() or not server.execute("GET", "order"),
+        "the mirror exits or deletes the key",
+    )
+    if not server.execute("GET", "order"):
+        raise KnownIssueError("the mirror has deleted the key order")
+
+
+@mark_known_issue("promote changes no replication ID")
+def test_copy_of_a_directory_from_before_its_promotion_deletes_nothing(replicated_target, tmp_path):
+    _, primary, replica, mirror = replicated_target
+    mirror.kill()
+    directory_copy = shutil.copytree(mirror.directory, tmp_path / "copy")
+    replica.execute("REPLICAOF", "NO", "ONE")
+    replica.set_password("secret")  # The promotion cannot reach it.
+    wait_until(lambda: "connected_slaves:0" in primary.execute("INFO"), "it is not listed")
+    mirror.run_promote("--source-fenced", "--skip-refused")
+    primary.execute("SET", "order", 1)
+    replica.execute("CONFIG", "SET", "requirepass", "")
+    replica.password = None
+    replica.replicate_from(primary)
+    primary.kill()
+    replica.execute("REPLICAOF", "NO", "ONE")
+    mirror.directory = directory_copy
+
+    check_restarted_mirror_keeps_order(mirror, replica)
+
+
+@mark_known_issue("a Redis cluster refuses REPLICAOF")
+def test_token_of_a_cluster_replica_that_missed_unfence_is_not_trusted(
+    start_cluster, start_reference, start_mirror
+):
+    primary, replica = (start_reference("valkey", "--cluster-enabled", "yes") for _ in range(2))
+    form_reference_cluster([primary])
+    replica.replicate_from(primary)
+    mirror = start_mirror(start_cluster(1), primary)
+    mirror.wait_until_current()
+    mirror.kill()
+    replica.kill()
+    assert run_program("slotkv", "unfence", "--from", primary.url, check=False).returncode == 1
+    primary.execute("SET", "order", 1)
+    replica.restart()
+    wait_until(lambda: replica.execute("DBSIZE") == 1, "the replica has the key")
+    primary.kill()
+    replica.execute("CLUSTER", "FAILOVER", "TAKEOVER")
+    wait_until(lambda: replica.execute("GET", "order"), "the replica serves the key")
+
+    check_restarted_mirror_keeps_order(mirror, replica)
+
+
+@pytest.fixture
+def fenced_chain(start_cluster, start_reference, start_mirror):
+    """The source of a killed mirror, and its target's primary, replica and chained replica."""
+    source = start_cluster(1)
+    primary, replica, chained_replica = (start_reference("redis") for _ in range(3))
+    replica.replicate_from(primary)
+    chained_replica.replicate_from(replica)
+    run_import(source, primary.url, "--follow")
+    mirror = start_mirror(source, primary, "--replace")
+    mirror.wait_until_current()
+    mirror.kill()
+    return source, primary, replica, chained_replica
+
+
+def test_unfence_reaches_a_chained_replica_that_does_not_reconnect(fenced_chain):
+    _, primary, replica, chained_replica = fenced_chain
+    replica.execute("ACL", "SETUSER", "default", "-psync", "-sync")
+    assert chained_replica.execute("CONFIG", "GET", "min-replicas-to-write")[1] != "0"
+
+    unfence_source(primary)
+
+    assert chained_replica.execute("CONFIG", "GET", "min-replicas-to-write")[1] == "0"
+
+
+def test_import_after_unfence_counts_each_replica_once(fenced_chain, start_reference):
+    source, primary, replica, _ = fenced_chain
+    flags = ["--follow", "--restart", "--source-replicas", replica.address]
+    unfence_source(primary)
+
+    assert not run_import(source, primary.url, *flags).stderr
+
+    unfence_source(primary)
+    promoted_replica = start_reference("redis")
+    promoted_replica.replicate_from(primary)
+    promoted_replica.execute("REPLICAOF", "NO", "ONE")
+    wait_until(lambda: "connected_slaves:1" in primary.execute("INFO"), "it is not listed")
+    assert "may have been promoted" in run_failing_import(source, primary.url, *flags)
 
 
 @pytest.mark.parametrize("name", REFERENCE_NAMES)

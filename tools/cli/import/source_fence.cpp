@@ -207,17 +207,19 @@ bool is_node_fenced(SourceNode& node) {
   return is_fenced && *is_fenced;
 }
 
-Status revoke_fence_token(SourceNode& node, std::string_view info) {
+Result<bool> revoke_fence_token(SourceNode& node) {
+  SLOTKV_ASSIGN_OR_RETURN(const client::Reply reply, node.run_checked_command({"INFO"}));
+  const std::string_view info = reply.text;
   // Without a backlog, the next synchronization changes the replication ID.
   if (client::find_info_field(info, "role") != "master" ||
       client::find_info_field(info, "repl_backlog_active") != "1" ||
       !client::find_info_field(info, kGoodReplicasField)) {
-    return {};
+    return false;
   }
   const char* const name = kFenceSettings.front();
   const Result<int64_t> value = fetch_setting(node, name);
   if (!value || decode_fence_token(*value) == 0) {
-    return {};  // Without CONFIG GET, unfence_node cannot lift the fence either.
+    return false;  // Without CONFIG GET, unfence_node cannot lift the fence either.
   }
   SLOTKV_RETURN_IF_ERROR(disconnect_held_clients(node));
   // No server listens on port 0, and no client observes the role inside the transaction.
@@ -235,7 +237,7 @@ Status revoke_fence_token(SourceNode& node, std::string_view info) {
     return make_error("cannot change the replication ID with REPLICAOF, so the fence stays: {}",
                       sanitize_text(error->text));
   }
-  return {};
+  return true;
 }
 
 Status unfence_node(SourceNode& node) {

@@ -33,10 +33,11 @@ int64_t decode_fence_token(int64_t value);
 Result<int64_t> fetch_fence_token(SourceNode& node);
 // Like fetch_fence_state, but false if it does not answer.
 bool is_node_fenced(SourceNode& node);
-// Removes a mirror's token from a standalone primary, whose reply to INFO is `info`, and changes
-// its replication ID at the same instant. A replica that keeps the token then cannot both have a
+// Removes a mirror's token from a standalone primary, and changes its
+// replication ID at the same instant. A replica that keeps the token then cannot both have a
 // later write and pass for the successor of the fenced primary. The connected replicas reconnect.
-Status revoke_fence_token(SourceNode& node, std::string_view info);
+// Returns whether it has changed the ID.
+Result<bool> revoke_fence_token(SourceNode& node);
 // Restores the settings that fence_node has changed, and ends any pause. Idempotent. Only
 // an operator may ask for this, since any run of an import may rely on the fence.
 Status unfence_node(SourceNode& node);

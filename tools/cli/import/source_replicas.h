@@ -27,8 +27,8 @@ std::optional<Endpoint> parse_upstream(std::string_view info);
 bool is_replica_of(std::string_view info, const Endpoint& primary, std::string_view primary_info);
 
 // Returns a command that the source rejects for its arity, and counts for as long as it counts
-// `sync_full`. One accompanies each synchronization of this program. Other clients' rejected calls
-// count too, so it is an internal test command that they do not send.
+// `sync_full`. One accompanies each synchronization that this program causes. Other clients'
+// rejected calls count too, so it is an internal test command that they do not send.
 client::Command make_sync_marker();
 // Counts the synchronizations that a server has served to replicas other than imports, from its
 // reply to INFO ALL.

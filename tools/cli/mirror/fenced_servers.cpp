@@ -31,11 +31,22 @@ void FencedServers::record_server(const Endpoint& endpoint, std::string_view inf
 
 Result<bool> FencedServers::verify_primary(const Endpoint& primary, std::string_view info) const {
   const std::string run_id = get_info_text(info, "run_id");
-  if (servers_.empty() ||
-      (servers_.front().run_id == run_id &&
-       (servers_.front().replication_id == get_info_text(info, "master_replid") ||
-        replicated_bytes_ == get_info_text(info, kReplicatedBytesField)))) {
+  if (servers_.empty()) {
     return true;
+  }
+  if (servers_.front().run_id == run_id) {
+    if (servers_.front().replication_id == get_info_text(info, "master_replid")) {
+      return true;
+    }
+    if (replicated_bytes_ == get_info_text(info, kReplicatedBytesField)) {
+      // This request follows `info`, so it reports any reset that has preceded that.
+      SLOTKV_ASSIGN_OR_RETURN(
+          const client::Reply statistics,
+          SourceNode(primary, options_).run_checked_command({"INFO", "commandstats"}));
+      if (!client::find_info_field(statistics.text, "cmdstat_config|resetstat")) {
+        return true;
+      }
+    }
   }
   // It is the last recorded primary, or has replaced that one without a restart, and neither
   // another primary nor revoke_fence_token came in between. A server forgets its previous ID with

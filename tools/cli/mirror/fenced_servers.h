@@ -29,7 +29,8 @@ class FencedServers {
   const client::ConnectionOptions options_;
   const int64_t token_;
   std::vector<FencedServer> servers_;  // The latest primary is first.
-  // What that primary had received as a replica. While it is unchanged, so are its writers.
+  // What that primary had received as a replica. While it is unchanged, so are its writers,
+  // unless the server has ever run CONFIG RESETSTAT.
   std::string replicated_bytes_ = "0";
 };
 
