@@ -36,6 +36,7 @@ and every 48 ms after a change of the load or while the last ones contradict the
 | The relative difference counts | With about ten requests in a window, noise drifted towards ticks, and the model lost 20% |
 | An excess counts by both its size and its share, and two trials can stop the ticks | All 18 servers kept their ticks through a healthy run. In one with a backlog of seconds, a replay of the trials gave 151 stops |
 | **The same, but it takes four trials, and one in which ticks win discards the evidence** | 31 stops in that replay. An erratic open loop in the unit test is without ticks for 21% of the time instead of 47% |
+| A settling time of only one interval, which matters for ticks above the default 2 ms | A proxy that began to hold requests lowered the paced count by up to a quarter. The durations now scale to cover two intervals |
 | More trials before a new load counts as closed | Closed loops near the threshold lost 8.5% in the model instead of 6.9%. Not adopted, although two of six servers of a light open loop once took 2 s to start their ticks |
 
 The model now loses 1% in eight cases, and at most 7%.

@@ -35,8 +35,8 @@ constexpr double kInitialEvidence = 0.75;
 }  // namespace
 
 void BatchPacer::record_batch(const BatchSummary& batch, Duration interval) {
-  // The durations above are multiplied, so that an interval never exceeds kSettlingDuration.
-  const int64_t scale = 1 + std::max<Duration>(interval - 1us, {}) / kSettlingDuration;
+  // The durations above are multiplied, so that kSettlingDuration covers two intervals.
+  const int64_t scale = 1 + std::max<Duration>(2 * interval - 1us, {}) / kSettlingDuration;
   const Duration time = batch.gossip_time / scale;
   const Duration elapsed =
       (batch.start_time - std::exchange(last_batch_time_, batch.start_time)) / scale;
