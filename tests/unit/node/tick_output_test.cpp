@@ -85,12 +85,21 @@ TEST_F(TickOutputTest, ReadsAndCommitsOfATickShareOneSend) {
                                                         testing::Le(tick_count * 5 / 4))));
 }
 
+// The last request also waits in the proxy for up to one interval, depending on its phase.
 TEST_F(TickOutputTest, StalledCommitsDelayReadsByAtMostOneTick) {
-  cluster.get_network().set_message_filter(
-      [](const Endpoint&, PeerChannel, std::string&) { return false; });
-  const Duration start_time = world.get_elapsed();
-  receive_read_replies();
-  EXPECT_LE(world.get_elapsed() - start_time, 2 * kTickInterval + 1ms);
+  std::vector<Duration> durations;
+  for (Duration phase{}; phase < kTickInterval; phase += 250us) {
+    run_load(100ms - world.get_elapsed() % kTickInterval + phase);
+    cluster.get_network().set_message_filter(
+        [](const Endpoint&, PeerChannel, std::string&) { return false; });
+    const Duration start_time = world.get_elapsed();
+    receive_read_replies();
+    durations.push_back(world.get_elapsed() - start_time);
+    cluster.get_network().set_message_filter({});
+  }
+  std::ranges::sort(durations);
+  EXPECT_LE(durations[durations.size() / 2], 2 * kTickInterval + 1ms);
+  EXPECT_LT(durations.back(), 3 * kTickInterval);
 }
 
 }  // namespace
