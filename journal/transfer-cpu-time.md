@@ -59,3 +59,13 @@ segments add up to as much again, until checkpoints release segments. With 500,0
 - **One slab pool for the nodes of a server.** After the first 2 s, the huge pages grow only with the data, so it would save about 1 MB per node, once.
 - **Fewer gossip pushes.** A server forwards each assignment to the neighbors of all its nodes. With fewer, a node that has a server of its own would depend on digests.
 - **Faulting the import budget in advance.** It moves the cost out of the measurement, and an import of 40 GB exceeds the budget many times.
+
+## Unpaced rates
+
+`benchmarks.measure_transfers --keys 400000` on tmpfs, in two alternating pairs, with [the new handoff](handoff-without-freeze.md) and other changes of the same day:
+
+| Thousand keys/s | Before | After |
+|---|---|---|
+| Import of 1,000-byte values | 236, 353 | 241, 357 |
+| Import of 100-byte values | 614 to 878 | 574 to 1,000 |
+| Migration | 1,420 to 2,101 | 1,530 to 2,441 |
