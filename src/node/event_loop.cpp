@@ -142,12 +142,13 @@ void EventLoop::run_primaries(MonotonicTime now) {
         (node->is_primary() && !is_between_ticks_ && node->get_next_wakeup() <= now)) {
       node->run_batch({monitor_.get_timeout_extension(), is_ticking()});
       replying_nodes_.push_back(node.get());
+      // The previous tick's write often ends meanwhile, and its commits must not wait for the rest.
+      if (host_.deliver_disk_completions()) {
+        host_.flush_peer_messages();
+        run_commit_steps(now);
+        start_log_write_unless_gathering();
+      }
     }
-  }
-  if (replying_nodes_.size() > 1) {
-    // The previous tick's write often ends meanwhile. Its acknowledgements share the next send.
-    host_.deliver_disk_completions();
-    run_commit_steps(now);
   }
   host_.flush_peer_messages();  // The replicas work on these batches while replies are sent.
   start_log_write_unless_gathering();

@@ -14,7 +14,8 @@ class LoopHost {
   // The wall clock in microseconds, by which the servers align their ticks.
   virtual Duration read_tick_clock() = 0;
   virtual Duration read_loop_cpu_time() = 0;
-  virtual void deliver_disk_completions() = 0;
+  // Also finds those since the poll. Returns whether there were any.
+  virtual bool deliver_disk_completions() = 0;
   virtual void deliver_peer_events(MonotonicTime now) = 0;
   // Includes requests to stop and to report metrics.
   virtual void deliver_client_events(MonotonicTime now) = 0;

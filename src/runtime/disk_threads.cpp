@@ -89,10 +89,10 @@ bool DiskThreads::prepare_to_block() {
   return !has_completions_;
 }
 
-void DiskThreads::deliver_completions() {
+bool DiskThreads::deliver_completions() {
   is_loop_blocking_ = false;
   if (!has_completions_) {
-    return;
+    return false;
   }
   {
     const std::scoped_lock lock(completion_mutex_);
@@ -104,6 +104,7 @@ void DiskThreads::deliver_completions() {
     task.finish_task();
   }
   taken_completions_.clear();
+  return true;
 }
 
 void DiskThreads::run_tasks(Pool& pool) {

@@ -32,8 +32,8 @@ class DiskThreads final : public DiskExecutor {
   // Call before blocking on the poller, which a completion then interrupts. Returns false if a
   // completion is already waiting.
   bool prepare_to_block();
-  // Call after each poll. Finishes the tasks whose I/O is done.
-  void deliver_completions();
+  // Call after each poll. Finishes the tasks whose I/O is done, and returns whether there were any.
+  bool deliver_completions();
 
  private:
   struct Pool {

@@ -63,7 +63,7 @@ class Server final : private LoopHost, private NodeHost {
   Duration read_tick_clock() override {
     return std::chrono::floor<Duration>(std::chrono::system_clock::now().time_since_epoch());
   }
-  void deliver_disk_completions() override { disk_threads_.deliver_completions(); }
+  bool deliver_disk_completions() override { return disk_threads_.deliver_completions(); }
   void deliver_peer_events(MonotonicTime now) override { peers_.handle_events(events_, now); }
   void deliver_client_events(MonotonicTime now) override;
   void flush_client_output(const TickSchedule& schedule) override {

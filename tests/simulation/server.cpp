@@ -156,12 +156,14 @@ void Server::close_client(ClientId id) {
 
 ClockReading Server::read_clocks() { return host_.get_clock().read_clocks(); }
 
-void Server::deliver_disk_completions() {
+bool Server::deliver_disk_completions() {
+  const bool has_completions = !process_->completed_disk_tasks.empty();
   for (const DiskTask& task : std::exchange(process_->completed_disk_tasks, {})) {
     process_->completion_count = 0;
     task.finish_task();
     coverage_.shared_commit_count += process_->completion_count > 1 ? 1 : 0;
   }
+  return has_completions;
 }
 
 void Server::deliver_peer_events(MonotonicTime /*now*/) {

@@ -112,7 +112,7 @@ class Server final : public ClientIo, LoopHost, DiskExecutor {
   ClockReading read_clocks() override;
   Duration read_tick_clock() override { return world_.get_elapsed(); }
   Duration read_loop_cpu_time() override { return cpu_time_ += is_cpu_busy_ ? 1s : 0s; }
-  void deliver_disk_completions() override;
+  bool deliver_disk_completions() override;
   void deliver_peer_events(MonotonicTime now) override;
   void deliver_client_events(MonotonicTime now) override;
   void flush_peer_messages() override { process_->has_unflushed_messages = false; }
