@@ -48,6 +48,7 @@ code of its time, and the [manual](../docs/README.md) describes the present prod
 - [One log for the nodes of a server](common-log.md)
 - [Writing the page-cache log on the loop's thread](inline-log-writes.md)
 - [The disk and the tail of checkouts](disk-tail.md)
+- [The path of a commit](commit-path.md)
 - [Full disks that did not recover](full-disks.md)
 - [Restart time](restart-time.md)
 - [Reconnects to a loading node](loading-responder.md)
