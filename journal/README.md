@@ -133,6 +133,7 @@ code of its time, and the [manual](../docs/README.md) describes the present prod
 - [One connection from a proxy to each server](proxy-connections.md)
 - [The order of a connection's requests through the proxy](proxy-order.md)
 - [The proxy's share of a checkout](proxy-latency.md)
+- [The proxy's CPU time and waits in the main job](proxy-cpu.md)
 - [Proxies and partitions at 120 shards](proxies-at-120-shards.md)
 - [The real reply after a failure](exactly-once.md)
 - [One request for identical reads](shared-reads.md)
@@ -144,6 +145,7 @@ code of its time, and the [manual](../docs/README.md) describes the present prod
 - [Contention between cross-shard requests](cross-shard-contention.md)
 - [Liveness of cross-shard transactions](cross-shard-liveness.md)
 - [Deep pipelines with cross-shard requests](deep-pipelines.md)
+- [Why pipelines with cross-shard requests collapsed](cross-shard-dependencies.md)
 - [Blocking pops across shards](cross-shard-pops.md)
 - [Verifying cross-shard transactions](cross-shard-verification.md)
 

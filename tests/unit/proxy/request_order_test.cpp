@@ -120,6 +120,27 @@ TEST_F(ProxyOrderTest, LongCopyHoldsNoRequestForItsTarget) {
   EXPECT_EQ(count_calls(foreign_primary, "set"), 1);
 }
 
+TEST_F(ProxyOrderTest, SentRequestReservesTheTargetOfALaterAnnouncement) {
+  const auto is_announced = [&] {
+    return proxy.get_services().routes.find_next_owner(Slot{1}) != nullptr;
+  };
+  for (Machine* machine : cluster.get_shards()[1].machines) {
+    network.cut_link(primary, *machine);
+  }
+  start_migration(1);
+  world.run_for(50ms);
+  ASSERT_FALSE(is_announced());
+  network.restore_all_links();
+  ASSERT_EQ(cluster.connect_to(primary).run_command({"CLIENT", "PAUSE", "900", "ALL"}), "OK");
+  application.send_command({"GET", key});
+  ASSERT_TRUE(world.run_until(is_announced, 800ms));
+  application.send_command({"GET", foreign_key});
+  world.run_for(10ms);
+  EXPECT_EQ(count_calls(foreign_primary, "get"), 0);
+  EXPECT_EQ(application.receive_text(), "nil");
+  EXPECT_EQ(application.receive_text(), "nil");
+}
+
 TEST_F(ProxyOrderTest, MessageWaitsForARedirectedWrite) {
   hold_seed_links();
   application.send_command({"SET", other_key, "1"});
