@@ -11,9 +11,10 @@ names the shards of its map in its responses, as dependencies without a position
 shard if it had started in all others before any named it. Otherwise a message before its barrier closes it.
 
 The age remains as a second condition. It alone decides if no remaining member reports what the catalog's sender knew: the members run 0.4.0,
-or the sender was removed or failed before it passed that on.
+or the sender was removed. A failover of the sender is harmless, because it stores each new shard in its log at once.
 
 **Cost.** `PUBLISH` on a new shard waits for its catalog, like a write. A subscription that is made during an addition, or beside a shard that is
 down, is closed if the new shard has a message for it before its barrier. A change of a feed's dependencies carries about 12 bytes for each shard.
 
-**Tests.** `AddedShardTest`.
+**Tests.** `AddedShardTest`, where `OldMessageArrivesWithASlowClockIfMembersNameNoShards` is an expected failure. No test removes the sender.
+The age also [closes recent subscribers](added-shard-closes-recent-subscribers.md).

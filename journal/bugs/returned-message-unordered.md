@@ -9,6 +9,7 @@ channels of two shards in turn arrived as 1, 3, 0, 2.
 decision's reply names the channel. Before the connection's next message, the proxy reads that name, which awaits the lock and yields the position.
 Enclosing each script in such reads would have tripled a checkout's round trips, and awaiting them in the script's request would delay its reply.
 
-**Cost.** The next message takes one more round trip, and fails while that participant or the decider is down. Other scripts cost one comparison.
+**Cost.** The next message took one more round trip, and [failed while that participant was down](stopped-participant-fails-later-scripts.md).
+Other scripts cost one comparison. The messages [within one request](messages-of-one-request-reordered.md) stay unordered.
 
 **Tests.** `MessageOrderTest.ShardMessagesThatScriptsReturnToParticipantsKeepTheirOrder`, and `ReturnedShardMessagesKeepTheirOrderInAPipelineOfPlainMessages`.

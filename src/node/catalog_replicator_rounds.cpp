@@ -23,6 +23,9 @@ constexpr size_t kMaxUnawaitedRoundCount = 64;
 constexpr std::string_view kReservationKey = "library/-";
 // A node of release 0.4.0 uses the next sequence without a reservation.
 constexpr uint64_t kReservationStep = 2;
+// The shifted hash loses a tie with a full one. Its 40 bits still distinguish contents, as the
+// repair requires, because that compares only versions.
+constexpr int kHungUpHashShift = 24;
 
 bool needs_sequencer(const CatalogChange& change) {
   return !change.entries.empty() && change.entries.front().is_sequenced();
@@ -291,7 +294,7 @@ State CatalogReplicator::finish_reserve_phase(Round& round) {
       return State::kUnknown;
     }
     for (CatalogEntry& entry : round.change->entries) {
-      entry.version.content_hash = 1;  // It loses a tie, but exceeds the reservation.
+      entry.version.content_hash = (entry.version.content_hash >> kHungUpHashShift) + 1;
     }
   }
   begin_phase(round, Phase::kStore);

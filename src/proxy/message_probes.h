@@ -12,7 +12,8 @@ namespace slotkv {
 struct MessageProbe {
   ShardLinks& shard;
   std::string channel;
-  std::optional<KeyProbe> probe;  // From the connection's next message on.
+  MonotonicTime decision_time;
+  std::optional<KeyProbe> probe;  // Absent until the shard has a usable primary.
 };
 using MessageProbes = std::list<MessageProbe>;
 

@@ -134,6 +134,7 @@ struct PendingRequest {
   bool tracks_reads = false;  // See CLIENT TRACKING.
   // Its keys name no shard or several, so only running alone keeps its order.
   bool is_exclusive = false;
+  bool is_presumed_message = false;  // `route.may_publish` is due only to an earlier script.
 
   // Its bytes stay in the client's input, unless it has `generated_bytes`.
   uint64_t input_offset = 0;

@@ -80,6 +80,9 @@ class RequestPipeline {
   // For a client in ProxyServices::advancing_client_ids, which the caller removes from there.
   void run_deferred_advance() {
     is_advance_deferred_ = false;
+    if (message_probes_) [[unlikely]] {
+      advance_message_probes();
+    }
     advance();
   }
   // Gives up `circuit` if its node is silent or late, and another can take over. That may destroy
@@ -90,6 +93,8 @@ class RequestPipeline {
   void advance_waiter();
   // Ends a blocking command of a client that has hung up, unless the command has already run.
   void handle_hangup();
+  // The client cannot be waiting for a reply, unlike one that has half-closed its connection.
+  void record_reset() { is_reset_ = true; }
   // For a circuit in ProxyServices::blocked_circuits. Wakes the client if its request must move.
   void check_waiter_route();
 
@@ -242,8 +247,10 @@ class RequestPipeline {
                          std::span<const std::string_view> indexes_and_values);
   void begin_waiter(MonotonicTime start_time, std::chrono::milliseconds timeout);
   bool is_waiter_misrouted() const;
-  // Requires a request that changes the catalog.
+  // These two require a change of the catalog whose client has hung up.
   bool is_abandoned_change(const PendingRequest& request) const;
+  // Returns the result of the dispatch of `request`, or nothing if the dispatch may continue.
+  std::optional<bool> check_change_after_hangup(PendingRequest& request);
   void end_waiter();
 
   // request_pipeline_messages.cpp
@@ -254,7 +261,9 @@ class RequestPipeline {
   void record_message_position(const ShardLinks& shard);
   // Takes the reply to the decision of `coordinator`.
   void record_returned_messages(const CrossShardRequest& coordinator, std::string_view reply);
-  // Returns the result of the dispatch of `request`, or nothing once all their positions are known.
+  // Sends the missing probes, and records the positions of the answered ones.
+  void advance_message_probes();
+  // Returns the result of the dispatch of `request`, or nothing if it need not wait for the probes.
   std::optional<bool> await_returned_messages(PendingRequest& request);
 
   // request_pipeline_tracking.cpp
@@ -387,6 +396,10 @@ class RequestPipeline {
   ByteBuffer later_output_;  // See PendingRequest::later_output_bytes.
   DispatchCache dispatch_cache_;
   std::vector<ShardState> shards_;  // By ShardLinks::index.
+  bool is_reset_ = false;
+  MonotonicTime hangup_time_;
+  // After a hangup: when the last change of the catalog was first sent, or the next one is due.
+  MonotonicTime change_start_time_;
 };
 
 }  // namespace slotkv

@@ -25,10 +25,10 @@ bool RequestPipeline::dispatch_request(PendingRequest& request) {
     connection_.session.is_closing = true;  // It must take no element for a client that has left.
     return false;
   }
-  if (request.route.changes_catalog && is_abandoned_change(request)) [[unlikely]] {
-    fail_request(request,
-                 "-TRYAGAIN The change was not applied, because its client has hung up\r\n");
-    return true;
+  if (request.route.changes_catalog && connection_.has_hung_up) [[unlikely]] {
+    if (const std::optional<bool> is_unblocked = check_change_after_hangup(request)) {
+      return *is_unblocked;
+    }
   }
   if (request.retry->route_wait_time) [[unlikely]] {
     request.retry.get_mutable().retry_duration += proxy_.now - *request.retry->route_wait_time;
@@ -52,9 +52,12 @@ bool RequestPipeline::dispatch_request(PendingRequest& request) {
   if (!routes.is_complete() || request.route.has_slot_that(lacks_owner)) [[unlikely]] {
     return wait_for_route(request, nullptr);
   }
-  // The refusal of an unordered script would end a watch.
-  request.route.may_publish |= request.route.has_writing_script() &&
-                               (has_publishing_script_ || request.watch || has_watch_circuit());
+  if (request.route.has_writing_script() && !request.route.may_publish) {
+    // The refusal of an unordered script would end a watch.
+    const bool has_watch = request.watch || has_watch_circuit();
+    request.route.may_publish = has_publishing_script_ || has_watch;
+    request.is_presumed_message = has_publishing_script_ && !has_watch;
+  }
   if (request.route.is_keyless_message()) [[unlikely]] {
     if (ShardLinks* shard = select_message_shard()) {
       // The node tells its recipients of the removal, so that they await the earlier messages.
@@ -302,6 +305,7 @@ void RequestPipeline::send_request(PendingRequest& request, ShardCircuit& circui
   if (connection_.has_hung_up && (request.may_block || request.route.changes_catalog))
       [[unlikely]] {
     circuit.send_hangup();
+    change_start_time_ = request.circuit_number == 0 ? proxy_.now : change_start_time_;
   }
 
   --waiting_count_;

@@ -65,7 +65,8 @@ void RequestPipeline::record_returned_messages(const CrossShardRequest& coordina
         if (!message_probes_) {
           message_probes_ = std::make_unique<MessageProbes>();
         }
-        message_probes_->emplace_back(part.get_shard(), std::move(message.channel));
+        message_probes_->emplace_back(part.get_shard(), std::move(message.channel), proxy_.now);
+        defer_advance();
       }
     }
   }
@@ -73,9 +74,9 @@ void RequestPipeline::record_returned_messages(const CrossShardRequest& coordina
 
 // A read of the channel's name awaits its lock. A slot leaves only without locks, so from then on
 // any read of the participant will do. Consumers await all messages of a removed shard anyway.
-std::optional<bool> RequestPipeline::await_returned_messages(PendingRequest& request) {
+void RequestPipeline::advance_message_probes() {
   for (auto entry = message_probes_->begin(); entry != message_probes_->end();) {
-    auto& [shard, channel, probe] = *entry;
+    auto& [shard, channel, decision_time, probe] = *entry;
     const KeyProbe::State state = probe ? probe->get_state() : KeyProbe::State::kSent;
     const bool has_position =
         state == KeyProbe::State::kAnswered &&
@@ -83,7 +84,7 @@ std::optional<bool> RequestPipeline::await_returned_messages(PendingRequest& req
     if (has_position) {
       record_message_position(shard);
     } else if (state != KeyProbe::State::kSent) {
-      probe.reset();  // The next dispatch repeats it.
+      probe.reset();  // The next call repeats it.
     } else if (!probe && shard.primary != nullptr && shard.primary->serves_shard(shard.id)) {
       probe.emplace(*this, proxy_.routes, shard,
                     proxy_.routes.find_owner(compute_slot(channel)) == &shard
@@ -92,11 +93,27 @@ std::optional<bool> RequestPipeline::await_returned_messages(PendingRequest& req
     }
     entry = has_position || shard.is_removed ? message_probes_->erase(entry) : std::next(entry);
   }
-  if (!message_probes_->empty()) {
-    return wait_for_route(request, &message_probes_->front().shard);
+  if (message_probes_->empty()) {
+    message_probes_.reset();
   }
-  message_probes_.reset();
-  return std::nullopt;
+}
+
+// Once a probe is late, scripts are sent as unordered again. So only those that publish depend on
+// the participant.
+std::optional<bool> RequestPipeline::await_returned_messages(PendingRequest& request) {
+  constexpr Duration kMaxScriptDelay = 100ms;
+  advance_message_probes();
+  if (!message_probes_) {
+    return std::nullopt;
+  }
+  const MessageProbe& oldest = message_probes_->front();
+  if (request.is_presumed_message && proxy_.now - oldest.decision_time >= kMaxScriptDelay &&
+      request.retry->last_error.find(kUnorderedScriptError) == std::string::npos &&
+      !has_watch_circuit()) {
+    has_publishing_script_ = request.route.may_publish = request.is_presumed_message = false;
+    return std::nullopt;
+  }
+  return wait_for_route(request, &oldest.shard);
 }
 
 }  // namespace slotkv

@@ -1,5 +1,7 @@
 // A library change without a reply must not undo a later one.
 
+#include <gtest/gtest-spi.h>
+
 #include "node/catalog_messages.h"
 #include "topology/gossip_messages.h"
 #include "unit/proxy/proxy_fixture.h"
@@ -46,6 +48,45 @@ TEST_F(ProxyLibraryOrderTest, ChangeOfAHalfClosedConnectionRuns) {
   loader.get_socket().end_output();
   EXPECT_EQ(loader.receive_text(), "seats");
   expect_version(cluster, 1);
+}
+
+TEST_F(ProxyLibraryOrderTest, AllChangesOfAHalfClosedPipelineRun) {
+  constexpr int kChangeCount = 100;
+  for (int version = 1; version <= kChangeCount; ++version) {
+    loader.send_command(make_load(version));
+  }
+  loader.get_socket().end_output();
+  for (int version = 1; version <= kChangeCount; ++version) {
+    if (version == 10) {
+      primary.pause_process(80ms);
+    }
+    ASSERT_EQ(loader.receive_text(), "seats") << "version=" << version;
+  }
+  expect_version(cluster, kChangeCount);
+}
+
+TEST_F(ProxyLibraryOrderTest, ChangeBehindASlowRequestAwaitsTheResetOfAClosedConnection) {
+  foreign_primary.pause_process(80ms);
+  loader.send_command({"GET", foreign_key});
+  loader.send_command(make_load(1));
+  loader.get_socket().end_output();
+  loader.receive_text();
+  world.run_for(20ms);
+  loader.get_socket().close_socket();
+  world.run_for(1s);
+  EXPECT_EQ(client.run_command({"FUNCTION", "LIST"}), "[]");
+}
+
+// An expected failure: see README.md#known-issues.
+TEST_F(ProxyLibraryOrderTest, ChangeThatIsReadWithItsHangupUndoesALaterOne) {
+  proxy.pause_process(1s);
+  loader.send_command(make_load(1));
+  world.run_for(500ms);
+  loader.get_socket().end_output();
+  ASSERT_EQ(client.run_command(make_load(2)), "seats");
+  world.run_for(2s);
+  const std::string version = client.run_command({"FCALL", "get", "0"});
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(version, "2"), "version");
 }
 
 TEST_F(ProxyLibraryOrderTest, ChangeOfAClosedConnectionIsNotRepeatedAfterALaterOne) {
@@ -125,6 +166,19 @@ class UpgradeLibraryOrderTest : public ShardTest {
                          PeerChannel::kGossip, delayed_messages.front());
     expect_version(cluster, later_version);
   }
+
+  // Each primary gets the result of `make_change` for its own value, from a half-closed connection.
+  void expect_convergence(const std::function<Command(int)>& make_change, const Command& query) {
+    for (int value = 100; value < 140; value += 2) {
+      std::array connections{cluster.connect_to(primary), cluster.connect_to(foreign_primary)};
+      for (size_t index = 0; index < connections.size(); ++index) {
+        connections[index].send_command(make_change(value + static_cast<int>(index)));
+        connections[index].get_socket().end_output();
+      }
+      world.run_for(2s);
+      ASSERT_EQ(client.run_command(query), cluster.connect_to(foreign_primary).run_command(query));
+    }
+  }
 };
 
 // The contents decide a tie of two sequences, so both orders are tested.
@@ -135,6 +189,19 @@ TEST_F(UpgradeLibraryOrderTest, UnknownChangeDoesNotUndoALaterOneWithSwappedCont
 }
 
 TEST_F(UpgradeLibraryOrderTest, UnknownChangeDoesNotUndoItsRollback) { expect_later_version(1, 0); }
+
+TEST_F(UpgradeLibraryOrderTest, ConcurrentLibrariesOfHalfClosedConnectionsConverge) {
+  expect_convergence(make_load, {"FCALL", "get", "0"});
+}
+
+TEST_F(UpgradeLibraryOrderTest, ConcurrentSettingsOfHalfClosedConnectionsConverge) {
+  expect_convergence(
+      [](int value) {
+        return Command{"CLUSTER", "SETCONFIG", "maxclients", std::to_string(value)};
+      },
+      {"CONFIG", "GET", "maxclients"});
+  EXPECT_THAT(client.run_command({"CONFIG", "GET", "maxclients"}), HasSubstr(", 13"));
+}
 
 TEST_F(UpgradeLibraryOrderTest, ChangeOfAHalfClosedConnectionRunsUnlessALaterOneOvertakesIt) {
   BlockingClient first_client = cluster.connect_to(primary);

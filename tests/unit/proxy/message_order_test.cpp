@@ -1,5 +1,7 @@
 // The order of one connection's messages on several shards.
 
+#include <gtest/gtest-spi.h>
+
 #include "simulation/recording_subscriber.h"
 #include "unit/proxy/proxy_fixture.h"
 
@@ -121,6 +123,71 @@ TEST_F(MessageOrderTest, ReturnedShardMessageKeepsItsOrderAfterItsSlotHasMoved) 
     set_feed_reading(late_shard, true);
     EXPECT_THAT(subscriber.take_texts(2s), ElementsAre(HasSubstr(", 0]"), HasSubstr(", 1]")));
   }
+}
+
+class StoppedParticipantTest : public MessageOrderTest {
+ protected:
+  // The second script follows a known message, so the proxy orders all later ones like messages.
+  StoppedParticipantTest() {
+    application.run_command(publishing_script);
+    application.run_command(publishing_script);
+    world.run_for(1s);
+  }
+  void stop_participant() {
+    for (Machine* member : std::span(cluster.get_shards().back().machines).first(3)) {
+      member->pause_process(60s);
+    }
+  }
+
+  const Command publishing_script{
+      "EVAL", "redis.call('SET', KEYS[1], 1) return redis.call('SPUBLISH', KEYS[2], 1)", "2", key,
+      foreign_key};
+  const Command counting_script{"EVAL", "return redis.call('INCR', KEYS[1])", "1", other_key};
+};
+
+TEST_F(StoppedParticipantTest, DeliveredMessageDelaysNoLaterRequest) {
+  stop_participant();
+  EXPECT_EQ(application.run_command({"SPUBLISH", key, "text"}), "0");
+  EXPECT_EQ(application.run_command(counting_script), "1");
+}
+
+TEST_F(StoppedParticipantTest, PendingMessageFailsOnlyScriptsThatPublish) {
+  ASSERT_EQ(application.run_command(publishing_script), "0");
+  stop_participant();
+  EXPECT_EQ(application.run_command(counting_script), "1");
+  EXPECT_THAT(
+      application.run_command({"EVAL", "return redis.call('SPUBLISH', KEYS[1], 1)", "1", key}),
+      StartsWith("-CLUSTERDOWN"));
+  EXPECT_EQ(application.run_command(counting_script), "2");
+}
+
+// Expected failures: see README.md#known-issues.
+class MessageOrderWithinRequestTest : public MessageOrderTest {
+ protected:
+  MessageOrderWithinRequestTest() {
+    subscriber.send_request(format_text("SSUBSCRIBE {} {}", key, foreign_key));
+    subscriber.take_texts();
+  }
+  void expect_wrong_order() {
+    const std::vector<std::string> texts = subscriber.take_texts(1s);
+    ASSERT_EQ(texts.size(), 3);
+    EXPECT_NONFATAL_FAILURE(
+        EXPECT_THAT(texts, ElementsAre(HasSubstr(", 1]"), HasSubstr(", 2]"), HasSubstr(", 3]"))),
+        "texts");
+  }
+};
+
+TEST_F(MessageOrderWithinRequestTest, ScriptAlternatesBetweenShards) {
+  application.run_command({"EVAL",
+                           "for i, key in ipairs(KEYS) do redis.call('SPUBLISH', key, i) end", "3",
+                           key, foreign_key, key});
+  expect_wrong_order();
+}
+
+TEST_F(MessageOrderWithinRequestTest, TransactionAlternatesBetweenShards) {
+  application.run_transaction(
+      {{"SPUBLISH", key, "1"}, {"SPUBLISH", foreign_key, "2"}, {"SPUBLISH", key, "3"}});
+  expect_wrong_order();
 }
 
 TEST_F(MessageOrderTest, UnreachableShardClosesOnlyTheSubscribersOfOvertakenMessages) {

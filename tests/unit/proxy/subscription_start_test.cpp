@@ -1,7 +1,11 @@
 // The point of each shard's log at which a subscription starts.
 
+#include <gtest/gtest-spi.h>
+
+#include "pubsub/peer_messages.h"
 #include "simulation/recording_subscriber.h"
 #include "unit/proxy/proxy_fixture.h"
+#include "util/serialization.h"
 
 namespace slotkv::simulation {
 namespace {
@@ -233,10 +237,16 @@ class AddedShardTest : public ShardTest {
 
   void add_hidden_shard() {
     network.set_message_filter(
-        [this](const Endpoint& recipient, PeerChannel channel, std::string& /*message*/) {
+        [this](const Endpoint& recipient, PeerChannel channel, std::string& message) {
+          if (channel == PeerChannel::kPubSub && omits_dependencies) {
+            PubSubPeerMessage decoded = decode_value<PubSubPeerMessage>(message).value();
+            if (auto* response = std::get_if<FeedResponse>(&decoded.body)) {
+              response->dependencies.reset();
+              message = encode_value(decoded);
+            }
+          }
           return channel != PeerChannel::kGossip ||
-                 std::ranges::count(std::span(shard.machines).first(Cluster::kFounderCount),
-                                    recipient.host, &Machine::get_name) == 0;
+                 std::ranges::count(uninformed_machines, recipient.host, &Machine::get_name) == 0;
         });
     founder.start_process();
     second_founder.start_process();
@@ -256,6 +266,26 @@ class AddedShardTest : public ShardTest {
     ASSERT_EQ(proxy.get_services().routes.get_shards().size(), 2);
   }
 
+  void publish_old_message(ClockRates later_rates) {
+    add_hidden_shard();
+    ASSERT_EQ(cluster.connect_to(founder).run_command({"PUBLISH", "news", "old"}), "0");
+    founder.set_clock_rates(later_rates);
+    second_founder.set_clock_rates(later_rates);
+  }
+
+  // Subscribes on `server`, which learns of the added shard 5 s later.
+  std::vector<std::string> receive_messages(SocketServer& server) {
+    RecordingSubscriber subscriber(world, server, "SUBSCRIBE news");
+    world.run_for(5s);
+    founder.set_clock_rates({});
+    second_founder.set_clock_rates({});
+    network.set_message_filter({});
+    return subscriber.take_texts(3s);
+  }
+
+  static constexpr ClockRates kSlowRates{.monotonic = 0.01, .wall = 0.01};
+  bool omits_dependencies = false;  // Like members of 0.4.0, the feeds of nodes name no shards.
+  std::vector<Machine*> uninformed_machines{&primary, &replica, &other_replica};
   Machine& founder = *cluster.get_shards().back().machines.back();
   Machine& second_founder = *shard.machines.back();
   ProxyMachine proxy{cluster, {.seeds = {primary.get_address().get_client_endpoint()}}};
@@ -281,6 +311,40 @@ TEST_F(AddedShardTest, SubscriptionFromBeforeTheShardGetsItsFirstMessage) {
   cluster.connect_to(founder).run_command({"PUBLISH", "news", "new"});
   network.set_message_filter({});
   EXPECT_THAT(subscriber.take_texts(3s), ElementsAre("[message, news, new]"));
+}
+
+// An expected failure: see README.md#known-issues.
+TEST_F(AddedShardTest, SubscriptionFromShortlyBeforeTheShardIsClosed) {
+  RecordingSubscriber subscriber(world, proxy, "SUBSCRIBE news");
+  add_hidden_shard();
+  cluster.connect_to(founder).run_command({"PUBLISH", "news", "new"});
+  world.run_for(30s);  // The margin for the message's age grows with the delay of the map.
+  network.set_message_filter({});
+  subscriber.take_texts(3s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(subscriber.get_socket().is_open()), "is_open");
+}
+
+TEST_F(AddedShardTest, OldMessageDoesNotArriveAfterAFailoverOfTheCatalogSender) {
+  const std::vector<Machine*>& members = cluster.get_shards().back().machines;
+  uninformed_machines.insert(uninformed_machines.end(), {members[1], members[2]});
+  publish_old_message(kSlowRates);
+  foreign_primary.kill_process();
+  world.run_for(2s);
+  EXPECT_THAT(receive_messages(proxy), IsEmpty());
+}
+
+TEST_F(AddedShardTest, OldMessageDoesNotArriveIfMembersNameNoShards) {
+  omits_dependencies = true;
+  publish_old_message({});
+  EXPECT_THAT(receive_messages(primary), IsEmpty());
+}
+
+// An expected failure: see README.md#known-issues.
+TEST_F(AddedShardTest, OldMessageArrivesWithASlowClockIfMembersNameNoShards) {
+  omits_dependencies = true;
+  publish_old_message(kSlowRates);
+  const std::vector<std::string> texts = receive_messages(primary);
+  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(texts, IsEmpty()), "texts");
 }
 
 TEST_F(AddedShardTest, ShardThatNoOtherKnowsPublishesNothing) {

@@ -1,0 +1,14 @@
+# An added shard closes the subscribers from just before it (open)
+
+**Found by** a tester (a model). Of 18 subscribers on nodes that were confirmed 50 ms before `add-shard`, 8 were closed at the new shard's
+first `PUBLISH`. None was at 300 ms.
+
+**Cause.** The message's age must show that it follows the subscription, and has a margin of an eighth for the clocks' rates. The margin grows
+until the subscriber's process reads the new shard. The simulator shows that with a delayed map, and the tester's run was not traced.
+
+**Failed attempt.** Without the age condition, the subscriber stays. But where members name no shards, as in 0.4.0, a subscriber then gets a message from
+before its subscription even with correct clocks: `OldMessageDoesNotArriveIfMembersNameNoShards` fails. That is worse than a close.
+
+**Design that is left.** Skip the age only if each barrier came from a member that names shards, and no shard has been removed.
+
+**Test.** The expected failure `AddedShardTest.SubscriptionFromShortlyBeforeTheShardIsClosed`.

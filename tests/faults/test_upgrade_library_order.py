@@ -1,0 +1,51 @@
+"""The order of library changes while the nodes or the proxy still run release 0.4.0."""
+
+import socket
+import time
+
+import pytest
+
+from harness import encode_command, get_program
+from harness.imports import KnownIssueError, mark_known_issue
+from harness.upgrades import find_previous_release
+
+ROUND_COUNT = 60
+
+
+def make_load(version: int) -> tuple[str, ...]:
+    source = (
+        "#!lua name=seats\nredis.register_function{function_name='get', flags={'no-writes'}, "
+        f"callback=function() return {version} end}}"
+    )
+    return "FUNCTION", "LOAD", "REPLACE", source
+
+
+@mark_known_issue("see README.md#known-issues", strict=False)
+@pytest.mark.parametrize("is_proxy_old", [True, False], ids=["old_proxy", "old_nodes"])
+def test_change_of_a_closed_connection_does_not_undo_a_later_one(
+    start_cluster, start_proxy, is_proxy_old
+):
+    old_directory = find_previous_release(4)
+    new_directory = get_program("slotkv-proxy").parent
+    node_directory = new_directory if is_proxy_old else old_directory
+    proxy_directory = old_directory if is_proxy_old else new_directory
+    cluster = start_cluster(3, program_directory=node_directory, host_count=0)
+    proxy = start_proxy(cluster, program=proxy_directory / "slotkv-proxy")
+    address = ("127.0.0.1", proxy.port)
+
+    for round_index in range(ROUND_COUNT):
+        later_version = 2 * round_index + 1
+        paused_node = cluster.shards[round_index % 3].wait_for_primary()
+        paused_node.pause()
+        with socket.create_connection(address) as connection:
+            connection.sendall(encode_command(make_load(later_version - 1)))
+            time.sleep(0.07)
+        with socket.create_connection(address, timeout=30) as connection:
+            connection.sendall(encode_command(make_load(later_version)))
+            time.sleep(0.01)
+            paused_node.resume()
+            is_acknowledged = connection.recv(1) == b"$"
+        time.sleep(0.3)
+        with proxy.connect() as client:
+            if is_acknowledged and client.execute("FCALL", "get", 0) == later_version - 1:
+                raise KnownIssueError(f"version={later_version} was undone")
