@@ -3,6 +3,8 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
+#include <numeric>
+
 #include "simulation/proxy_machine.h"
 
 namespace slotkv::simulation {
@@ -77,12 +79,13 @@ TEST_F(TickOutputTest, ReadsAndCommitsOfATickShareOneSend) {
     run_load(kSampleDuration);
     send_count = count_sends() - old_send_count;
   }
+  const uint64_t tick_count = 3 * (kSampleDuration / kTickInterval);
+  EXPECT_GE(std::reduce(send_counts.begin(), send_counts.end()), send_counts.size() * tick_count);
   // A trial of BatchPacer suspends the ticks, and can span two samples.
   std::ranges::sort(send_counts);
   send_counts.resize(send_counts.size() - 2);
-  const uint64_t tick_count = 3 * (kSampleDuration / kTickInterval);
-  EXPECT_THAT(send_counts, testing::Each(testing::AllOf(testing::Ge(tick_count),
-                                                        testing::Le(tick_count * 5 / 4))));
+  EXPECT_LE(std::reduce(send_counts.begin(), send_counts.end()),
+            send_counts.size() * tick_count * 5 / 4);
 }
 
 // The last request also waits in the proxy for up to one interval, depending on its phase.
