@@ -4,11 +4,13 @@
 first `PUBLISH`. None was at 300 ms.
 
 **Cause.** The message's age must show that it follows the subscription, and has a margin of an eighth for the clocks' rates. The margin grows
-until the subscriber's process reads the new shard. The simulator shows that with a delayed map, and the tester's run was not traced.
+until the subscriber's process reads the new shard. The simulator shows that with a delayed map.
 
-**Failed attempt.** Without the age condition, the subscriber stays. But where members name no shards, as in 0.4.0, a subscriber then gets a message from
-before its subscription even with correct clocks: `OldMessageDoesNotArriveIfMembersNameNoShards` fails. That is worse than a close.
+**Failed attempt.** Without the age condition, the tester's script closed 0 of 36 such subscribers instead of 21. But where members name no
+shards, as in 0.4.0, a subscriber then gets a message from before its subscription even with correct clocks:
+`OldMessageDoesNotArriveIfMembersNameNoShards` fails. That is worse than a close.
 
-**Design that is left.** Skip the age only if each barrier came from a member that names shards, and no shard has been removed.
+**Design that is left.** Skip the age only if each barrier came from a member that names shards, and no shard has been removed. A forced
+recovery of the catalog's sender can lose the name too, so that needs a third condition. It is not built.
 
 **Test.** The expected failure `AddedShardTest.SubscriptionFromShortlyBeforeTheShardIsClosed`.

@@ -13,4 +13,8 @@ outcome. A script's `SPUBLISH` on a participant has [its own fix](returned-messa
 **Cost.** A connection's first publishing script may be rolled back and repeated. Every consumer reads these entries, and a late
 shard can delay another's messages by 10 s.
 
-**Tests.** `tests/unit/proxy/message_order_test.cpp`.
+**Open during an upgrade.** A tester (a model) counted thousands of inversions with a proxy or shards of 0.4.0. An old member cannot apply the effect,
+so its shard logs none, and an old proxy neither sends nor awaits positions. The publisher's proxy cannot delay a message until the
+subscribers have the preceding one either, because no message of 0.4.0 reports that.
+
+**Tests.** `tests/unit/proxy/message_order_test.cpp`, where `UpgradeMessageOrderTest` is an expected failure.

@@ -14,3 +14,4 @@ reply without the wait was rejected: a closed client's next change would follow 
 `TRYAGAIN`. The reset of a client with a round trip over 50 ms comes too late to cancel that change.
 
 **Tests.** `ProxyLibraryOrderTest.AllChangesOfAHalfClosedPipelineRun` and `ChangeBehindASlowRequestAwaitsTheResetOfAClosedConnection`.
+`PipelinedChangeUndoesALaterOneIfTheResetIsLate` is an expected failure. Until the reset, that client sends the same bytes as a half-closed one.

@@ -89,6 +89,20 @@ TEST_F(ProxyLibraryOrderTest, ChangeThatIsReadWithItsHangupUndoesALaterOne) {
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(version, "2"), "version");
 }
 
+// An expected failure: see README.md#known-issues.
+TEST_F(ProxyLibraryOrderTest, PipelinedChangeUndoesALaterOneIfTheResetIsLate) {
+  foreign_primary.pause_process(80ms);
+  loader.send_command({"GET", foreign_key});
+  loader.send_command(make_load(1));
+  loader.get_socket().end_output();
+  loader.receive_text();
+  ASSERT_EQ(client.run_command(make_load(2)), "seats");
+  world.run_for(200ms);
+  loader.get_socket().close_socket();
+  const std::string version = client.run_command({"FCALL", "get", "0"});
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(version, "2"), "version");
+}
+
 TEST_F(ProxyLibraryOrderTest, ChangeOfAClosedConnectionIsNotRepeatedAfterALaterOne) {
   int version = 1;
   for (const Duration close_delay : {5ms, 500ms}) {

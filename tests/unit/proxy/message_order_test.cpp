@@ -190,6 +190,34 @@ TEST_F(MessageOrderWithinRequestTest, TransactionAlternatesBetweenShards) {
   expect_wrong_order();
 }
 
+class UpgradeMessageOrderTest : public ShardTest {
+ protected:
+  UpgradeMessageOrderTest()
+      : ShardTest({.replication = {.initial_format_version = kFormatVersion4}}) {}
+};
+
+// An expected failure: see README.md#known-issues.
+TEST_F(UpgradeMessageOrderTest, MessagesOfOneConnectionAreUnordered) {
+  ProxyMachine proxy(cluster);
+  ProxyMachine subscriber_proxy(cluster);
+  world.run_for(100ms);
+  RecordingSubscriber subscriber(world, subscriber_proxy, "SUBSCRIBE seats");
+  BlockingClient publisher = proxy.connect();
+  const auto set_feed_reading = [&](bool is_enabled) {
+    for (const Machine* machine : shard.machines) {
+      subscriber_proxy.set_link_reading(*machine, is_enabled);
+    }
+  };
+  set_feed_reading(false);
+  publisher.run_transaction({{"SET", key, "1"}, {"PUBLISH", "seats", "1"}});
+  publisher.run_transaction({{"SET", make_key(kForeignSlot), "2"}, {"PUBLISH", "seats", "2"}});
+  world.run_for(50ms);
+  set_feed_reading(true);
+  const std::vector<std::string> texts = subscriber.take_texts(1s);
+  ASSERT_EQ(texts.size(), 2);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(texts.front(), "[message, seats, 1]"), "texts");
+}
+
 TEST_F(MessageOrderTest, UnreachableShardClosesOnlyTheSubscribersOfOvertakenMessages) {
   RecordingSubscriber other_subscriber(world, other_proxy, "SUBSCRIBE news");
   set_feed_reading(shard, false);
