@@ -80,3 +80,6 @@ Zeros would save as much, and double the bytes. This disk has no command that wr
 - **Early checkpoints.** Once a third of the free space is gone, here after 33 s, all servers copy without yielding, and the disk gets 1.2 GB/s. Pacing them would only postpone that, because the logs fill the rest within 100 s.
 - A commit needs the primary's own write, so a quorum does not hide a slow server.
 - A replica applies committed entries while it receives an append, and so before its write starts. We estimate 0.2 ms, and did not try to defer it.
+- At a tenth of the rate, batches are small enough to keep their zeros, which are then about a third of the disk's bytes until segments are reused.
+- **The pacer's trials are not the cause.** With ticks forced on, three alternating runs on an AMD VM with steal time gave a p50 of 12 to 17 ms against 12 to 19. The servers used 10.1 to 10.6 µs per
+  operation against 10.2 to 10.8, and 72 against 75 to 81 at a tenth of the rate.
