@@ -16,6 +16,7 @@ code of its time, and the [manual](../docs/README.md) describes the present prod
 - [The cost of a tick](tick-cost.md)
 - [Sends and wake-ups in a tick](sends-per-tick.md)
 - [Page faults and code layout: no gain](page-faults-and-code-layout.md)
+- [Postponed control phases, and what else a tick costs](control-phases.md)
 - [Closed loops on a node's own log and links](closed-loops.md)
 - [Trials that tell closed loops from open ones](pacing-trials.md)
 - [One scheduler, and waiters that cost nothing](work-scheduler.md)

@@ -1,6 +1,7 @@
 #include "node/batch_pacer.h"
 
 #include <algorithm>
+#include <cmath>
 #include <utility>
 
 namespace slotkv {
@@ -32,6 +33,15 @@ constexpr double kEvidenceToStopTicks = 5;
 // After a change of the load or of the mode.
 constexpr double kInitialEvidence = 0.75;
 
+// A *dense* server needs twice the CPU time without ticks, so the noise of a trial must not stop
+// them. Its excess is reduced by this multiple of the square root of the trial's requests, as long
+// as that raises the factor to no more than kMaxDenseRateRatio.
+constexpr size_t kMinDenseNodeCount = 8;
+constexpr double kDenseNoiseFactor = 4;
+constexpr double kMaxDenseRateRatio = 1.5;
+// Without ticks, it repeats its trials until their evidence has fallen to this.
+constexpr double kMinDenseEvidence = -1.5;
+
 }  // namespace
 
 void BatchPacer::record_batch(const BatchSummary& batch, Duration interval) {
@@ -44,6 +54,7 @@ void BatchPacer::record_batch(const BatchSummary& batch, Duration interval) {
   if (const int64_t index = time / kPeriod; index > period_index_ || index < period_index_ - 1) {
     begin_period(index, elapsed, interval / scale);
   }
+  is_dense_ = batch.node_count >= kMinDenseNodeCount;
   ++period_counts_.batch_count;
   period_counts_.request_count += batch.request_count;
   period_counts_.lockstep_request_count += batch.lockstep_request_count;
@@ -80,7 +91,8 @@ void BatchPacer::begin_period(int64_t period_index, Duration idle_duration, Dura
   } else if (has_load_changed) {
     contrary_evidence_ = std::max(contrary_evidence_, kInitialEvidence);
   }
-  const bool is_trial_due = contrary_evidence_ > 0 || period_index % kPeriodsPerRegularTrial == 0;
+  const bool is_trial_due =
+      contrary_evidence_ > get_min_evidence() || period_index % kPeriodsPerRegularTrial == 0;
   trial_ =
       is_trial_due && can_merge_requests && !is_in_lockstep ? std::optional(Trial{}) : std::nullopt;
 }
@@ -98,6 +110,10 @@ void BatchPacer::record_arrivals(Duration start_offset, Duration end_offset,
   trial_->paced_request_count += count_requests(kWindowDuration);
 }
 
+double BatchPacer::get_min_evidence() const {
+  return is_dense_ && !is_paced_ ? kMinDenseEvidence : 0;
+}
+
 void BatchPacer::finish_trial() {
   const auto [unpaced_count, paced_count] = *trial_;
   trial_.reset();
@@ -106,13 +122,18 @@ void BatchPacer::finish_trial() {
     contrary_evidence_ = 0;
     return;
   }
-  const double excess = unpaced_count - kMaxRateRatio * paced_count;
+  const double noise_margin =
+      is_dense_ ? std::min(kDenseNoiseFactor * std::sqrt(unpaced_count + paced_count),
+                           (kMaxDenseRateRatio - kMaxRateRatio) * paced_count)
+                : 0;
+  const double excess = unpaced_count - kMaxRateRatio * paced_count - noise_margin;
   const double throttling_evidence = std::clamp(
       excess / std::max(kRequestsPerEvidence,
                         excess > 0 ? kExcessSharePerEvidence * (unpaced_count + paced_count) : 0),
       -kMaxOpenLoopEvidence, kMaxClosedLoopEvidence);
   contrary_evidence_ =
-      std::max(contrary_evidence_ + (is_paced_ ? throttling_evidence : -throttling_evidence), 0.0);
+      std::max(contrary_evidence_ + (is_paced_ ? throttling_evidence : -throttling_evidence),
+               get_min_evidence());
   if (contrary_evidence_ >= (is_paced_ ? kEvidenceToStopTicks : kEvidenceToStartTicks)) {
     is_paced_ = !is_paced_;
     contrary_evidence_ = kInitialEvidence;

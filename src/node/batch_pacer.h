@@ -14,6 +14,7 @@ struct BatchSummary {
   uint64_t request_count = 0;
   uint64_t lockstep_request_count = 0;
   uint64_t input_bytes = 0;
+  size_t node_count = 1;  // Of the server.
 
   // A full batch gains nothing from a delay, and may have left input in its sockets.
   bool is_full() const { return input_bytes >= 128 * kKiB; }
@@ -53,11 +54,13 @@ class BatchPacer {
   void begin_period(int64_t period_index, Duration idle_duration, Duration interval);
   // Takes requests that have arrived between two offsets from the start of the period.
   void record_arrivals(Duration start_offset, Duration end_offset, uint64_t request_count);
+  double get_min_evidence() const;
   void finish_trial();
 
   bool should_delay_ = false;
+  bool is_dense_ = false;  // The server has many nodes.
   bool is_paced_ = false;  // The mode outside of trials.
-  // How much the trials contradict the mode, as a cumulative sum that is at least 0.
+  // How much the trials contradict the mode, as a cumulative sum with a lower bound.
   double contrary_evidence_ = 0;
   std::optional<Trial> trial_;
 

@@ -251,7 +251,8 @@ void EventLoop::record_batch() {
         .gossip_time = nodes_.front()->get_node().get_gossip_time(*start_time),
         .request_count = totals.request_count - previous.request_count,
         .lockstep_request_count = totals.lockstep_request_count - previous.lockstep_request_count,
-        .input_bytes = totals.input_bytes - previous.input_bytes};
+        .input_bytes = totals.input_bytes - previous.input_bytes,
+        .node_count = nodes_.size()};
     pacer_.record_batch(batch, ticks_.get_interval());
   }
 }

@@ -126,6 +126,7 @@ void ServedNode::begin_stop() {
   if (phase_ == NodePhase::kServing) {
     const LogScope scope(get_port());
     phase_ = NodePhase::kStopping;
+    io_.host.record_stopping_node();
     hosted_node_->modify_node().begin_shutdown();
   }
 }

@@ -24,6 +24,8 @@ class NodeHost {
   virtual ProcessUsage read_usage_share(uint16_t port) = 0;
   virtual void request_prefault(std::span<char> range) = 0;
 
+  // The host must now call ServedNode::advance_stop.
+  virtual void record_stopping_node() = 0;
   // Fails if the node could not start again, and otherwise calls `prepare_restart` first.
   virtual Status restart_node(uint16_t port, const std::function<Status()>& prepare_restart) = 0;
   virtual Status restart_server(const NodeCheck& check_node) = 0;

@@ -69,16 +69,24 @@ void Server::run_until_stopped() {
     core_binder.update_binding(read_monotonic_clock());
     loop_.run_iteration(wait_for_events());
     tasks_.run_posted_tasks();
-    for (const auto& [port, node] : nodes_) {
-      if (node->get_phase() == NodePhase::kStopping) [[unlikely]] {
-        node->advance_stop();
-      }
+    if (may_have_stopping_node_) [[unlikely]] {
+      advance_stops();
     }
   }
   for (const auto& [port, node] : nodes_) {
     node->retire_pid_file();
   }
   tasks_.close_queue();
+}
+
+void Server::advance_stops() {
+  may_have_stopping_node_ = false;
+  for (const auto& [port, node] : nodes_) {
+    if (node->get_phase() == NodePhase::kStopping) {
+      may_have_stopping_node_ = true;
+      node->advance_stop();
+    }
+  }
 }
 
 // A stalled disk must not prevent the exit. The writes that it has not exported stay in the log.

@@ -52,6 +52,7 @@ class Server final : private LoopHost, private NodeHost {
   Status serve_node(ServedNode& node, const std::stop_token& stop_token);
   void stop_node_later(uint16_t port);
   void stop_nodes(std::string_view cause);
+  void advance_stops();
   bool check_finished();
 
   // Returns whether the poll has covered the clients.
@@ -74,6 +75,7 @@ class Server final : private LoopHost, private NodeHost {
 
   ProcessUsage read_usage_share(uint16_t port) override;
   void request_prefault(std::span<char> range) override { prefaulter_.request_prefault(range); }
+  void record_stopping_node() override { may_have_stopping_node_ = true; }
   Status restart_node(uint16_t port, const std::function<Status()>& prepare_restart) override;
   Status restart_server(const NodeCheck& check_node) override;
 
@@ -99,6 +101,7 @@ class Server final : private LoopHost, private NodeHost {
   std::map<uint16_t, ServedNode*> nodes_;  // By client port. Their threads own them.
   std::atomic<bool> is_stopping_ = false;
   bool is_restart_requested_ = false;
+  bool may_have_stopping_node_ = false;
   MonotonicTime exit_deadline_ = MonotonicTime::max();
   std::span<const PollEvent> events_;  // Of the last poll.
   std::jthread watchdog_;

@@ -30,7 +30,8 @@ class BatchPacerTest : public testing::Test {
                              .gossip_time = now_.time_since_epoch(),
                              .request_count = request_count,
                              .lockstep_request_count = request_count * lockstep_percent_ / 100,
-                             .input_bytes = request_count * request_bytes_},
+                             .input_bytes = request_count * request_bytes_,
+                             .node_count = node_count_},
                             interval_);
         ++batch_count;
       }
@@ -69,6 +70,7 @@ class BatchPacerTest : public testing::Test {
   // Of the time of the last run.
   double get_unpaced_share() const { return 1.0 * unpaced_duration_ / kRunDuration; }
   void set_interval(Duration interval) { interval_ = interval; }
+  void set_node_count(size_t node_count) { node_count_ = node_count; }
   void set_request_bytes(uint64_t request_bytes) { request_bytes_ = request_bytes; }
   void set_lockstep_percent(uint64_t percent) { lockstep_percent_ = percent; }
 
@@ -79,6 +81,7 @@ class BatchPacerTest : public testing::Test {
   Duration interval_ = 1ms;
   Duration unpaced_duration_{};
   uint64_t request_bytes_ = 100;
+  size_t node_count_ = 1;
   uint64_t lockstep_percent_ = 0;
 };
 TEST_F(BatchPacerTest, NeverDelaysOneSequentialClient) {
@@ -139,6 +142,27 @@ TEST_F(BatchPacerTest, PacesAnOpenLoopWithFewRequestsInEachTrial) {
   run_open_loop(0.004, 3);
   run_open_loop(0.004, 3);
   EXPECT_LT(get_unpaced_share(), 0.1);
+}
+
+// Transactions and imports arrive in groups, so two windows differ by half of their requests.
+TEST_F(BatchPacerTest, DenseServerSoonPacesALightOpenLoopInLargeGroups) {
+  set_interval(2ms);
+  set_node_count(20);
+  for (int index = 0; index < 20; ++index) {
+    run_closed_loop(1);
+    run_open_loop(0.0013, 10);
+    EXPECT_LT(get_unpaced_share(), 0.25) << index;
+  }
+}
+
+TEST_F(BatchPacerTest, DenseServerRecognizesClosedLoops) {
+  set_interval(2ms);
+  set_node_count(20);
+  for (const uint64_t client_count : {2, 16, 1000}) {
+    run_open_loop();
+    run_closed_loop(client_count);
+    EXPECT_GT(run_closed_loop(client_count), kUnpacedBatchCount * 98 / 100) << client_count;
+  }
 }
 
 // A stalled disk makes a backlogged open loop arrive at a rate that changes every few milliseconds.

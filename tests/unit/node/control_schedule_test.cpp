@@ -85,6 +85,10 @@ TEST_F(PacedServerTest, CommandTakesEffectInTheNextBatch) {
   BlockingClient admin = cluster.connect_to(get_primary());
   for (uint64_t max_bytes = kGiB; max_bytes < kGiB + 10; ++max_bytes) {
     admin.send_command({"CONFIG", "SET", "maxmemory", std::to_string(max_bytes)});
+    while (!admin.has_reply()) {
+      run_load(250us);
+    }
+    ASSERT_EQ(admin.receive_text(), "OK");
     run_load(3 * kTickInterval);
     EXPECT_EQ(get_primary().get_services().log.get_shard_memory_limits().max_memory_bytes,
               max_bytes);
@@ -92,6 +96,11 @@ TEST_F(PacedServerTest, CommandTakesEffectInTheNextBatch) {
 }
 
 TEST_F(PacedServerTest, PrimariesOfAServerSendTheirHeartbeatsTogether) {
+  for (const Shard& shard : cluster.get_shards()) {  // The terms begin at different phases.
+    Machine& successor = *shard.machines[shard.machines[0] == Cluster::find_primary(shard) ? 1 : 0];
+    ASSERT_EQ(cluster.connect_to(successor).run_command({"CLUSTER", "FAILOVER"}), "OK");
+    world.run_for(107ms);
+  }
   world.run_for(1s);
   std::set<Duration> request_times;
   cluster.get_network().set_message_filter(
@@ -99,7 +108,8 @@ TEST_F(PacedServerTest, PrimariesOfAServerSendTheirHeartbeatsTogether) {
         if (const auto decoded = channel == PeerChannel::kReplication
                                      ? decode_replication_message(message)
                                      : std::nullopt;
-            decoded && std::holds_alternative<AppendRequest>(decoded->body)) {
+            decoded && std::holds_alternative<AppendRequest>(decoded->body) &&
+            std::get<AppendRequest>(decoded->body).clock_echo) {
           request_times.insert(world.get_elapsed());
         }
         return true;
