@@ -15,6 +15,7 @@ code of its time, and the [manual](../docs/README.md) describes the present prod
 - [A tick that follows the commit time](adaptive-tick.md)
 - [The cost of a tick](tick-cost.md)
 - [Sends and wake-ups in a tick](sends-per-tick.md)
+- [Longer ticks for servers with many nodes](tick-length.md)
 - [Page faults and code layout: no gain](page-faults-and-code-layout.md)
 - [Postponed control phases, and what else a tick costs](control-phases.md)
 - [Closed loops on a node's own log and links](closed-loops.md)

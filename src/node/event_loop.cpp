@@ -98,13 +98,12 @@ void EventLoop::run_iteration(bool has_polled_clients) {
   }
 }
 
-// More nodes share the cost of each tick, but each has fewer requests in it.
 Duration EventLoop::compute_tick_interval() const {
   Duration interval = nodes_.empty() ? Duration{} : Duration::max();
   for (const auto& node : nodes_) {
     interval = std::min(interval, node->get_services().settings.batch_interval);
   }
-  return nodes_.size() > 1 ? 2 * interval : interval;
+  return scale_tick_interval(interval, nodes_.size());
 }
 
 void EventLoop::begin_tick(MonotonicTime now) {

@@ -4,6 +4,13 @@
 
 namespace slotkv {
 
+// More nodes share the cost of each tick, but each has fewer requests in it. With many, a tick's
+// work and log write outlast two intervals, and delay the next tick. See journal/tick-length.md.
+constexpr Duration scale_tick_interval(Duration batch_interval, size_t node_count) {
+  constexpr size_t kMinNodeCountOfLongTicks = 16;
+  return batch_interval * (node_count >= kMinNodeCountOfLongTicks ? 3 : node_count > 1 ? 2 : 1);
+}
+
 // The times at which a paced event loop reads its clients. They are multiples of the interval on
 // the wall clock, so that the entries of a server's primaries and those from its peers arrive
 // together and share one log write. A wrong wall clock costs only that sharing.

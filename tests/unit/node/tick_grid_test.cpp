@@ -24,5 +24,14 @@ TEST(TickGridTest, TickJustBeforeItsTimeIsNotRepeated) {
   EXPECT_EQ(record_tick_at(-100us).get_next_time(), kTickTime + 2ms);
 }
 
+TEST(TickIntervalTest, GrowsWithTheNodeCountUnlessTicksAreDisabled) {
+  EXPECT_EQ(scale_tick_interval(1ms, 1), 1ms);
+  EXPECT_EQ(scale_tick_interval(1ms, 2), 2ms);
+  EXPECT_EQ(scale_tick_interval(1ms, 15), 2ms);
+  EXPECT_EQ(scale_tick_interval(1ms, 16), 3ms);
+  EXPECT_EQ(scale_tick_interval(1ms, 260), 3ms);
+  EXPECT_EQ(scale_tick_interval(0ms, 260), 0ms);
+}
+
 }  // namespace
 }  // namespace slotkv
