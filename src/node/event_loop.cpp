@@ -87,7 +87,7 @@ void EventLoop::run_iteration(bool has_polled_clients) {
   if (deferred_nodes_.empty() || now - client_flush_time_ >= kMaxClientFlushInterval) {
     reply_gatherer_.record_replies(now);
   }
-  flush_client_output_if_due();
+  flush_client_output_if_due(/*checks_deadline=*/true);
   if (gossip_group_->take_shared_change()) {
     for (const auto& node : nodes_) {
       node->schedule_batch();
@@ -132,7 +132,9 @@ void EventLoop::release_commits(MonotonicTime now) {
   run_commit_steps(now);
   start_log_write_unless_gathering();
   send_replies();
-  flush_client_output_if_due();
+  // A send at the deadline follows this iteration's batches, whose reads would otherwise wait for
+  // the same late commit.
+  flush_client_output_if_due(/*checks_deadline=*/false);
 }
 
 void EventLoop::run_primaries(MonotonicTime now) {
@@ -191,13 +193,13 @@ MonotonicTime EventLoop::find_oldest_held_time() const {
   return held_time;
 }
 
-void EventLoop::flush_client_output_if_due() {
+void EventLoop::flush_client_output_if_due(bool checks_deadline) {
   if (!reply_gatherer_.has_replies()) {
     return;
   }
   const MonotonicTime now = host_.read_clocks().monotonic;
   const MonotonicTime held_time = find_oldest_held_time();
-  if (is_ticking() && now < reply_gatherer_.get_deadline() &&
+  if (is_ticking() && (!checks_deadline || now < reply_gatherer_.get_deadline()) &&
       reply_gatherer_.is_commit_expected(held_time)) {
     return;
   }

@@ -63,7 +63,7 @@ class EventLoop {
   void run_commit_steps(MonotonicTime now);
   void send_replies();
   MonotonicTime find_oldest_held_time() const;
-  void flush_client_output_if_due();
+  void flush_client_output_if_due(bool checks_deadline);
   void start_log_write_unless_gathering();
 
   LoopHost& host_;

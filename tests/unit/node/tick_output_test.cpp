@@ -54,6 +54,15 @@ class TickOutputTest : public testing::Test {
       }
     }
   }
+  // Drops all peer messages until every read is answered, and returns how long that takes.
+  Duration measure_reads_during_stall() {
+    cluster.get_network().set_message_filter(
+        [](const Endpoint&, PeerChannel, std::string&) { return false; });
+    const Duration start_time = world.get_elapsed();
+    receive_read_replies();
+    cluster.get_network().set_message_filter({});
+    return world.get_elapsed() - start_time;
+  }
   uint64_t count_sends() {
     uint64_t send_count = 0;
     for (Machine* machine : cluster.get_shards()[0].machines) {
@@ -72,37 +81,34 @@ class TickOutputTest : public testing::Test {
 };
 
 TEST_F(TickOutputTest, ReadsAndCommitsOfATickShareOneSend) {
-  constexpr Duration kSampleDuration = 100ms;
-  std::vector<uint64_t> send_counts(10);
-  for (uint64_t& send_count : send_counts) {
-    const uint64_t old_send_count = count_sends();
-    run_load(kSampleDuration);
-    send_count = count_sends() - old_send_count;
-  }
-  const uint64_t tick_count = 3 * (kSampleDuration / kTickInterval);
-  EXPECT_GE(std::reduce(send_counts.begin(), send_counts.end()), send_counts.size() * tick_count);
-  // A trial of BatchPacer suspends the ticks, and can span two samples.
-  std::ranges::sort(send_counts);
-  send_counts.resize(send_counts.size() - 2);
-  EXPECT_LE(std::reduce(send_counts.begin(), send_counts.end()),
-            send_counts.size() * tick_count * 5 / 4);
+  // One cycle of BatchPacer's regular trials at kTickInterval, so the sends of a trial count.
+  constexpr Duration kLoadDuration = 3072ms;
+  const uint64_t old_send_count = count_sends();
+  run_load(kLoadDuration);
+  const uint64_t tick_count = 3 * (kLoadDuration / kTickInterval);
+  EXPECT_THAT(count_sends() - old_send_count,
+              testing::AllOf(testing::Ge(tick_count), testing::Le(tick_count * 5 / 4)));
 }
 
-// The last request also waits in the proxy for up to one interval, depending on its phase.
 TEST_F(TickOutputTest, StalledCommitsDelayReadsByAtMostOneTick) {
-  std::vector<Duration> durations;
-  for (Duration phase{}; phase < kTickInterval; phase += 250us) {
+  EXPECT_LE(measure_reads_during_stall(), 2 * kTickInterval + 1ms);
+}
+
+// The last request waits in the proxy for up to one interval, depending on its phase. The mean is
+// 1 ms higher if the reads of the second tick also wait for the stalled commit of the first.
+TEST_F(TickOutputTest, StalledCommitDelaysOnlyTheReadsOfItsOwnTick) {
+  std::vector<Duration> durations(128);
+  Duration phase{};
+  for (Duration& duration : durations) {
     run_load(100ms - world.get_elapsed() % kTickInterval + phase);
-    cluster.get_network().set_message_filter(
-        [](const Endpoint&, PeerChannel, std::string&) { return false; });
-    const Duration start_time = world.get_elapsed();
-    receive_read_replies();
-    durations.push_back(world.get_elapsed() - start_time);
-    cluster.get_network().set_message_filter({});
+    duration = measure_reads_during_stall();
+    phase = (phase + 250us) % kTickInterval;
   }
+  EXPECT_LE(std::reduce(durations.begin(), durations.end()) / std::ssize(durations),
+            kTickInterval * 3 / 2 + 750us);
   std::ranges::sort(durations);
-  EXPECT_LE(durations[durations.size() / 2], 2 * kTickInterval + 1ms);
-  EXPECT_LT(durations.back(), 3 * kTickInterval);
+  EXPECT_LE(durations[durations.size() * 9 / 10], 2 * kTickInterval + 1ms);
+  EXPECT_LT(durations[durations.size() * 99 / 100], 3 * kTickInterval);
 }
 
 }  // namespace
