@@ -210,4 +210,5 @@ code of its time, and the [manual](../docs/README.md) describes the present prod
 - [Review of warnings, caveats and limits](caveat-review.md)
 - [Contradictions in the manual](manual-contradictions.md)
 - [Review of the tests, models and arguments that the later fixes changed](review-changed-tests-and-models.md)
+- [Review of the tests that the changes to ticks, seals and mirrors touched](review-tests-of-ticks-and-seals.md)
 - [Detailed release notes](release-notes.md)

@@ -1,5 +1,6 @@
 """A cluster of the previous release is upgraded node by node while it serves."""
 
+import os
 import shutil
 import socket
 import time
@@ -106,17 +107,22 @@ def install_program(program, directory):
     (directory / "new").rename(directory / program.name)
 
 
+@pytest.mark.parametrize("core_count", [6, 12])
 @from_each_release
 def test_cluster_restart_upgrades_agents_and_nodes_behind_proxies(
-    start_cluster, start_proxy, start_load, tmp_path, old_programs
+    start_cluster, start_proxy, start_load, tmp_path, old_programs, core_count
 ):
+    if core_count > max(6, len(os.sched_getaffinity(0))):
+        pytest.skip(f"needs {core_count} cores")
     directory = shutil.copytree(old_programs, tmp_path / "bin")
     cluster = start_cluster(2, LOG_SETTINGS, program_directory=directory, host_count=3)
     proxies = [start_proxy(cluster, program=directory / "slotkv-proxy") for _ in range(2)]
     load = start_load(cluster, proxies=proxies)
     seed = cluster.get_seed().address
     for agent in cluster.agents:
-        agent.limit_cores(6)  # Two for each of the three hosts, which gives each one server.
+        agent.limit_cores(core_count)
+    # Each of the three hosts gets one server for two cores, unless it has a stored assignment.
+    expected_server_count = 1 if cluster.servers else core_count // 6
 
     for name in ("slotkv-server", "slotkv-agent", "slotkv-proxy", "slotkv"):
         install_program(get_program(name), directory)
@@ -126,7 +132,8 @@ def test_cluster_restart_upgrades_agents_and_nodes_behind_proxies(
     proxies[0].terminate()
     proxies[0].start()
     for agent in cluster.agents:
-        assert len({node.get_info("server")["process_id"] for node in agent.nodes}) == 1
+        process_ids = {node.get_info("server")["process_id"] for node in agent.nodes}
+        assert len(process_ids) == expected_server_count
     for proxy in proxies:
         with proxy.connect() as client:
             assert client.execute("SET", f"seat:{proxy.port}", "sold") == "OK"

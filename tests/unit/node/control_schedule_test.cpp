@@ -85,13 +85,13 @@ TEST_F(PacedServerTest, CommandTakesEffectInTheNextBatch) {
   BlockingClient admin = cluster.connect_to(get_primary());
   for (uint64_t max_bytes = kGiB; max_bytes < kGiB + 10; ++max_bytes) {
     admin.send_command({"CONFIG", "SET", "maxmemory", std::to_string(max_bytes)});
+    run_load(3 * kTickInterval);
+    EXPECT_EQ(get_primary().get_services().log.get_shard_memory_limits().max_memory_bytes,
+              max_bytes);
     while (!admin.has_reply()) {
       run_load(250us);
     }
     ASSERT_EQ(admin.receive_text(), "OK");
-    run_load(3 * kTickInterval);
-    EXPECT_EQ(get_primary().get_services().log.get_shard_memory_limits().max_memory_bytes,
-              max_bytes);
   }
 }
 

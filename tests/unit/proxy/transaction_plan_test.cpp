@@ -214,6 +214,16 @@ TEST_F(KeyOrderTest, PrefixCoversTheEarliestOfManyPredecessors) {
   EXPECT_EQ(add_whole_shard_use(11), (Numbers{4, 5, 6, 7, 8, 9, 10}));
 }
 
+TEST(PredecessorsTest, MergeKeepsEachUnansweredPredecessorOnce) {
+  using testing::ElementsAre;
+  using testing::FieldsAre;
+  Predecessors predecessors{.prefix_end = 1, .singles = {3}};
+  predecessors.merge({.singles = {3}}, /*first_unanswered_number=*/1);
+  EXPECT_THAT(predecessors, FieldsAre(1, ElementsAre(3)));
+  predecessors.merge({.prefix_end = 2, .singles = {4, 5}}, /*first_unanswered_number=*/5);
+  EXPECT_THAT(predecessors, FieldsAre(2, ElementsAre(3, 5)));
+}
+
 TEST_F(KeyOrderTest, RemovalKeepsEachUnansweredUse) {
   std::map<uint64_t, uint64_t> last_numbers;  // By key hash.
   Random random(1);

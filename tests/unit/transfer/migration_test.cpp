@@ -422,12 +422,33 @@ TEST_F(MigrationTest, PreparedTargetWaitsForDecisionBeyondTimeout) {
   EXPECT_EQ(count_keys(target), 10);
 }
 
-TEST_F(MigrationTest, PreparedTargetLearnsAbortThatSourceHasForgotten) {
-  cluster.config.max_unfrozen_seal_count = 0;
+// The parameter is max_unfrozen_seal_count.
+class PartitionAfterSealTest : public MigrationTest, public testing::WithParamInterface<unsigned> {
+ protected:
+  // Migrates kSlot, and drops all packets from the step after the one that sends the first seal.
+  void migrate_until_partition() {
+    cluster.config.max_unfrozen_seal_count = GetParam();
+    ASSERT_EQ(start_migration(0, 0), "OK");
+    bool is_seal_sent = false;
+    cluster.packet_filter = [&](const Packet& packet) {
+      const TransferMessage message = packet.decode_message();
+      const auto* data = std::get_if<MigrationData>(&message.body);
+      is_seal_sent |= data != nullptr && !data->chunks.empty() && data->chunks.back().seal;
+      return true;
+    };
+    EXPECT_TRUE(cluster.run_until([&] { return is_seal_sent; }));
+    cluster.packet_filter = {};
+    ASSERT_EQ(source.get_slot_state(0),
+              GetParam() == 0 ? SlotState::kMigrating : SlotState::kStable);
+    cluster.faults.loss_probability = 1;
+  }
+};
+
+INSTANTIATE_TEST_SUITE_P(Seals, PartitionAfterSealTest, testing::Values(0, 8));
+
+TEST_P(PartitionAfterSealTest, PreparedTargetLearnsAbortThatSourceHasForgotten) {
   fill_slot(0, 10);
-  ASSERT_EQ(start_migration(0, 0), "OK");
-  ASSERT_TRUE(cluster.run_until([&] { return source.get_slot_state(0) == SlotState::kMigrating; }));
-  cluster.faults.loss_probability = 1;
+  ASSERT_NO_FATAL_FAILURE(migrate_until_partition());
   ASSERT_TRUE(run_until_prepared());
   ASSERT_TRUE(cluster.run_until([&] { return !source.get_transfers().has_unfinished_jobs(); }));
 
@@ -607,27 +628,25 @@ TEST_F(MigrationTest, RemovalOfTargetEndsHandoff) {
 }
 
 // The source is removed after a handoff that the prepared target has not heard of.
-class RemovedSourceTest : public MigrationTest {
+class RemovedSourceTest : public PartitionAfterSealTest {
  protected:
   void SetUp() override {
-    cluster.config.max_unfrozen_seal_count = 0;
-    ASSERT_EQ(start_migration(0, 0), "OK");
-    ASSERT_TRUE(
-        cluster.run_until([&] { return source.get_slot_state(0) == SlotState::kMigrating; }));
-    cluster.faults.loss_probability = 1;
+    ASSERT_NO_FATAL_FAILURE(migrate_until_partition());
     ASSERT_TRUE(cluster.run_until([&] { return !source.get_transfers().has_unfinished_jobs(); }));
     cluster.get_cluster_map().merge_shard_removal(source.get_id());
     cluster.run_for(1s);
   }
 };
 
-TEST_F(RemovedSourceTest, AssignmentToASubstituteAbortsPreparedTarget) {
+INSTANTIATE_TEST_SUITE_P(Seals, RemovedSourceTest, testing::Values(0, 8));
+
+TEST_P(RemovedSourceTest, AssignmentToASubstituteAbortsPreparedTarget) {
   cluster.get_cluster_map().merge_assignment({Slot{0}, Slot{0}}, {{100}, ShardId{999}});
   ASSERT_TRUE(cluster.run_until_idle());
   EXPECT_EQ(get_latest_migration(target).message, "the source shard was removed");
 }
 
-TEST_F(RemovedSourceTest, HandoffInTheMapActivatesPreparedTarget) {
+TEST_P(RemovedSourceTest, HandoffInTheMapActivatesPreparedTarget) {
   cluster.get_cluster_map().merge_assignment({Slot{0}, Slot{0}}, {{2}, target.get_id()});
   ASSERT_TRUE(cluster.run_until_idle());
   EXPECT_EQ(target.get_slot_state(0), SlotState::kStable);
