@@ -17,6 +17,13 @@ bool must_precede(const RequestRoute& request, const RequestRoute& later) {
                             : request.may_write && later.may_write && !later.reads_keys;
 }
 
+// Whether `request` is an answered cross-shard read that was sent on a client circuit. It is never
+// repeated, and only the circuit, not KeyOrder, has ordered it behind earlier reads on its decider.
+bool is_final_circuit_read(const PendingRequest& request) {
+  return request.state == State::kAnswered && request.shard == nullptr &&
+         request.circuit_number != 0 && !request.route.may_write;
+}
+
 uint64_t measure_predecessor_distance(const PendingRequest& request) {
   const auto& [prefix_end, singles] = *request.predecessors;
   return request.number - (prefix_end != 0 || singles.empty() ? prefix_end : singles.back());
@@ -54,12 +61,17 @@ const PendingRequest* RequestPipeline::find_overtaking_request(const PendingRequ
 
 // A write on any shard excludes it, because its slot may have moved since an earlier read.
 bool RequestPipeline::can_repeat_later_reads(const PendingRequest& request) {
+  bool has_read_to_repeat = false;
   for (const PendingRequest* later = request.next.get(); later != nullptr;
        later = later->next.get()) {
     if (later->shard != nullptr && (later->route.may_write || later->watch ||
                                     (later->circuit != nullptr && later->circuit->watch))) {
       return false;
     }
+    if (has_read_to_repeat && is_final_circuit_read(*later)) {
+      return false;
+    }
+    has_read_to_repeat |= later->shard != nullptr;
   }
   return true;
 }

@@ -185,5 +185,80 @@ TEST_F(ProxyOrderTest, ReadThatHasOvertakenARedirectedRequestIsRepeated) {
   }
 }
 
+// A write to the first of three shards is redirected to the second, which has run later reads.
+class RepeatedReadTest : public testing::Test {
+ protected:
+  void SetUp() override {
+    world.run_for(100ms);
+    ASSERT_EQ(application.run_command({"SET", counter_key, "1"}), "OK");
+    ASSERT_EQ(application.run_command({"SET", third_key, "1"}), "OK");
+  }
+  void TearDown() override { EXPECT_THAT(world.get_violations(), testing::IsEmpty()); }
+
+  // Pipelines the write and `reads`, and increments `counter_key` before the redirect arrives.
+  // Returns the reply to the write.
+  std::string redirect_write_before(const std::vector<Command>& reads) {
+    const Shard& source = cluster.get_shards()[0];
+    Machine& target = *cluster.get_shards()[1].machines[0];
+    for (const Machine* machine : source.machines) {
+      proxy.hold_link(*machine);
+    }
+    application.send_command({"SET", get_hash_tag(make_slot(1)), "1"});
+    for (const Command& read : reads) {
+      application.send_command(read);
+    }
+    world.run_for(50ms);
+    EXPECT_EQ(cluster.connect_to(target).run_command({"INCR", counter_key}), "2");
+    EXPECT_EQ(cluster.connect_to(*source.machines[0])
+                  .run_command({"CLUSTER", "MIGRATESLOTS", "SLOTSRANGE", "1", "1", "NODE",
+                                format_identifier(target.get_services().log.get_node_id())}),
+              "OK");
+    world.run_for(500ms);
+    proxy.release_links();
+    return application.receive_text();
+  }
+
+  Cluster cluster{{.shard_count = 3}};
+  World& world = cluster.get_world();
+  ProxyMachine proxy{cluster, {}};
+  BlockingClient application = proxy.connect();
+  const std::string counter_key = get_hash_tag(make_slot(8000));
+  const std::string third_key = get_hash_tag(make_slot(15000));
+  const Command script = {"EVAL_RO", "return redis.call('GET', KEYS[1])", "2", counter_key,
+                          third_key};
+};
+
+TEST_F(RepeatedReadTest, ReadIsNotRepeatedAfterALaterCrossShardScript) {
+  EXPECT_THAT(redirect_write_before({{"GET", counter_key}, script}), StartsWith("-TRYAGAIN"));
+  EXPECT_EQ(application.receive_text(), "1");
+  EXPECT_EQ(application.receive_text(), "1");
+}
+
+TEST_F(RepeatedReadTest, ReadIsNotRepeatedAfterALaterCrossShardListing) {
+  EXPECT_THAT(redirect_write_before({{"GET", counter_key},
+                                     {"MULTI"},
+                                     {"GET", counter_key},
+                                     {"GET", third_key},
+                                     {"RANDOMKEY"},
+                                     {"EXEC"}}),
+              StartsWith("-TRYAGAIN"));
+  for (const char* expected : {"1", "OK", "QUEUED", "QUEUED", "QUEUED"}) {
+    EXPECT_EQ(application.receive_text(), expected);
+  }
+  EXPECT_THAT(application.receive_text(), StartsWith("[1, 1, "));
+}
+
+TEST_F(RepeatedReadTest, ReadIsRepeatedAfterAnEarlierCrossShardScript) {
+  EXPECT_EQ(redirect_write_before({script, {"GET", counter_key}}), "OK");
+  EXPECT_EQ(application.receive_text(), "1");
+  EXPECT_EQ(application.receive_text(), "2");
+}
+
+TEST_F(RepeatedReadTest, ReadIsRepeatedBeforeALaterCrossShardMget) {
+  EXPECT_EQ(redirect_write_before({{"GET", counter_key}, {"MGET", counter_key, third_key}}), "OK");
+  EXPECT_EQ(application.receive_text(), "2");
+  EXPECT_EQ(application.receive_text(), "[2, 1]");
+}
+
 }  // namespace
 }  // namespace slotkv::simulation
