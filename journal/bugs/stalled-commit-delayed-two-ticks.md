@@ -15,6 +15,8 @@ batches. Their reads then got a new deadline, and waited a whole interval for th
 | `ReplyGatherer` | 7.25 | 38 | 11.8 |
 | With the fix | 6.31 | 8 | 12.6 |
 
+These builds preceded the [longer ticks](../tick-length.md), which do not apply to the three nodes of each simulated server.
+
 **Cost.** Replies that reach their deadline wait for the rest of that iteration. The effect on the main job was not measured.
 
 **Tests.** `TickOutputTest.StalledCommitsDelayReadsByAtMostOneTick` with its original limit, and `StalledCommitDelaysOnlyTheReadsOfItsOwnTick`.
