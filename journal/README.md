@@ -180,6 +180,7 @@ code of its time, and the [manual](../docs/README.md) describes the present prod
 - [The tail at 120 shards](tail-at-120-shards.md)
 - [Runs on separate machines](scale.md)
 - [The shared servers on separate machines](separate-machines.md)
+- [What requests wait for on separate machines](latency-on-separate-machines.md)
 - [What the survey found](survey.md)
 - [Performance survey](survey-results.md)
 - [Measuring build 2df0a55](release-measurement.md)

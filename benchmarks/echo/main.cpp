@@ -1,31 +1,32 @@
 // Measures what a network can carry without slotkv: servers echo small messages, and a client keeps
 // a fixed number in flight, each to a random server and on a connection of its own.
 // Usage: slotkv-echo-bench serve SECONDS HOST:PORT
-//        slotkv-echo-bench {send,probe} SECONDS HOST:PORT...
-// `probe` instead sends 200 messages per second in an open loop, and prints each round trip in
-// microseconds. Beside another load, that shows the share of the network and the machines.
+//        slotkv-echo-bench {send,probe,pipeline} SECONDS HOST:PORT...
+// `probe` instead sends 1,000 messages per second in an open loop, and prints each one's send time
+// and round trip in microseconds. Beside another load, that shows the share of the network and the
+// machines. `pipeline` has the traffic of a proxy: see PipelinedEchoClient.
 
+#include <algorithm>
 #include <array>
 #include <cstdio>
 #include <vector>
 
+#include "pipelined_echo_client.h"
 #include "runtime/network/listener.h"
 #include "util/random.h"
 
 namespace slotkv {
 namespace {
 
-constexpr size_t kMessageBytes = 80;
 constexpr size_t kConcurrency = 256;
-constexpr Duration kPollTimeout = 100ms;
-constexpr Duration kProbeInterval = 5ms;
+constexpr Duration kProbeInterval = 1ms;
 
 void run_server(const SocketAddress& address, Duration duration) {
   Poller poller = *Poller::create();
   Listener listener(poller, EventSource::kClientListener, *bind_socket(address));
   SLOTKV_CHECK(listener.start_listening());
   std::vector<FileDescriptor> sockets;
-  std::array<char, kMessageBytes> buffer{};
+  std::vector<char> buffer(PipelinedEchoClient::kMaxBytes);
   for (const MonotonicTime end = read_monotonic_clock() + duration; read_monotonic_clock() < end;) {
     for (const PollEvent& event : poller.wait_for_events(kPollTimeout)) {
       if (event.token.source == EventSource::kClientListener) {
@@ -37,7 +38,8 @@ void run_server(const SocketAddress& address, Duration duration) {
       }
       FileDescriptor& socket = sockets[event.token.id];
       const ssize_t byte_count = ::recv(socket.get(), buffer.data(), buffer.size(), 0);
-      if (byte_count <= 0 || ::send(socket.get(), buffer.data(), byte_count, MSG_NOSIGNAL) < 0) {
+      if (byte_count <= 0 ||
+          ::send(socket.get(), buffer.data(), byte_count, MSG_NOSIGNAL) != byte_count) {
         socket = {};
       }
     }
@@ -57,20 +59,22 @@ class EchoClient {
       for (size_t count = active_count_; count < kConcurrency; ++count) {
         start_request();
       }
-      poll_connections(kPollTimeout, [&](Duration /*round_trip*/) { ++request_count; });
+      poll_connections(kPollTimeout, [&](MonotonicTime /*send_time*/) { ++request_count; });
     }
     return request_count;
   }
 
   void print_round_trips(Duration duration) {
-    MonotonicTime send_time = read_monotonic_clock();
+    const MonotonicTime start_time = read_monotonic_clock();
+    MonotonicTime send_time = start_time;
     for (const MonotonicTime end = send_time + duration; send_time < end;) {
       const MonotonicTime now = read_monotonic_clock();
       for (; send_time <= now; send_time += kProbeInterval) {
         start_request();
       }
-      poll_connections(send_time - now, [](Duration round_trip) {
-        std::puts(format_text("{}", round_trip / 1us).c_str());
+      poll_connections(send_time - now, [&](MonotonicTime time) {
+        const Duration round_trip = read_monotonic_clock() - time;
+        std::puts(format_text("{} {}", (time - start_time) / 1us, round_trip / 1us).c_str());
       });
     }
   }
@@ -85,7 +89,7 @@ class EchoClient {
     MonotonicTime send_time;
   };
 
-  void poll_connections(Duration timeout, const auto& handle_round_trip) {
+  void poll_connections(Duration timeout, const auto& handle_reply) {
     for (const PollEvent& event : poller_.wait_for_events(timeout)) {
       Connection& connection = connections_[event.token.id];
       if (!connection.socket) {
@@ -97,7 +101,7 @@ class EchoClient {
       } else if (receive_reply(connection)) {
         --active_count_;
         idle_indexes_[connection.server_index].push_back(event.token.id);
-        handle_round_trip(read_monotonic_clock() - connection.send_time);
+        handle_reply(connection.send_time);
       }
     }
   }
@@ -161,9 +165,9 @@ class EchoClient {
 Status run_program(const std::vector<std::string_view>& arguments) {
   const std::chrono::seconds duration(arguments.size() < 3 ? 0
                                                            : parse_int64(arguments[1]).value_or(0));
-  if (duration <= 0s ||
-      (arguments[0] != "serve" && arguments[0] != "send" && arguments[0] != "probe")) {
-    return Error{"usage: slotkv-echo-bench {serve,send,probe} SECONDS HOST:PORT..."};
+  constexpr auto kModes = std::to_array<std::string_view>({"serve", "send", "probe", "pipeline"});
+  if (duration <= 0s || std::ranges::find(kModes, arguments[0]) == kModes.end()) {
+    return Error{"usage: slotkv-echo-bench {serve,send,probe,pipeline} SECONDS HOST:PORT..."};
   }
   std::vector<SocketAddress> addresses;
   for (const std::string_view argument : std::span(arguments).subspan(2)) {
@@ -175,6 +179,11 @@ Status run_program(const std::vector<std::string_view>& arguments) {
     run_server(addresses.front(), duration);
   } else if (arguments[0] == "probe") {
     EchoClient(std::move(addresses)).print_round_trips(duration);
+  } else if (arguments[0] == "pipeline") {
+    PipelinedEchoClient client;
+    SLOTKV_RETURN_IF_ERROR(client.connect_to_servers(addresses));
+    SLOTKV_ASSIGN_OR_RETURN(const int64_t request_count, client.run_closed_loop(duration));
+    std::puts(format_text("{} requests/s", request_count / duration.count()).c_str());
   } else {
     EchoClient client(std::move(addresses));
     client.run_closed_loop(duration / 2);  // Opens the connections.

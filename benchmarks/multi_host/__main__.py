@@ -6,7 +6,7 @@ from pathlib import Path
 from benchmarks import multi_host
 from benchmarks.clusters import SLOTKV_PROGRAM_DIRECTORY, run_script
 from benchmarks.multi_host.layout import Layout
-from benchmarks.multi_host.measurement import measure_onsale, set_clock
+from benchmarks.multi_host.measurement import measure_echo_rate, measure_onsale, set_clock
 from benchmarks.multi_host.recovery import measure_recovery
 from benchmarks.multi_host.servers import (
     START_FUNCTIONS,
@@ -47,14 +47,18 @@ def add_start_options(parser: argparse.ArgumentParser) -> None:
     add("server_flags", nargs="*", help="flags for the program, after --")
 
 
+def add_duration_option(parser: argparse.ArgumentParser) -> None:
+    parser.add_argument("--duration", type=int, default=10, help="seconds; " + DEFAULT_HELP)
+
+
 def add_measure_options(parser: argparse.ArgumentParser) -> None:
+    add_duration_option(parser)
     add = parser.add_argument
     add("--name", required=True, help="of the result")
     add("--preload", action="store_true", help="load the keys first; needed once for a cluster")
     add("--shard-rate", type=int, default=12_500, help="operations/s; 0 runs a closed loop")
     add("--shard-keys", type=int, default=500_000, help=DEFAULT_HELP)
     add("--warmup", type=int, default=3, help="seconds; " + DEFAULT_HELP)
-    add("--duration", type=int, default=10, help="seconds; " + DEFAULT_HELP)
     add("--transfers", action="store_true", help="move 2.5 slots and import 0.6 MB/s per shard")
     add("--proxy", action="store_true", help="send the load through a proxy on each client")
     add("--proxy-flags", type=shlex.split, default=[], help="as in --proxy-flags=--name=value")
@@ -72,6 +76,7 @@ def parse_options() -> argparse.Namespace:
         ("create", create_cluster, add_start_options),
         ("start", start_nodes, add_start_options),
         ("measure", measure_onsale, add_measure_options),
+        ("echo-rate", measure_echo_rate, add_duration_option),
         ("recovery", measure_recovery, add_start_options),
         ("destroy", destroy_nodes, None),
         ("round-trip", measure_round_trips, None),

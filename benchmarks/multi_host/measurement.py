@@ -14,6 +14,7 @@ from benchmarks.clusters import BenchmarkError, run_program, wait_until
 from benchmarks.host_load import list_kernel_threads, read_host_counters, read_process_cpu_times
 from benchmarks.multi_host.coordination import join_machines
 from benchmarks.multi_host.layout import Layout
+from benchmarks.multi_host.probes import list_echo_addresses, probe_disk, probe_network
 from benchmarks.multi_host.servers import format_flags, list_server_process_ids
 from benchmarks.multi_host.summary import write_summary
 from checker.resp import Client, ReplyError
@@ -105,13 +106,11 @@ def run_generator(arguments: Sequence[str], start_time: float) -> Any:
     return json.loads(result.stdout)
 
 
-def measure_echo_latencies(
-    layout: Layout, options: argparse.Namespace, start_time: float
-) -> list[int]:
+def run_probe(layout: Layout, options: argparse.Namespace, start_time: float) -> object:
     sleep_until(start_time)
-    addresses = [f"{host}:{layout.echo_port}" for host in layout.servers]
-    output = run_program(options.tools / "slotkv-echo-bench", "probe", options.duration, *addresses)
-    return list(map(int, output.split()))
+    if layout.is_server:
+        return probe_disk(layout, options.duration)
+    return probe_network(layout, options.tools, options.duration)
 
 
 def read_node_counters(layout: Layout) -> Counter[tuple[str, str]]:
@@ -152,19 +151,42 @@ def measure_machine(
     layout: Layout, options: argparse.Namespace, start_time: float
 ) -> dict[str, Any]:
     measurement_start = start_time + options.warmup
-    if layout.is_server:
-        old_counters = read_node_counters(layout)
-        sample = sample_machine(layout, measurement_start, options.duration)
-        totals: Counter[str] = Counter()
-        for (_, name), value in (read_node_counters(layout) - old_counters).items():
-            totals[name] += value
-        return sample | {"node_totals": totals}
     with ThreadPoolExecutor() as executor:
+        probes = executor.submit(run_probe, layout, options, measurement_start)
+        if layout.is_server:
+            old_counters = read_node_counters(layout)
+            sample = sample_machine(layout, measurement_start, options.duration)
+            totals: Counter[str] = Counter()
+            for (_, name), value in (read_node_counters(layout) - old_counters).items():
+                totals[name] += value
+            return sample | {"node_totals": totals, "probes": probes.result()}
         arguments = list_generator_arguments(layout, options)
         report = executor.submit(run_generator, arguments, start_time)
-        latencies = executor.submit(measure_echo_latencies, layout, options, measurement_start)
         sample = sample_machine(layout, measurement_start, options.duration)
-    return sample | {"report": report.result(), "echo_latencies_us": latencies.result()}
+    return sample | {"report": report.result(), "probes": probes.result()}
+
+
+def start_echo_server(layout: Layout, options: argparse.Namespace, stack: ExitStack) -> None:
+    address = f"{layout.bind_address}:{layout.echo_port}"
+    program = options.tools / "slotkv-echo-bench"
+    stack.enter_context(run_in_background(program, "serve", 86400, address))
+
+
+def measure_echo_rate(layout: Layout, options: argparse.Namespace) -> None:
+    """On all machines: run a closed loop of ordered echo messages, with the traffic of proxies."""
+    with ExitStack() as stack:
+        machines = stack.enter_context(join_machines(layout))
+        if layout.is_server:
+            start_echo_server(layout, options, stack)
+        sleep_until(machines.wait_for_all() + 2)
+        rate = 0
+        if not layout.is_server:
+            command = [options.tools / "slotkv-echo-bench", "pipeline", options.duration]
+            rate = int(run_program(*command, *list_echo_addresses(layout)).split()[0])
+        rates = machines.gather_values(rate)
+        machines.wait_for_coordinator()
+    if layout.is_coordinator:
+        print(f"{sum(rates.values())} requests/s")
 
 
 def measure_onsale(layout: Layout, options: argparse.Namespace) -> None:
@@ -172,9 +194,7 @@ def measure_onsale(layout: Layout, options: argparse.Namespace) -> None:
     with ExitStack() as stack:
         machines = stack.enter_context(join_machines(layout))
         if layout.is_server:
-            address = f"{layout.bind_address}:{layout.echo_port}"
-            program = options.tools / "slotkv-echo-bench"
-            stack.enter_context(run_in_background(program, "serve", 86400, address))
+            start_echo_server(layout, options, stack)
         else:
             if options.proxy:
                 start_proxy(layout, options, stack)

@@ -1,7 +1,6 @@
 """Merges the machines' results of one on-sale."""
 
 import json
-import statistics
 import subprocess
 import tempfile
 from collections import defaultdict
@@ -11,6 +10,7 @@ from typing import Any
 
 from benchmarks.clusters import BenchmarkError
 from benchmarks.multi_host.layout import Layout
+from benchmarks.multi_host.probes import summarize_probes
 
 PRINTED_TOTALS = (
     "redirects",
@@ -69,12 +69,11 @@ def compute_efficiency(rate: float, servers: list[Mapping[str, Any]]) -> dict[st
 
 
 def summarize_results(
-    layout: Layout, report: Mapping[str, Any], latencies_us: list[int], results: Mapping[str, Any]
+    layout: Layout, report: Mapping[str, Any], results: Mapping[str, Any]
 ) -> dict[str, Any]:
     servers = [results[host] for host in layout.servers if host in results]
     clients = [results[host] for host in layout.clients if host in results]
     rate, totals = report["operations_per_second"], report["totals"]
-    percentiles = statistics.quantiles(latencies_us, n=100, method="inclusive")
     return {
         "passed": report["passed"],
         "missing_hosts": [host for host in layout.hosts if host not in results],
@@ -83,7 +82,6 @@ def summarize_results(
         if len(servers) == len(layout.servers)
         else None,
         "checkout_latency_ms": report["checkout_latency_ms"],
-        "echo_latency_ms": {f"p{n}": round(percentiles[n - 1] / 1000, 2) for n in (50, 99)},
         "requests_per_write": round(totals["requests"] / max(totals["batches"], 1), 2),
         "client_totals": {name: totals[name] for name in PRINTED_TOTALS if totals[name]},
         "node_totals": sum_fields(servers, "node_totals"),
@@ -98,12 +96,14 @@ def write_summary(
     """Writes the merged report and each machine's sample, and appends to summary.jsonl."""
     clients = [results[host] for host in layout.clients if host in results]
     report = merge_reports(tool_directory, (client.pop("report") for client in clients))
-    latencies_us = [value for client in clients for value in client.pop("echo_latencies_us")]
+    probes = [result.pop("probes") for result in results.values()]
+    latencies, windows = summarize_probes(probes, report["timeline"])
     directory = layout.output_directory
     directory.mkdir(parents=True, exist_ok=True)
     (directory / f"{name}.report.json").write_text(json.dumps(report))
     (directory / f"{name}.machines.json").write_text(json.dumps(results))
-    line = json.dumps({"name": name} | summarize_results(layout, report, latencies_us, results))
+    (directory / f"{name}.windows.json").write_text(json.dumps(windows))
+    line = json.dumps({"name": name} | summarize_results(layout, report, results) | latencies)
     with (directory / "summary.jsonl").open("a") as file:
         print(line, file=file)
     print(line)

@@ -56,7 +56,8 @@ def check_summary(output):
     assert summary["passed"]
     assert summary["missing_hosts"] == []
     assert summary["checkout_latency_ms"]["p99"] > 0
-    assert summary["echo_latency_ms"]["p99"] > 0
+    assert 0 < summary["echo_latency_ms"]["p99"] <= summary["ordered_echo_latency_ms"]["p99"]
+    assert summary["limit_latency_ms"]["p50"] > summary["sync_latency_ms"]["p50"]
     assert 0 < summary["operations_per_server_cpu_second"]["processes_only"] < 1_000_000
     return summary
 
@@ -66,6 +67,10 @@ def test_measures_agents_with_transfers(run_on_all_hosts, flags):
     run_on_all_hosts("create", f"--programs={PROGRAM_DIRECTORY}")
     summary = check_summary(run_on_all_hosts(*MEASURE, "--transfers", *flags, *GENERATOR_FLAGS))
     assert summary["client_totals"]["migrations"] > 0
+
+
+def test_measures_echo_rate(run_on_all_hosts):
+    assert int(run_on_all_hosts("echo-rate", "--duration=1").split()[0]) > 0
 
 
 def test_measures_valkey(run_on_all_hosts):
