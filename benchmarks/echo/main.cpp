@@ -4,7 +4,8 @@
 //        slotkv-echo-bench {send,probe,pipeline} SECONDS HOST:PORT...
 // `probe` instead sends 1,000 messages per second in an open loop, and prints each one's send time
 // and round trip in microseconds. Beside another load, that shows the share of the network and the
-// machines. `pipeline` has the traffic of a proxy: see PipelinedEchoClient.
+// machines. `pipeline` runs a PipelinedEchoClient with several intervals between its sends, and
+// prints each interval in milliseconds with its requests per second.
 
 #include <algorithm>
 #include <array>
@@ -19,7 +20,9 @@ namespace slotkv {
 namespace {
 
 constexpr size_t kConcurrency = 256;
+constexpr Duration kPollTimeout = 100ms;
 constexpr Duration kProbeInterval = 1ms;
+constexpr std::array<Duration, 4> kSendIntervals{2ms, 4ms, 8ms, 16ms};
 
 void run_server(const SocketAddress& address, Duration duration) {
   Poller poller = *Poller::create();
@@ -180,10 +183,12 @@ Status run_program(const std::vector<std::string_view>& arguments) {
   } else if (arguments[0] == "probe") {
     EchoClient(std::move(addresses)).print_round_trips(duration);
   } else if (arguments[0] == "pipeline") {
-    PipelinedEchoClient client;
-    SLOTKV_RETURN_IF_ERROR(client.connect_to_servers(addresses));
-    SLOTKV_ASSIGN_OR_RETURN(const int64_t request_count, client.run_closed_loop(duration));
-    std::puts(format_text("{} requests/s", request_count / duration.count()).c_str());
+    for (const Duration send_interval : kSendIntervals) {
+      PipelinedEchoClient client(send_interval);
+      SLOTKV_RETURN_IF_ERROR(client.connect_to_servers(addresses));
+      SLOTKV_ASSIGN_OR_RETURN(const int64_t count, client.run_closed_loop(duration));
+      std::puts(format_text("{} {}", send_interval / 1ms, count / duration.count()).c_str());
+    }
   } else {
     EchoClient client(std::move(addresses));
     client.run_closed_loop(duration / 2);  // Opens the connections.

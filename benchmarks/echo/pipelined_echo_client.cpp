@@ -15,10 +15,15 @@ Status PipelinedEchoClient::connect_to_servers(std::span<const SocketAddress> ad
 
 Result<int64_t> PipelinedEchoClient::run_closed_loop(Duration duration) {
   int64_t request_count = 0;
-  for (const MonotonicTime end = read_monotonic_clock() + duration; read_monotonic_clock() < end;) {
-    request_count += refill_pipelines();
-    send_requests();
-    for (const PollEvent& event : poller_.wait_for_events(kPollTimeout)) {
+  MonotonicTime send_time = read_monotonic_clock();
+  for (const MonotonicTime end = send_time + duration; send_time < end;) {
+    const MonotonicTime now = read_monotonic_clock();
+    if (now >= send_time) {
+      request_count += refill_pipelines();
+      send_requests();
+      send_time = now + send_interval_;
+    }
+    for (const PollEvent& event : poller_.wait_for_events(send_time - now)) {
       Server& server = servers_[event.token.id];
       const ssize_t byte_count = ::recv(server.socket.get(), buffer_.data(), buffer_.size(), 0);
       if (byte_count <= 0) {
@@ -46,7 +51,7 @@ int64_t PipelinedEchoClient::refill_pipelines() {
   return completed_count;
 }
 
-// A socket that is full or still connects is tried again after the next poll.
+// A socket that is full or still connects is tried again after the next interval.
 void PipelinedEchoClient::send_requests() {
   for (Server& server : servers_) {
     if (const size_t byte_count = server.queued_bytes - server.sent_bytes; byte_count > 0) {

@@ -11,7 +11,6 @@
 namespace slotkv {
 
 inline constexpr size_t kMessageBytes = 80;
-inline constexpr Duration kPollTimeout = 100ms;
 
 // A closed loop with the traffic of a proxy. Each request goes to a random server, and all share
 // one socket for each server. A request completes only after the earlier ones of its pipeline.
@@ -20,6 +19,8 @@ class PipelinedEchoClient {
   static constexpr size_t kPipelineCount = 16;
   static constexpr size_t kPipelineDepth = 128;
   static constexpr size_t kMaxBytes = kPipelineCount * kPipelineDepth * kMessageBytes;
+
+  explicit PipelinedEchoClient(Duration send_interval) : send_interval_(send_interval) {}
 
   Status connect_to_servers(std::span<const SocketAddress> addresses);
   // Returns the number of completed requests.
@@ -41,6 +42,7 @@ class PipelinedEchoClient {
   int64_t refill_pipelines();
   void send_requests();
 
+  const Duration send_interval_;
   std::vector<Server> servers_;
   std::array<std::deque<Request>, kPipelineCount> pipelines_;
   Poller poller_ = *Poller::create();

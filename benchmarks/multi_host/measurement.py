@@ -179,14 +179,17 @@ def measure_echo_rate(layout: Layout, options: argparse.Namespace) -> None:
         if layout.is_server:
             start_echo_server(layout, options, stack)
         sleep_until(machines.wait_for_all() + 2)
-        rate = 0
+        lines = []
         if not layout.is_server:
             command = [options.tools / "slotkv-echo-bench", "pipeline", options.duration]
-            rate = int(run_program(*command, *list_echo_addresses(layout)).split()[0])
-        rates = machines.gather_values(rate)
+            lines = run_program(*command, *list_echo_addresses(layout)).splitlines()
+        outputs = machines.gather_values(lines)
         machines.wait_for_coordinator()
+    rates: Counter[str] = Counter()
+    for interval, rate in (line.split() for lines in outputs.values() for line in lines):
+        rates[interval] += int(rate)
     if layout.is_coordinator:
-        print(f"{sum(rates.values())} requests/s")
+        print(json.dumps({"requests_per_second_by_send_interval_ms": rates}))
 
 
 def measure_onsale(layout: Layout, options: argparse.Namespace) -> None:

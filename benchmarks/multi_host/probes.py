@@ -97,7 +97,7 @@ def add_distributions(distributions: Sequence[Mapping[int, int]]) -> Counter[int
 def summarize_latencies(histograms: Mapping[str, Iterable[Buckets]]) -> dict[str, Any]:
     counts = {name: merge_buckets(values) for name, values in histograms.items()}
     # A checkout needs a round trip to its primary, another to a replica, and one sync there.
-    if all(steps := [counts["echo"], counts["echo"], counts.get("sync", Counter())]):
+    if all(steps := [counts.get(name, Counter()) for name in ("echo", "echo", "sync")]):
         counts["limit"] = add_distributions(steps)
     return {f"{name}_latency_ms": compute_percentiles(value) for name, value in counts.items()}
 

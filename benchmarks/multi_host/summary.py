@@ -10,7 +10,7 @@ from typing import Any
 
 from benchmarks.clusters import BenchmarkError
 from benchmarks.multi_host.layout import Layout
-from benchmarks.multi_host.probes import summarize_probes
+from benchmarks.multi_host.probes import summarize_latencies, summarize_probes
 
 PRINTED_TOTALS = (
     "redirects",
@@ -95,9 +95,13 @@ def write_summary(
 ) -> None:
     """Writes the merged report and each machine's sample, and appends to summary.jsonl."""
     clients = [results[host] for host in layout.clients if host in results]
+    for client in clients:
+        client["checkout_latency_ms"] = client["report"]["checkout_latency_ms"]
     report = merge_reports(tool_directory, (client.pop("report") for client in clients))
     probes = [result.pop("probes") for result in results.values()]
     latencies, windows = summarize_probes(probes, report["timeline"])
+    for result, histograms in zip(results.values(), probes, strict=True):
+        result |= summarize_latencies(histograms)
     directory = layout.output_directory
     directory.mkdir(parents=True, exist_ok=True)
     (directory / f"{name}.report.json").write_text(json.dumps(report))

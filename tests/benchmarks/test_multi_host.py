@@ -70,7 +70,8 @@ def test_measures_agents_with_transfers(run_on_all_hosts, flags):
 
 
 def test_measures_echo_rate(run_on_all_hosts):
-    assert int(run_on_all_hosts("echo-rate", "--duration=1").split()[0]) > 0
+    summary = json.loads(run_on_all_hosts("echo-rate", "--duration=1"))
+    assert max(summary["requests_per_second_by_send_interval_ms"].values()) > 0
 
 
 def test_measures_valkey(run_on_all_hosts):
