@@ -163,7 +163,12 @@ def measure_machine(
         arguments = list_generator_arguments(layout, options)
         report = executor.submit(run_generator, arguments, start_time)
         sample = sample_machine(layout, measurement_start, options.duration)
-    return sample | {"report": report.result(), "probes": probes.result()}
+    audit_seconds = time.time() - measurement_start - options.duration
+    return sample | {
+        "report": report.result(),
+        "probes": probes.result(),
+        "audit_seconds": audit_seconds,
+    }
 
 
 def start_echo_server(layout: Layout, options: argparse.Namespace, stack: ExitStack) -> None:
@@ -196,15 +201,18 @@ def measure_onsale(layout: Layout, options: argparse.Namespace) -> None:
     """On all machines: run one on-sale. The first client merges and prints the results."""
     with ExitStack() as stack:
         machines = stack.enter_context(join_machines(layout))
+        phases = {}
         if layout.is_server:
             start_echo_server(layout, options, stack)
         else:
             if options.proxy:
                 start_proxy(layout, options, stack)
             if options.preload:
+                preload_time = time.monotonic()
                 run_program(*list_generator_arguments(layout, options), "--preload-only")
+                phases["preload_seconds"] = time.monotonic() - preload_time
         start_time = machines.wait_for_all() + 1 + len(layout.hosts) / 100
-        results = machines.gather_values(measure_machine(layout, options, start_time))
+        results = machines.gather_values(measure_machine(layout, options, start_time) | phases)
         machines.wait_for_coordinator()  # A server must not end before the clients' audits.
     if layout.is_coordinator:
         write_summary(layout, options.tools, options.name, results)
