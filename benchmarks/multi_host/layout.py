@@ -8,7 +8,7 @@ from benchmarks.clusters import NODES_PER_SHARD, BenchmarkError
 
 @dataclass(frozen=True)
 class Layout:
-    servers: list[str]  # Three consecutive servers form a group, with one in each zone.
+    servers: list[str]  # They are assigned to three zones in turn.
     clients: list[str]
     host: str  # This machine.
     bind_address: str
@@ -80,7 +80,7 @@ class Layout:
         return [f"{self.host}:{port}" for port in self.node_ports] if self.is_server else []
 
     def list_shards(self) -> list[list[str]]:
-        """Places members as `slotkv cluster create` does. A shard's primary comes first."""
+        """Places each shard on three consecutive servers. Its primary comes first."""
         return [
             [
                 f"{self.servers[first + (port + offset) % NODES_PER_SHARD]}:{port}"
