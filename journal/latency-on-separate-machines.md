@@ -20,6 +20,7 @@ It omits the order of replies. The *ordered echo* shows that cost: each reply wa
 ## The table
 
 One run of 720 s of build f81c169a from `make build`, at default settings: 30 servers with 8 cores and 12 nodes, 16 clients with 4 cores and a proxy, 60 million keys and 300 moving slots.
+The build precedes the pacer's correction 1d82e75e, and the ticks of 3 ms of 888d1181, which need more nodes on a server.
 It served 1,500,382 operations/s and imported 47 GiB. A server with four primaries was destroyed at second 576. **The target, twice the limit, is missed in all 72 windows of 10 s.**
 
 | Latency, ms | p50 | p99 | p99 of the windows: least, median, highest |
