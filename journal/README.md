@@ -170,6 +170,7 @@ code of its time, and the [manual](../docs/README.md) describes the present prod
 ## Measurements
 
 - [Where the time goes](where-the-time-goes.md)
+- [Where the time went before the speed work](where-the-time-went-before-the-speed-work.md)
 - [Baseline](baseline.md)
 - [Roofline of the on-sale](roofline.md)
 - [A fair comparison with Valkey and Redis](peer-comparison.md)

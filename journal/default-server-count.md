@@ -20,12 +20,13 @@ A split comes after seconds at best, so the initial count has to suffice. Single
 |---|---|
 | One server for each core | Twelve light shards on nine cores would pay a tenth more CPU time ([shared-event-loop.md](shared-event-loop.md)), and these six shards 7.1 µs |
 | One for each two cores | A lightly loaded host with 12 nodes and 32 cores, or a container with a small quota on such a host, would run 12 servers |
-| **One for each two of the first eight cores, or for each six nodes if that is more** | Chosen |
+| One for each two of the first eight cores, or for each six nodes if that is more | Chosen first. But 12 nodes on eight cores then had four servers, and the main job on [separate machines](latency-on-separate-machines.md) took 39 cores instead of 29 |
+| **The same by cores, but only for up to eight nodes, which would otherwise share one server** | Chosen. Nine to 14 nodes get two servers, as in 0.4.0, although eight nodes can get four. A load that saturates both waits for a split |
 
 The layouts of 12 shards on nine cores, and of 36 and 120 shards on 18, do not change. At default settings the six shards now have a p99 of 7.9 ms (6.1-8.3) in three runs, at 4.3 µs (4.3-4.6).
 Three shards on nine cores get two servers on each host. In single closed-loop runs with 384 operations in flight, one, two and three servers served 684, 801 and 585 thousand operations/s.
 
-**The cost** falls on hosts with at least three cores and few nodes. The six shards use 1.8 times the CPU time of the saturated server, and a lighter load pays the fixed cost of up to four loops.
+**The cost** falls on hosts with at least three cores and up to eight nodes. The six shards use 1.8 times the CPU time of the saturated server, and a lighter load pays the fixed cost of up to four loops.
 Closed loops on three shards use a third more for each operation, and a saturated proxy serves a tenth to a fifth less. `--servers 1` restores the former layout. The count follows the agent's CPU affinity, and ignores a cgroup's quota.
 
 ## The split

@@ -69,7 +69,7 @@ Since 155816b8 an agent starts four servers on these machines instead of two, so
 | f81c169a | **39, 39** | **13.2, 13.3** | 412, 394 | 14, 16 | 340, 93 | 1,458, 1,917 |
 | f81c169a with `--servers 2` | 29, 29 | 3.7, 3.7 | 301, 301 | 9, 11 | 137, 133 | 549, 836 |
 
-**That is a regression in CPU time, and the table above includes it.** The latencies are too noisy to rank. Starting the additional servers only when a loop saturates should serve both cases, and was not built.
+**That is a regression in CPU time, and the table above includes it.** The latencies are too noisy to rank. The [default](default-server-count.md) has since returned to two for these machines.
 
 ### The opening minute
 

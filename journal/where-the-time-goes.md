@@ -1,126 +1,83 @@
 # Where the time goes
 
-**This table is for one machine**, an otherwise idle 32-vCPU AMD EPYC VM with one virtual disk. It ran 120 shards on 18 servers, seven proxies and seven
-generators, at 1.5 million operations/s with the customer's migrations and import. It sustains that with 6 million keys, a tenth of the customer's, and
-not with 60 million. "Now" is d861005b, which is 0.4.0 (1ed5593a) with 45 commits of bug fixes and tests. Both come from `make build`, and their runs alternated.
-Cells are medians, with ranges in parentheses. Every run passed the generator's checks and audit, and no operation failed.
+**The main job still misses its limit: checkout p99 is 21 ms against 5.25, and servers take 8.6 µs per operation against a target of 6.**
 
-## The table
+This table is for one otherwise idle 32-vCPU AMD EPYC VM with one virtual disk: 120 shards on 18 servers, seven proxies and seven generators, at 1.5 million operations/s with the customer's transfers.
+"Before" is 90c384d5 and "now" is 888d1181, both from `make build`, in alternating runs. Cells are medians, with ranges in parentheses. No operation failed.
+[The first table](where-the-time-went-before-the-speed-work.md) has the method, the commands and how the limits were counted, which we did not measure again.
+[Separate machines](latency-on-separate-machines.md) have their own table, for the whole 12 minutes.
 
-| | Limit | 0.4.0 | Now | Now, each checkout across shards | Now, 60 million keys |
-|---|---|---|---|---|---|
-| Runs | | 4 of 20 s | 4 of 20 s | 3 of 10 s | 1 of 30 s |
-| Million operations/s | 1.5 offered | 1.49 (1.46-1.50) | 1.50 (1.48-1.50) | **1.15** (1.14-1.18) | **1.44** |
-| Server CPU µs per operation | 1.3 | 9.9 (9.5-10.1) | **10.4** (10.3-10.6) | 14.3 (13.9-14.4) | 9.8 |
-| Proxy CPU µs per operation | | 3.4 (3.3-3.5) | 3.6 (3.5-3.6) | 5.3 (5.1-5.3) | 3.4 |
-| Checkout p50, ms | 0.24 idle, 1.2 loaded | 13.5 (9.7-17.7) | **12.4** (10.6-14.7) | 2,949 | 713 |
-| Checkout p99 of each run, ms | The target is 5.25 | 33, 86, 614, 1,409 | **33, 35, 46, 926** | 4,653, 4,850, 4,981 | 3,473 |
-| Any operation: p50, ms | | 10.9 | 10.0 | 926 | 126 |
-| Any operation: p99, ms | | 34, 81, 492, 1,327 | 34, 36, 47, 836 | 4,588-4,981 | 3,244 |
-| Mean commit on a primary, ms | | 7.7 (4.2-13.9) | 5.5 (4.8-17.3) | 5.1 | 53 |
-| Mean log write as the loop sees it, ms | 0.12 | 3.5 (2.5-4.4) | 3.1 (2.7-3.7) | 2.9 | 10.9 |
-| Disk writes, MB/s | | 447 | 449 | 447 | 630 |
-| **Seconds until half, 90% and all of the servers had finished** | | | | | |
-| Fill | 0.9; 10 at 60 million | 3.6, 3.6, 3.6 | 3.6, 3.6, 3.6 | 3.2, 3.2, 3.2 | 28.9, 28.9, 28.9 |
-| Each node's first migration | | 2.4, 2.8, 2.9 | 2.4, 2.8, 2.9 | 2.5, 3.0, 3.0 | 5.9, 7.2, 7.5 |
-| All migrations | The run's length | 20.6, 20.9, 20.9 | 20.5, 20.6, 20.6 | 11.4, 11.6, 11.6 | 33.4, 34.7, 34.7 |
-| The import | 97% of the run's length | 20.6, 20.7, 20.9 | 20.5, 20.6, 20.6 | 11.2, 11.6, 11.6 | 33.3, 34.1, 34.7 |
+| | Limit | Before | Now | Now, 60 million keys |
+|---|---|---|---|---|
+| Runs, with 6 million keys unless stated | | 3 of 20 s | 3 of 20 s | 1 of 30 s |
+| Million operations/s | 1.5 offered | 1.50 | 1.50 | 1.50 |
+| Server CPU µs per operation | 1.3 | 10.1 (10.1-10.2) | **8.6** (8.6-8.8) | 10.7 |
+| Proxy CPU µs per operation | | 3.5 (3.3-3.5) | **2.8** (2.7-2.9) | 3.1 |
+| Checkout p50, ms | 0.24 idle, 1.2 loaded | 10.0 (9.5-10.4) | 9.3 (9.1-10.8) | 15.7 |
+| Checkout p99, ms | The target is 5.25 | 27.9 (25.1-29.2) | **21.2** (20.7-23.3) | 49 |
+| Any operation: p50, ms | | 7.8 (7.5-8.1) | 8.7 (8.4-9.2) | 13.4 |
+| Any operation: p99, ms | | 29.2 (26.4-31.0) | 20.0 (19.5-22.3) | 46 |
+| Mean commit on a primary, ms | | 4.5 (4.1-4.8) | 3.7 (3.6-4.0) | 5.7 |
+| Mean log write as the loop sees it, ms | 0.12 | 2.6 (2.5-2.8) | 2.5 (2.4-2.6) | 3.3 |
+| Disk writes, MB/s | | 472 | 472 | 888 |
+| **Seconds until half, 90% and all of the servers had finished** | | | | |
+| Fill | 0.9; 10 at 60 million | 3.2, 3.2, 3.2 | 3.0, 3.0, 3.0 | 25.6, 25.6, 25.6 |
+| Each node's first migration | | 2.4, 2.8, 2.9 | 2.4, 2.8, 2.9 | 3.4, 4.7, 5.1 |
+| All migrations | The run's length | 20.3, 20.3, 20.3 | 20.2, 20.7, 20.7 | 30.6, 31.0, 31.0 |
+| The import | 97% of the run's length | 20.2, 20.3, 20.3 | 20.2, 20.2, 20.6 | 30.6, 30.7, 31.0 |
 
-The transfers are paced, so their times show only how far they fell behind. With 60 million keys the import delivered 95% of its bytes.
-
-### How the limits were counted
-
-- **Latency:** three loopback round trips of 40 µs, and one log write of 16 KB with its `fdatasync`, which took 0.12 ms on the idle disk. Both were measured on the VM
-  of the 20 s runs. The loaded figure uses the 1.1 ms of [18 simultaneous syncs](disk-tail.md) on another VM. The median is ten times that limit.
-- **CPU time:** the [roofline](roofline.md) of one busy shard, which excludes parsing and command logic, and was not measured again. The 30 million operations of a run
-  would need 2.2 s of the 18 server cores. They took 17 s of them, or eight times as much.
-- **Fill:** the bytes that the servers wrote (2.7 and 22.5 GB), over the rate of four direct writers in a burst of 4 GB (3.1 GB/s, and 2.3 on the VM of the last two columns).
-  The servers' CPU time alone accounts for 2.5 and 21 s of it.
+The disk did not stall in these runs, whereas it did in the first table's. So the last column does not show a gain over that table.
 
 ## What the threads did
 
-Percent of wall time during the load, for the present build. Rounded medians need not add up to 100.
+Percent of wall time during the load.
 
 | Thread | User code | Sending | Receiving | Other kernel code | Waiting for a core | Blocked on the disk | Asleep, own log write pending | Asleep otherwise |
 |---|---|---|---|---|---|---|---|---|
-| **Server loop** | 55 | 13 | 3 | 6 | 9 | 0 | 13 | 2 |
-| The same in 0.4.0 | 51 | 13 | 3 | 5 | 8 | 0 | 19 | 3 |
-| The same across shards | 58 | 14 | 3 | 6 | 9 | 0 | 9 | 2 |
-| The same with 60 million keys | 54 | 10 | 3 | 5 | 5 | 0 | 22 | 0 |
-| **Log thread** | 3 | | | 5 | 6 | 51 | | 35 |
-| The same with 60 million keys | 2 | | | 1 | 2 | 81 | | 14 |
-| **Proxy** | 43 | 18 | 11 | 5 | 0 | 0 | | 24 |
-| The same across shards | 65 | 12 | 7 | 3 | 0 | 0 | | 13 |
-| Generator | 29 | 15 | 2 | 6 | 11 | 0 | | 37 |
-
-A loop sleeps in `epoll`, for its tick, a message or its log write. The samples cannot tell these apart, except by the log thread's state.
-
-We expected machines that mostly wait. **The loops are busy instead:** a server's loop runs or waits for a core 85% of the time, and a proxy runs 76% of it. It is the requests
-that wait. In the three runs with neither a disk stall nor much steal time, a log write took 2.5 to 2.8 ms, a commit 4.2 to 5.0 ms, and the median checkout 10.0 to 11.6 ms. So over half of a
-checkout's time is outside the mean commit. The device took 0.4 ms per write in the runs across shards, which write as many bytes.
+| **Server loop** | 48 | 8 | 2 | 4 | 6 | 0 | 27 | 4 |
+| The same before | 52 | 13 | 2 | 6 | 8 | 0 | 16 | 3 |
+| The same with 60 million keys | 55 | 9 | 2 | 7 | 12 | 0 | 13 | 2 |
+| **Log thread** | 3 | | | 4 | 7 | 53 | | 32 |
+| **Proxy** | 34 | 15 | 8 | 4 | 0 | 0 | | 40 |
+| The same before | 39 | 18 | 12 | 5 | 0 | 0 | | 26 |
+| Generator | 26 | 16 | 2 | 5 | 9 | 0 | | 41 |
 
 ## Why the slowest were slowest
 
-The percentage of 10 ms intervals that had each condition in the preceding 30 ms, among the 5% with the highest checkout p99, and in parentheses among all. These are correlations.
+The percentage of 10 ms intervals with each condition, among the 5% with the highest checkout p99, and in parentheses among all.
 
-| Runs | A log thread blocked for over 10 ms | A server's loop over 90% busy | A proxy over 90% busy | The load's burst |
+| Runs | The load's burst | A server's loop over 90% busy | A proxy over 90% busy | A log thread blocked for over 10 ms |
 |---|---|---|---|---|
-| Four with a p99 of 33 to 46 ms | 0 (0) | 42-69 (35-61) | 21-39 (9-25) | 17-29 (14) |
-| Three with a p99 of 614 to 1,409 ms | **41-56 (4-18)** | 9-83 (14-68) | 6-77 (5-36) | 9-16 (14) |
-| Across shards, now | 0 (0) | 50-66 (68-69) | 49-74 (**80-86**) | 0 (14) |
-| 60 million keys, both builds | 51-90 (**52-53**) | 5-52 (23-55) | 1-45 (9-38) | 10-12 (14) |
+| Before | 15-28 (14) | 20-33 (18-26) | 2-14 (3-6) | 0 |
+| Now | 31-42 (14) | 9-22 (5-6) | 0-2 (1) | 0 |
+| Now, 60 million keys | 38 (14) | 59 (31) | 14 (3) | 0 |
 
-- **The disk causes the tails of seconds**, in both builds. With 60 million keys it alternated between about 1,000 MB/s at under 1 ms per write, and 400 to 500 MB/s at 3 to 20 ms.
-  That looks like throttling by the host, which we cannot see. The main job writes 450 MB/s, or 300 bytes per operation, so it has no headroom at the lower rate.
-- **The ordinary tail has no single cause.** Bursts and saturated proxies are about twice as frequent before slow intervals, but each precedes under 40% of them.
-- In the run with 86 ms the host withheld 49 s of CPU time, and proxies waited for a core. Three other runs of 20 s lost 7 to 35 s, and the rest under 3 s.
-- **No server was a straggler.** The busiest loop ran 3 to 5 points more than the mean. The last server finished within 0.7 s of the 90th percentile in every phase, in the fill because each generator writes to all shards.
-- Across shards the latency is a growing backlog. The proxies are the busiest threads, at 87%, and the servers' loops run or wait for a core 90% of the time.
+Bursts precede a third of the slow intervals, and most of the others have none of these conditions. No server was a straggler: the busiest loop ran 3 to 6 points more than the mean.
 
-## What the bug fixes cost
+## The other targets
 
-**Servers use 5% more CPU time per operation**, and the ranges do not overlap. The increase is in the loop's user code. Proxies also use 5% more, with ranges that just overlap. We did not find
-the responsible commits. Two observations disagree: a pair of warm-up runs of 5 s gave 10.1 µs before and 9.9 after, and the runs across shards show no cost. There 0.4.0 served 1.12 million
-operations/s (1.11-1.16), at 14.4 µs (13.7-14.5) and 5.3 µs in the proxies, with a p99 of 4.9 to 5.4 s.
+Three alternating runs of 6 s, or 3 s for the closed loops, on the same VM.
 
-No change in latency can be resolved, because disk stalls and steal time dominate its range. With 60 million keys 0.4.0 served 1.15 million operations/s at a p99 of 8.8 s, but single runs on this disk do not compare the builds.
+| Case | Target | Before | Now |
+|---|---|---|---|
+| The main job: server + proxy µs; p99, ms | 6 + 2.5; 10.5, then 5.25 | 10.1 + 3.5; 50 (35-64) | 9.0 + 3.0; 26 (18-30) |
+| A tenth of the rate: server cores; p99, ms | 4; 5.25 | 9.8; 12 (11-13) | 7.7; 11 (10-12) |
+| Each checkout across shards: million operations/s; p99, ms | 1.5; twice the one-shard p99 | 1.29 (1.18-1.29); 3,047 (2,949-4,030) | 1.48 (1.47-1.48); 422 (381-606) |
+| Six shards: server µs; p99, ms | 10 ms | 2.5; 2,523 (2,195-2,851) | 4.5; **6.0** (5.8-6.7) |
+| Closed loop with 384 in flight: thousand operations/s; server µs | Valkey's 606 (592-692); 11.2 | 571 (360-585); 6.6 | 599 (575-702); 10.2 |
+| The same with 96 | Valkey's 242 (242-254); 23.8 | 175 (170-180); 21.2 | 183 (183-193); 29.8 |
+| Twelve shards: server µs; p99, ms | | 23.3; 4.2 | 22.4; 4.0 |
 
-## What to attack first
+The closed loops gain no rate beyond the noise here, and take 40 to 55% more CPU time. The load that had reached only 0.3 times Valkey's rate was not available, and we did not reproduce that ratio.
 
-1. **Disk bytes per operation.** Disk stalls raised p99 above 600 ms in three of eight runs, and recur in half of the intervals with the whole data set.
-2. **The loops' user code**, which is 55% of a server's time. At 85% utilization a loop has no headroom for a burst of 1.5 times the rate. Profile the added 5% first.
-3. **The path of a commit.** A log write takes seven times as long as the device's write, and a commit nearly two log writes. Trace single checkouts, also through the other half of their time.
-4. **The proxy's cost of a transaction across shards.** Its user code rises from 43 to 65% of the time, while it serves a quarter less.
-5. **Sends**, which take 13% of a server's time and 18% of a proxy's.
+## What stands in the way
 
-## Not measured
-
-- Separate machines, a real network, a disk for each server, and any fault.
-- The whole 12 minutes, the 40 GB import (these runs imported 0.6 to 1.6 GB), the expiry of ten-minute holds, and unpaced transfers. Only the runs with 60 million keys completed checkpoints.
-- Any size between 6 and 60 million keys, so the largest that this machine sustains is unknown.
-- The stages of a single request, the functions within user code, and the time shares during the fill.
-- The cost of the measurement. The samplers share the generators' cores, the metrics ports are on, and one generator shares its core with the disk's interrupt.
-  The earlier runs in [the manual](../docs/reference/performance.md) had no samplers, and gave 9.6 µs and a p50 of 10.9 ms.
-
-## Commands
-
-Run these as root with `perf` installed, in a checkout of each commit. The older checkout needs the present `benchmarks/*.py`.
-
-```sh
-make build
-measure="python3 -m benchmarks.measure_time_shares --server-cores 0-17 --proxy-cores 18-24 --generator-cores 25-31
-    --shards 120 --generators 7 --transfers customer"
-$measure --shard-keys 50000 --duration 20 --generator-flags=--connections=4
-$measure --shard-keys 50000 --duration 10 --generator-flags='--connections=4 --cross-shard'
-$measure --shard-keys 500000 --duration 30 --generator-flags=--connections=4
-
-cmake --build build/release --target slotkv-log-sync-bench slotkv-echo-bench
-build/release/bin/slotkv-log-sync-bench build
-build/release/bin/slotkv-echo-bench serve 5 127.0.0.1:7900 &
-sleep 1; build/release/bin/slotkv-echo-bench probe 3 127.0.0.1:7900; wait
-time (for i in 1 2 3 4; do dd if=/dev/zero of=build/zeros$i bs=1M count=1000 oflag=direct conv=fsync & done; wait)
-python3 -m benchmarks.host_load --duration 200  # Beside a run, for the device's rate and write time
-```
-
-Running and run-queue times come from `schedstat`. Kernel stacks from `perf` at 97 Hz divide the running time, and samples of `wchan` divide the rest. Latencies count from the scheduled
-send time, over all generators together. The fill's times come from polling key counts every 0.1 s, and those of the transfers from the nodes' logs.
+1. **One log write takes 2.5 ms as the loop sees it**, because 18 logs share a device with one queue. With half a tick and the appends, a write's answer takes 4.5 ms at the median before any ordering
+   ([commit-path.md](commit-path.md)). Fewer files would be faster: three took 0.6 ms in a test program, against 1.1 ms for 18. One log for a host's servers, and overlapping writes, were not built.
+2. **A connection waits for the slowest of 18 servers**, which adds half again to that median. Requests that a proxy sends at once cause 98.6% of that wait ([proxy-cpu.md](proxy-cpu.md)).
+3. **Most CPU time is per tick and server.** A tenth of the rate takes 60% of the cores, half of it in the kernel. All phases of all nodes' batches are only 8% of a tick ([control-phases.md](control-phases.md)).
+   [Longer ticks](tick-length.md) gave most of the gain, and they trade against the latency limit.
+4. **Transfers add 1.4 µs**, half of it in the hypervisor's faults on the imported data's memory ([transfer-cpu-time.md](transfer-cpu-time.md)).
+5. **Disk bytes are unchanged.** Compression and paced early checkpoints were not built.
+6. **Across shards, the servers saturate in each burst** ([cross-shard-dependencies.md](cross-shard-dependencies.md)). The code of participants and deciders is unchanged.
+7. **With few operations in flight, the sync sets the rate:** 151,000 operations/s on the disk against 296,000 on tmpfs ([pacing-trials.md](pacing-trials.md)). Valkey has no disk in this comparison.

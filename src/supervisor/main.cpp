@@ -30,7 +30,7 @@ void define_flags(CLI::App& app, AgentOptions& options) {
       ->check(CLI::Range(size_t{1}, kMaxNodeCount));
   app.add_option("--servers", options.server_count,
                  "Number of server processes, each with one event loop (default: one for each 6 "
-                 "nodes, and at least one for each 2 of the first 8 cores)")
+                 "nodes, or with up to 8 nodes one for each 2 of the first 8 cores)")
       ->transform(normalize_decimal)
       ->check(CLI::Range(size_t{1}, kMaxNodeCount));
   app.add_option("--base-port", options.base_port, "First of the nodes' consecutive ports")

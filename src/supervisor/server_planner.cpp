@@ -142,7 +142,7 @@ size_t choose_server_count(size_t node_count, size_t core_count) {
   const size_t count_by_cores =
       std::min((core_count + kCoresPerServer - 1) / kCoresPerServer, kMaxServerCountByCores);
   return std::max<size_t>(
-      std::min({std::max(count_by_nodes, count_by_cores), node_count, core_count}), 1);
+      std::min({count_by_nodes > 1 ? count_by_nodes : count_by_cores, node_count, core_count}), 1);
 }
 
 std::map<uint16_t, ServerIndex> divide_ports(std::span<const uint16_t> ports, size_t server_count) {

@@ -19,7 +19,8 @@ inline constexpr size_t kCoresPerServer = 2;
 // Each server has a fixed cost in each tick, which a lightly loaded large host should not multiply.
 inline constexpr size_t kMaxServerCountByCores = 4;
 
-// Returns the higher of the counts that these ratios give, up to one for each node and core.
+// The cores decide only if the nodes would share a single server. Returns at most one server for
+// each node and core.
 size_t choose_server_count(size_t node_count, size_t core_count);
 
 // Divides `ports` into `server_count` consecutive ranges of equal size. `cluster create` gives a

@@ -31,6 +31,8 @@ class MovePlannerTest : public testing::Test {
 TEST(ServerCountTest, FollowsTheNodesWithinTheCores) {
   EXPECT_EQ(choose_server_count(1, 0), 1);
   EXPECT_EQ(choose_server_count(12, 3), 2);
+  EXPECT_EQ(choose_server_count(12, 8), 2);
+  EXPECT_EQ(choose_server_count(12, 32), 2);
   EXPECT_EQ(choose_server_count(36, 8), 6);
   EXPECT_EQ(choose_server_count(120, 6), 6);
 }
@@ -38,7 +40,7 @@ TEST(ServerCountTest, FollowsTheNodesWithinTheCores) {
 TEST(ServerCountTest, UsesHalfOfTheCoresForFewNodes) {
   EXPECT_EQ(choose_server_count(6, 2), 1);
   EXPECT_EQ(choose_server_count(6, 6), 3);
-  EXPECT_EQ(choose_server_count(12, 32), 4);
+  EXPECT_EQ(choose_server_count(8, 32), 4);
   EXPECT_EQ(choose_server_count(3, 32), 3);
 }
 
