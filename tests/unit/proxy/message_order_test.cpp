@@ -218,6 +218,63 @@ TEST_F(UpgradeMessageOrderTest, MessagesOfOneConnectionAreUnordered) {
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(texts.front(), "[message, seats, 1]"), "texts");
 }
 
+// One proxy connection publishes on three shards, and a node of the last has a new subscriber.
+class ThreeShardMessageOrderTest : public testing::Test {
+ protected:
+  void TearDown() override { EXPECT_THAT(world.get_violations(), IsEmpty()); }
+
+  // Drops all messages between `subscriber_node` and the members of `source`.
+  void cut_links_to(const Shard& source) {
+    for (const Machine* member : source.machines) {
+      network.cut_link(subscriber_node, *member);
+      network.cut_link(*member, subscriber_node);
+    }
+  }
+  void restore_links_to(const Shard& source) {
+    for (const Machine* member : source.machines) {
+      network.restore_link(subscriber_node, *member);
+      network.restore_link(*member, subscriber_node);
+    }
+  }
+  void publish_on_shard(const Shard& shard, const std::string& channel,
+                        const std::string& payload) {
+    EXPECT_THAT(publisher.run_transaction({{"SET", get_hash_tag(shard.pinned_slot), payload},
+                                           {"PUBLISH", channel, payload}}),
+                StartsWith("[OK, "));
+  }
+
+  Cluster cluster{{.shard_count = 3}};
+  World& world = cluster.get_world();
+  Network& network = cluster.get_network();
+  const Shard& first_shard = cluster.get_shards()[0];
+  const Shard& middle_shard = cluster.get_shards()[1];
+  const Shard& last_shard = cluster.get_shards()[2];
+  Machine& subscriber_node = *last_shard.machines[1];
+  ProxyMachine proxy{cluster};
+  BlockingClient publisher = proxy.connect();
+};
+
+// An expected failure: see README.md#known-issues. The feed of `middle_shard` starts after the
+// entry that orders it behind `first_shard`, so message 2 does not wait for message 1.
+TEST_F(ThreeShardMessageOrderTest, LateFeedKeepsTheOrderOfOneConnection) {
+  world.run_for(100ms);
+  RecordingSubscriber subscriber(world, subscriber_node, "PING");
+  cut_links_to(middle_shard);
+  subscriber.send_request("SUBSCRIBE seats");
+  world.run_for(100ms);
+  cut_links_to(first_shard);
+  publish_on_shard(first_shard, "seats", "1");
+  publish_on_shard(middle_shard, "news", "0");
+  publish_on_shard(last_shard, "seats", "2");
+  restore_links_to(middle_shard);
+  world.run_for(1300ms);
+  restore_links_to(first_shard);
+  const std::vector<std::string> texts = subscriber.take_texts(2500ms);
+  ASSERT_THAT(texts, testing::UnorderedElementsAre("[subscribe, seats, 1]", "[message, seats, 1]",
+                                                   "[message, seats, 2]"));
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(texts.back(), "[message, seats, 2]"), "[message, seats, 1]");
+}
+
 TEST_F(MessageOrderTest, UnreachableShardClosesOnlyTheSubscribersOfOvertakenMessages) {
   RecordingSubscriber other_subscriber(world, other_proxy, "SUBSCRIBE news");
   set_feed_reading(shard, false);
