@@ -59,7 +59,13 @@ def test_packaged_unit_command_serves_with_packaged_config(
     command = [re.sub("^/", f"{root}/", argument) for argument in directives["ExecStart"].split()]
     server = cleanup.enter_context(subprocess.Popen(command))
     cleanup.callback(server.terminate)
-    with wait_until(lambda: Client(f"127.0.0.1:{port}"), "the server listens") as client:
+
+    def send_ping():
+        with Client(f"127.0.0.1:{port}") as client:
+            return client.execute("PING")
+
+    wait_until(send_ping, "the node has loaded its data")
+    with Client(f"127.0.0.1:{port}") as client:
         reload_command = directives["ExecReload"].replace("${MAINPID}", str(server.pid))
         subprocess.run(shlex.split(reload_command), check=True)
         assert client.execute("PING") == "PONG"
