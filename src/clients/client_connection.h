@@ -73,6 +73,7 @@ struct RequestWait {
   // A wait without a timeout of its own may also end by a timer of another module.
   RetryBackoff fallback{10ms, 160ms};
   std::optional<Term> retry_term;
+  uint64_t effect_bytes = 0;  // See RequestProgress.
 
   // Requests that end at or before `timed_offset` have waited since `start_time`.
   MonotonicTime start_time;

@@ -21,7 +21,8 @@ class WaitQueue {
                                                       : Duration{},
             .passed_barrier = std::max(find_passed_kind(wait.barrier, end_offset),
                                        find_passed_kind(wait.next_barrier, end_offset)),
-            .retry_term = wait.retry_term};
+            .retry_term = wait.retry_term,
+            .effect_bytes = wait.effect_bytes};
   }
   void park_connection(ClientConnection& connection, WaitReason reason, uint64_t end_offset);
   static void finish_request(ClientConnection& connection, uint64_t end_offset,
@@ -33,6 +34,7 @@ class WaitQueue {
       wait.timed_offset = connection.input_offset + connection.input.size();
       wait.is_timeout_shared = true;
     }
+    wait.effect_bytes = 0;
     if (wait.retry_term || wait.fallback.has_failed()) [[unlikely]] {
       wait.retry_term.reset();
       wait.fallback.clear_failures();

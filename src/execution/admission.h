@@ -60,6 +60,7 @@ struct RequestProgress {
   // The strongest completed barrier that was requested after the request arrived.
   std::optional<BarrierKind> passed_barrier;
   std::optional<Term> retry_term;  // The term in which its handler first asked for a retry.
+  uint64_t effect_bytes = 0;  // Of an earlier attempt that was rolled back to await disk space.
 };
 
 // The node's situation during one batch.

@@ -392,10 +392,16 @@ ExecutionResult Executor::execute_unit(Unit& unit, Attempt& attempt) {
 
   const size_t reply_offset = attempt.output.size();
   unit.savepoint = keyspace_.get_savepoint();
-  if (const uint64_t batch_bytes = unit.savepoint.effect_bytes + attempt.request_bytes;
+  // A unit that awaits disk space does not run again before it has it. The members reserve space
+  // only while it repeats its request, which a slow unit would do too rarely.
+  const uint64_t known_bytes = attempt.progress.effect_bytes;
+  if (const uint64_t batch_bytes =
+          unit.savepoint.effect_bytes + std::max<uint64_t>(attempt.request_bytes, known_bytes);
       batch_bytes > admission_state_.write_credit_bytes) [[unlikely]] {
-    if (const Admission admission =
-            admit_request_bytes(node_.log, *unit.request.command, unit.requirements, batch_bytes);
+    if (const Admission admission = known_bytes > 0
+                                        ? admit_added_bytes(node_.log, batch_bytes)
+                                        : admit_request_bytes(node_.log, *unit.request.command,
+                                                              unit.requirements, batch_bytes);
         !admission.is_granted()) {
       return defer_or_refuse(admission, unit, attempt);
     }
@@ -476,6 +482,9 @@ ExecutionResult Executor::execute_unit(Unit& unit, Attempt& attempt) {
       !reply.has_error() && !flags.requires_primary) [[unlikely]] {
     outcome = admit_effect_bytes(node_.log, unit.requirements,
                                  effects.substr(unit.savepoint.effect_bytes), effects.size());
+    if (outcome.wait_reason == WaitReason::kLog) {
+      attempt.progress.effect_bytes = effects.size() - unit.savepoint.effect_bytes;
+    }
   }
   if (writer_ && (reply.has_error() || !outcome.is_granted())) [[unlikely]] {
     keyspace_.roll_back_to(unit.savepoint);

@@ -353,6 +353,7 @@ ExecutionResult RequestRunner::attempt_request(ClientConnection& connection, con
   const ExecutionResult result = connection.session.tracking
                                      ? executor_.execute_tracked_request(request, attempt)
                                      : executor_.execute_request(request, attempt);
+  connection.wait.effect_bytes = attempt.progress.effect_bytes;
   const std::string_view output = attempt.output.get_view();
   const bool is_error = output.size() > reply_offset && output[reply_offset] == '-';
   if (is_error) [[unlikely]] {

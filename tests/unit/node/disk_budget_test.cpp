@@ -203,6 +203,23 @@ TEST_P(DiskBudgetTest, WriteBeyondItsShareReservesSpaceOnTheMembers) {
   expect_reads_and_deletions();
 }
 
+// Otherwise a slow write renews its request too rarely, and never gets the reservation.
+TEST_P(DiskBudgetTest, WriteBeyondItsShareRunsAgainOnlyWithItsReservation) {
+  const Shard& shard = cluster.get_shards().front();
+  ASSERT_EQ(run_on_primary(shard, {"SET", make_key(shard, 0), std::string(kMinFreeBytes, 'v')}),
+            "OK");
+  leave_free_bytes(hosts, checkpoint_bytes + 5 * kMinFreeBytes);
+  Machine& primary = *Cluster::find_primary(shard);
+  BlockingClient client = cluster.connect_to(primary);
+  cluster.get_network().set_extra_delay(primary, {.output = 30ms, .input = 30ms});
+  world.run_for(1s);
+
+  EXPECT_EQ(client.run_command({"COPY", make_key(shard, 0), make_key(shard, 1), "REPLACE"}), "1");
+
+  EXPECT_THAT(client.run_command({"INFO", "commandstats"}),
+              testing::ContainsRegex("cmdstat_copy:calls=[12],"));
+}
+
 TEST_P(DiskBudgetTest, LowDisksRefuseMessagesAndPaceOtherWrites) {
   leave_free_bytes(hosts, checkpoint_bytes + kMinFreeBytes * 3 / 4);
   const Shard& shard = cluster.get_shards().front();
