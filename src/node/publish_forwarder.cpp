@@ -6,7 +6,9 @@
 namespace slotkv {
 namespace {
 
-constexpr Duration kResendInterval = 200ms;
+// A request has only the unavailable timeout for all of its attempts.
+constexpr Duration kResendInterval = 50ms;
+constexpr Duration kLargeResendInterval = 200ms;  // From kSmallBufferBytes on.
 constexpr size_t kMaxBatchBytes = kMiB;
 // Beyond this, the events of further reads are dropped. A publisher is bounded by its held replies.
 constexpr size_t kMaxEventBatchCount = 32;
@@ -53,10 +55,12 @@ MonotonicTime PublishForwarder::flush_output() {
     }
     if (primary != nullptr && (!is_sent || now >= resend_time_)) {
       request.term = log.get_term();
-      resend_time_ = now + kResendInterval;
+      resend_time_ = now + (request.effects.size() < kSmallBufferBytes ? kResendInterval
+                                                                       : kLargeResendInterval);
       sender_.send_message(primary->address.get_peer_endpoint(), request);
     }
-    return now + kResendInterval / 4;
+    return resend_time_ > now ? std::min(resend_time_, now + kResendInterval)
+                              : now + kResendInterval;
   }
   return MonotonicTime::max();
 }

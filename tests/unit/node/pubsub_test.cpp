@@ -307,6 +307,18 @@ TEST_F(PubSubTest, ReplicaForwardsAPipelineOnceAndInOrderOverALossyNetwork) {
   EXPECT_EQ(subscriber.take_texts(), expected_texts);
 }
 
+TEST_F(PubSubTest, ReplicaForwardsAMessageOnceAfterTenConsecutiveLosses) {
+  RecordingSubscriber subscriber(world, primary, "SUBSCRIBE news");
+  int loss_count = 0;
+  network.set_message_filter(
+      [&](const Endpoint& /*recipient*/, PeerChannel channel, std::string& message) {
+        return channel != PeerChannel::kPubSub || message.find("payload") == std::string::npos ||
+               ++loss_count > 10;
+      });
+  EXPECT_EQ(replica_client.run_command({"PUBLISH", "news", "payload"}), "0");
+  EXPECT_THAT(subscriber.take_texts(), ElementsAre("[message, news, payload]"));
+}
+
 TEST_F(PubSubTest, ReplicaThatIsCutOffAcknowledgesNoMessage) {
   network.isolate_machine(replica);
   replica_client.send_bytes("PUBLISH news a\r\nECHO between\r\nPUBLISH news b\r\n", 3);
