@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "commands/command_table.h"
+#include "commands/key_pattern.h"
 #include "proxy/cross_shard/cross_shard_request.h"
 #include "proxy/cross_shard_pop.h"
 #include "proxy/lazy_value.h"
@@ -47,14 +48,15 @@ struct RequestRoute {
   bool reads_keys = false;
   bool has_script = false;
   bool is_keyspace_wide = false;
-  bool changes_catalog = false;  // Its effects are in no entry that could hold its reply.
+  bool may_use_undeclared_keys = false;  // SCAN and RANDOMKEY only list them.
+  bool changes_catalog = false;          // Its effects are in no entry that could hold its reply.
   bool allows_replica = false;
   bool is_expensive = false;      // It can occupy a node until the execution timeout.
   std::vector<Slot> other_slots;  // Of further keys.
 
   bool has_writing_script() const { return has_script && may_write; }
   bool may_have_messages() const { return may_publish || has_writing_script(); }
-  bool reaches_unnamed_keys() const { return has_script || is_keyspace_wide; }
+  bool reaches_unnamed_keys() const { return may_use_undeclared_keys || is_keyspace_wide; }
   bool is_keyless_message() const { return may_publish && !slot && !reads_keys; }
   void add_slot(Slot added) {
     if (!slot) {
@@ -85,6 +87,8 @@ struct RequestRoute {
     reads_keys |= !request.keys.empty() || command.flags.is_keyspace_wide;
     has_script |= runs_script;
     is_keyspace_wide |= command.flags.is_keyspace_wide;
+    may_use_undeclared_keys |= runs_script || has_key_pattern(request) ||
+                               (command.flags.is_keyspace_wide && !has_listing_scope(command));
     changes_catalog |= command.flags.changes_catalog;
     is_expensive |= !runs_script && !command.flags.is_fast && !command.flags.is_size_bounded &&
                     (command.flags.reads_all_keys || request.keys.size() > 1);
@@ -104,6 +108,12 @@ struct RetryState {
   std::string_view get_last_error_message() const {
     return std::string_view(last_error).substr(1, last_error.size() - 3);
   }
+};
+
+// Where an answered cross-shard request has run.
+struct CrossShardTrace {
+  ShardIndex decider_index = 0;
+  boost::container::small_vector<Slot, 16> slots;
 };
 
 // A command or a whole transaction whose reply the client has yet to get. A busy proxy has
@@ -155,6 +165,7 @@ struct PendingRequest {
   ShardReply* capture = nullptr;                   // Receives the reply instead of the client.
   std::unique_ptr<CrossShardRequest> cross_shard;  // Until it is answered.
   std::unique_ptr<CrossShardPop> cross_shard_pop;  // The request is its last attempt.
+  LazyValue<CrossShardTrace> cross_shard_trace;    // If an earlier request was unanswered.
   LazyValue<std::string> generated_bytes;
   std::vector<std::string> script_digests;
 

@@ -152,6 +152,7 @@ class RequestPipeline {
     uint64_t last_sent_number = 0;          // The highest PendingRequest::number.
     uint64_t reservation_number = 0;        // It is reserved while this is `reservation_number_`.
     uint64_t delay_reservation_number = 0;  // Likewise. See follows_delayed_request.
+    uint64_t part_reservation_number = 0;   // Likewise. No attempt may have a part on it.
     // The client's input before it was pipelined behind a request that the primary refused until
     // its timeout.
     uint64_t timed_out_input_offset = 0;
@@ -228,6 +229,17 @@ class RequestPipeline {
   bool convert_to_cross_shard(PendingRequest& request);
   void order_by_keys(PendingRequest& request, const KeyHashes* key_hashes);
   Predecessors record_key_uses(const PendingRequest& request, const KeyHashes* key_hashes);
+  // Whether `request` can use keys on `shard` by which the KeyOrder has not ordered it.
+  static bool may_use_unordered_keys(const PendingRequest& request, const ShardLinks& shard) {
+    return request.route.may_use_undeclared_keys &&
+           (shard.gain_version > request.first_map_version ||
+            (request.cross_shard && request.is_exclusive));
+  }
+  // Makes `request` await the earlier cross-shard requests with a key on `shard`, and ends the
+  // undecided attempts of the later ones.
+  void order_by_shard(PendingRequest& request, const ShardLinks& shard);
+  // Whether `request` spans shards, and has a key whose present owner is `shard`.
+  bool has_cross_shard_key(const PendingRequest& request, const ShardLinks& shard) const;
   bool is_ready_to_decide(const PendingRequest& request);
   // These two return false if the request blocks.
   std::optional<bool> dispatch_split_request(PendingRequest& request);
@@ -285,6 +297,9 @@ class RequestPipeline {
   // Returns a later request that has run or is sent where `request` must precede it, or null.
   const PendingRequest* find_overtaking_request(const PendingRequest& request,
                                                 const ShardLinks& shard);
+  // Returns a later request that has run or is sent, and has a slot that `shard` now owns, or null.
+  const PendingRequest* find_later_slot_use(const PendingRequest& request,
+                                            const ShardLinks& shard) const;
   // Whether all later requests that have been sent are reads that may run again.
   static bool can_repeat_later_reads(const PendingRequest& request);
   // Discards their replies and circuits. Requires that `request` is the first unanswered one.
@@ -364,6 +379,7 @@ class RequestPipeline {
   uint32_t message_shard_count_ = 0;  // Of the shards with a `message_position`.
   uint64_t last_request_number_ = 0;
   uint64_t reservation_number_ = 1;
+  uint64_t last_part_reservation_number_ = 0;  // Of any shard.
   uint64_t reservation_map_version_ = 0;
   uint64_t dispatched_map_version_ = 0;  // Of the last dispatch that has reached all requests.
   ShardLinks* write_shard_ = nullptr;    // Of the last unanswered write among the reservations.

@@ -1,7 +1,6 @@
 // The requests of a RequestPipeline whose keys are on several shards. See CrossShardRequest and
 // KeyOrder, and journal/cross-shard-coordinator.md.
 
-#include "commands/key_pattern.h"
 #include "execution/executor.h"
 #include "proxy/request_pipeline.h"
 
@@ -113,7 +112,6 @@ Predecessors RequestPipeline::record_key_uses(const PendingRequest& request,
     coordinator->get_layout().record_uses(order, user, !coordinator->may_skip_locks());
     return user.predecessors;
   }
-  bool reaches_unnamed_keys = request.route.reaches_unnamed_keys() || request.watch;
   if (key_hashes != nullptr && key_hashes->is_complete()) {
     for (const uint64_t hash : key_hashes->get_hashes()) {
       order.add_circuit_use(user, hash);
@@ -127,16 +125,36 @@ Predecessors RequestPipeline::record_key_uses(const PendingRequest& request,
     for (const SlotKey& key : requests.get_all_keys()) {
       order.add_circuit_use(user, key.get_hash());
     }
-    for (size_t index = 0; index < requests.size(); ++index) {
-      reaches_unnamed_keys |= has_key_pattern(requests.get_request(index));
-    }
   }
-  if (request.route.slot && reaches_unnamed_keys) {
+  if (request.route.slot && (request.route.reaches_unnamed_keys() || request.watch)) {
     if (const ShardLinks* shard = proxy_.routes.find_owner(*request.route.slot)) {
       order.add_whole_shard_use(user, shard->index);
     }
   }
   return user.predecessors;
+}
+
+void RequestPipeline::order_by_shard(PendingRequest& request, const ShardLinks& shard) {
+  for (const PendingRequest* other = &dispatch_cache_.get_first_unanswered(); other != nullptr;
+       other = other->next.get()) {
+    if (other == &request || !other->cross_shard || !has_cross_shard_key(*other, shard)) {
+      continue;
+    }
+    if (other->number < request.number) {
+      request.predecessors.get_mutable().add_single(other->number);
+    } else if (other->state == PendingRequest::State::kWaiting &&
+               other->cross_shard->get_phase() != Phase::kIdle) {
+      other->cross_shard->suspend_attempt();
+    }
+  }
+}
+
+bool RequestPipeline::has_cross_shard_key(const PendingRequest& request,
+                                          const ShardLinks& shard) const {
+  const auto is_owned = [&](Slot slot) { return proxy_.routes.find_owner(slot) == &shard; };
+  return request.cross_shard ? std::ranges::any_of(request.cross_shard->get_layout().keys, is_owned,
+                                                   &KeyLayout::Key::slot)
+                             : std::ranges::any_of(request.cross_shard_trace->slots, is_owned);
 }
 
 bool RequestPipeline::is_ready_to_decide(const PendingRequest& request) {
@@ -206,6 +224,12 @@ bool RequestPipeline::must_delay_attempt(const PendingRequest& request) {
     register_as_waiting();
     return true;
   }
+  if (last_part_reservation_number_ == reservation_number_ &&
+      std::ranges::any_of(coordinator.get_layout().keys, [this](const KeyLayout::Key& key) {
+        return get_state(key.placement.shard_index).part_reservation_number == reservation_number_;
+      })) [[unlikely]] {
+    return true;
+  }
   if (request.bypasses_circuits()) {
     return is_at_part_limit();
   }
@@ -259,6 +283,10 @@ const PendingRequest* RequestPipeline::find_overtaking_key_use(
   const auto has_key = [&](const SlotKey& key) {
     return std::ranges::count(keys, key.get_hash(), &KeyLayout::Key::hash) > 0;
   };
+  const auto is_used_shard = [&](ShardIndex shard_index) {
+    return std::ranges::any_of(
+        keys, [&](const KeyLayout::Key& key) { return key.placement.shard_index == shard_index; });
+  };
   // The request reaches unnamed keys only on its decider.
   const ShardIndex decider_index = request.cross_shard->get_layout().decider_index;
   const auto is_on_decider = [&](Slot slot) {
@@ -268,11 +296,14 @@ const PendingRequest* RequestPipeline::find_overtaking_key_use(
   for (const PendingRequest* later = request.next.get(); later != nullptr;
        later = later->next.get()) {
     if (later->shard == nullptr) {
+      // An answered cross-shard read has no shard. Only another plan can share keys with it.
+      if (request.is_exclusive && later->route.may_use_undeclared_keys &&
+          is_used_shard(later->cross_shard_trace->decider_index)) {
+        return later;
+      }
       continue;
     }
-    const bool is_on_used_shard = std::ranges::any_of(keys, [&](const KeyLayout::Key& key) {
-      return key.placement.shard_index == later->shard->index;
-    });
+    const bool is_on_used_shard = is_used_shard(later->shard->index);
     if (request.route.reaches_unnamed_keys() &&
         (later->shard->index == decider_index || later->route.has_slot_that(is_on_decider))) {
       return later;
@@ -323,6 +354,12 @@ void RequestPipeline::finish_cross_shard_request(PendingRequest& request, std::s
   }
   for (const std::shared_ptr<WatchState>& watch : coordinator->get_watches()) {
     discard_watch(*watch);
+  }
+  if (!is_first_unanswered(request)) {
+    CrossShardTrace& trace = request.cross_shard_trace.get_mutable();
+    trace.decider_index = coordinator->get_layout().decider_index;
+    std::ranges::transform(coordinator->get_layout().keys, std::back_inserter(trace.slots),
+                           &KeyLayout::Key::slot);
   }
   finish_request(request, coordinator->get_reply());
   if (coordinator->has_exports()) {

@@ -96,6 +96,9 @@ bool RequestPipeline::dispatch_to_shard(PendingRequest& request, ShardLinks& sha
       return *is_unblocked;
     }
   }
+  if (key_order_ && may_use_unordered_keys(request, shard)) [[unlikely]] {
+    order_by_shard(request, shard);
+  }
   if (request.predecessors.is_allocated()) [[unlikely]] {
     dispatch_cache_.remove_answered_requests(request.predecessors.get_mutable());
   }
@@ -104,7 +107,7 @@ bool RequestPipeline::dispatch_to_shard(PendingRequest& request, ShardLinks& sha
     return request.lets_others_pass();  // It is held.
   }
   if (const PendingRequest* later = find_overtaking_request(request, shard)) [[unlikely]] {
-    if (can_repeat_later_reads(request)) {
+    if (later->shard != nullptr && can_repeat_later_reads(request)) {
       if (!is_first_unanswered(request)) {
         return false;
       }

@@ -37,22 +37,37 @@ const PendingRequest* RequestPipeline::find_overtaking_request(const PendingRequ
   if (request.capture != nullptr) {  // The requests of one round have no order.
     return nullptr;
   }
+  if (may_use_unordered_keys(request, shard)) [[unlikely]] {
+    if (const PendingRequest* later = find_later_slot_use(request, shard)) {
+      return later;
+    }
+  }
   if (request.cross_shard) [[unlikely]] {
     return find_overtaking_key_use(request);
   }
-  // A script can reach a slot that a later request has used on that slot's former owner.
-  const bool may_reach_gained_slot =
-      request.route.has_script && shard.gain_version > request.first_map_version;
-  if (get_state(shard).last_sent_number <= request.number && request.circuit_number == 0 &&
-      !may_reach_gained_slot) [[likely]] {
+  if (get_state(shard).last_sent_number <= request.number && request.circuit_number == 0)
+      [[likely]] {
     return nullptr;
   }
-  const auto is_owned = [&](Slot slot) { return proxy_.routes.find_owner(slot) == &shard; };
   for (const PendingRequest* later = request.next.get(); later != nullptr;
        later = later->next.get()) {
     if (later->shard != nullptr && must_precede(request.route, later->route) &&
-        (later->shard == &shard || later->circuit_number == request.circuit_number ||
-         (may_reach_gained_slot && later->route.has_slot_that(is_owned)))) {
+        (later->shard == &shard || later->circuit_number == request.circuit_number)) {
+      return later;
+    }
+  }
+  return nullptr;
+}
+
+// The use may have been on the slot's former owner, or in a part.
+const PendingRequest* RequestPipeline::find_later_slot_use(const PendingRequest& request,
+                                                           const ShardLinks& shard) const {
+  const auto is_owned = [&](Slot slot) { return proxy_.routes.find_owner(slot) == &shard; };
+  for (const PendingRequest* later = request.next.get(); later != nullptr;
+       later = later->next.get()) {
+    if ((later->shard != nullptr || later->cross_shard_trace.is_allocated()) &&
+        must_precede(request.route, later->route) &&
+        (later->route.has_slot_that(is_owned) || has_cross_shard_key(*later, shard))) {
       return later;
     }
   }
@@ -196,11 +211,23 @@ void RequestPipeline::reserve_shards(PendingRequest& request) {
       }
     }
   };
+  const auto reserve_parts = [&](const ShardLinks& shard) {
+    get_state(shard).part_reservation_number = last_part_reservation_number_ = reservation_number_;
+    is_cacheable = false;
+  };
   request.route.visit_slots([&](Slot slot) {
     const ShardLinks* slot_owner = routes.find_owner(slot);
     const ShardLinks* next_owner = routes.find_next_owner(slot);
     reserve_shard(slot_owner);
     reserve_shard(next_owner);
+    if (request.route.may_use_undeclared_keys) {
+      if (slot_owner != nullptr && may_use_unordered_keys(request, *slot_owner)) [[unlikely]] {
+        reserve_parts(*slot_owner);
+      }
+      if (next_owner != nullptr) [[unlikely]] {
+        reserve_parts(*next_owner);
+      }
+    }
     is_cacheable &= slot_owner == owner && next_owner == nullptr;
   });
   const uint32_t old_part_count = running_part_count_;

@@ -260,5 +260,88 @@ TEST_F(RepeatedReadTest, ReadIsRepeatedBeforeALaterCrossShardMget) {
   EXPECT_EQ(application.receive_text(), "[2, 1]");
 }
 
+// A script has its declared key on the first of three shards, and its undeclared key on the second.
+// The third decides the cross-shard requests, and the declared key moves to the second.
+class UndeclaredKeyOrderTest : public RepeatedReadTest {
+ protected:
+  void start_migration() {
+    EXPECT_EQ(cluster.connect_to(source).run_command(
+                  {"CLUSTER", "MIGRATESLOTS", "SLOTSRANGE", "1", "1", "NODE",
+                   format_identifier(target.get_services().log.get_node_id())}),
+              "OK");
+  }
+  void hold_source_links() {
+    for (const Machine* machine : cluster.get_shards()[0].machines) {
+      proxy.hold_link(*machine);
+    }
+  }
+  void redirect_script_before(const Command& later) {
+    hold_source_links();
+    application.send_command(increment);
+    application.send_command(later);
+    start_migration();
+    world.run_for(500ms);
+    proxy.release_links();
+  }
+
+  Machine& source = *cluster.get_shards()[0].machines[0];
+  Machine& target = *cluster.get_shards()[1].machines[0];
+  const Command increment = {"EVAL", "return redis.call('INCR', ARGV[1])", "1",
+                             get_hash_tag(make_slot(1)), counter_key};
+};
+
+TEST_F(UndeclaredKeyOrderTest, ScriptIsNotRetriedAfterALaterCrossShardWrite) {
+  redirect_script_before({"MSET", third_key, "10", counter_key, "10"});
+  EXPECT_THAT(application.receive_text(), StartsWith("-TRYAGAIN"));
+  EXPECT_EQ(application.receive_text(), "OK");
+  EXPECT_EQ(application.run_command({"GET", counter_key}), "10");
+}
+
+TEST_F(UndeclaredKeyOrderTest, ScriptIsNotRetriedAfterALaterCrossShardRead) {
+  redirect_script_before({"MGET", third_key, counter_key});
+  EXPECT_THAT(application.receive_text(), StartsWith("-TRYAGAIN"));
+  EXPECT_EQ(application.receive_text(), "[1, 1]");
+}
+
+TEST_F(UndeclaredKeyOrderTest, RedirectedScriptPrecedesALaterUndecidedWrite) {
+  proxy.hold_link(target);
+  redirect_script_before({"MSET", third_key, "10", counter_key, "10"});
+  EXPECT_EQ(application.receive_text(), "2");
+  EXPECT_EQ(application.receive_text(), "OK");
+  EXPECT_EQ(application.run_command({"GET", counter_key}), "10");
+}
+
+TEST_F(UndeclaredKeyOrderTest, RedirectedScriptFollowsAnEarlierCrossShardRead) {
+  Machine& decider = *cluster.get_shards()[2].machines[0];
+  ASSERT_EQ(cluster.connect_to(decider).run_command({"CLIENT", "PAUSE", "900", "WRITE"}), "OK");
+  application.send_command({"SET", third_key, "5"});
+  application.send_command({"MGET", third_key, counter_key});
+  hold_source_links();
+  application.send_command(increment);
+  start_migration();
+  world.run_for(300ms);
+  proxy.release_links();
+  for (const char* expected : {"OK", "[5, 1]", "2"}) {
+    EXPECT_EQ(application.receive_text(), expected);
+  }
+}
+
+TEST_F(UndeclaredKeyOrderTest, AnnouncedMigrationFailsNoScriptBeforeCrossShardWrites) {
+  constexpr int kPairCount = 500;
+  const std::string prefix = get_hash_tag(make_slot(1));
+  start_migration();
+  for (int index = 0; index < kPairCount; ++index) {
+    const std::string suffix = std::to_string(index);
+    application.send_command({"EVAL", "return redis.call('INCR', KEYS[1])", "1", prefix});
+    application.send_command({"MSET", third_key + suffix, "1", counter_key + suffix, "1"});
+    world.run_for(200us);
+  }
+  ASSERT_EQ(cluster.find_owner(Slot{1}), &target);
+  for (int index = 0; index < kPairCount; ++index) {
+    ASSERT_EQ(application.receive_text(), std::to_string(index + 1));
+    ASSERT_EQ(application.receive_text(), "OK");
+  }
+}
+
 }  // namespace
 }  // namespace slotkv::simulation
