@@ -1,31 +1,30 @@
-# A replica that missed `unfence` revived an old mirror
+# A replica that missed the end of the fence revived an old mirror
 
 **Found by** the developer of the [first fix](stale-fence-token-revived-a-mirror.md) (a model).
 
-**Symptom.** A replica was disconnected during `slotkv unfence`, reconnected, and replaced a primary that then stayed down. The old mirror deleted the newer keys.
+**Symptom.** A replica was disconnected during `slotkv unfence` or `promote --skip-refused`, reconnected, and replaced a primary that then stayed down. The old mirror deleted the
+newer keys. In a Redis cluster of one shard, a former primary that had missed `unfence` did the same.
 
-**Cause.** The replica kept the token, and its replication IDs equalled those after an ordinary failover. The mirror also took an all-zero previous ID for that of a direct
-successor. A server has that after a restart from an AOF, and after `repl-backlog-ttl` without replicas.
+**Cause.** The token is configuration, which is not replicated, and it vouched for data, which is. The replica kept the token, and its replication IDs equalled those after an
+ordinary failover. A cluster's primaries were not verified at all.
 
-**Fix.** `unfence` removes the primary's token in one transaction with `REPLICAOF` to port 0 and `REPLICAOF NO ONE`, which changes the replication ID. Any replica with a later
-write has the new ID, so it is no direct successor, and the mirror waits for the other servers. A zero ID is no evidence any more. The recorded primary may still change its
-own ID, if it has received no replication since and has [never reset its statistics](reset-statistics-hid-a-failback.md).
+**Fix.** The evidence is now in the data. The mirror loads a function library, the *marker*, that names its token and the primary's replication ID. `unfence_node` deletes it before
+it lifts the fence, so the deletion precedes every other client's write in that ID's stream. A primary that the mirror has not recorded is trusted only if it has the token, which
+covers the writes under its own ID, and the marker of that ID or the previous one. Otherwise all recorded servers must confirm the token, now also in a cluster.
 
-| Not built | Reason |
+| Option | Result |
 |---|---|
+| `unfence` changes the replication ID with `REPLICAOF` | Built first, and removed. A cluster refuses the command, `promote` verifies the ID, and it caused [two](unfence-missed-a-chained-replica.md) [regressions](unfence-counted-as-a-former-replica.md) |
 | Wait for the former primary after every failover | Each crash of a primary would stop the mirror and its promotion |
-| A key or library as a marker, which `unfence` deletes | Backups and imports of the target would have it |
-| Compare replication offsets | Pings advance them, and a killed mirror has not stored its last one |
+| A marker without the replication ID | A replica that is unfenced while its primary is down cannot delete it, and later passes it on with newer writes |
+| A library that marks the end of the fence | It would stay in the live data, and `FUNCTION FLUSH` would revive the mirror |
+| Compare replication offsets, or read the backlog | Pings and expiries advance them, and an expiry looks like a client's `DEL` |
 
-**Cost.** `unfence` of a mirror's primary with a backlog needs `REPLICAOF`. Its replicas resynchronize partially, and its blocked clients get an error. A primary that restarts
-without an RDB file needs all recorded servers before the mirror continues.
+**Cost.** `FUNCTION LIST` and the RDB files of a fenced target show one more library, which imports omit. `unfence` of such a target needs `FUNCTION`, `EVAL` and `WAIT`. A primary
+that restarts without an RDB file, or that refused the marker for its memory, needs all recorded servers before the mirror continues. That now includes the nodes of a cluster.
 
-**Limits.** A fence that is lifted by `CONFIG SET` changes no ID. Neither does `promote`, which ends its directory, but not an older copy of that. A Redis cluster refuses `REPLICAOF`. There `unfence`
-fails while a node is unreachable, and the mirror needs its token on all primaries.
+**Limit.** A fence that is lifted by `CONFIG SET` leaves the marker. The mirror then notices only if the unfenced server answers.
 
-**Open.** Both of the last two lose keys, and are in the README with the expected failures `test_copy_of_a_directory_from_before_its_promotion_deletes_nothing` and
-`test_token_of_a_cluster_replica_that_missed_unfence_is_not_trusted`. No fix was attempted. `promote` could change the ID too, but it verifies the target's history and token
-after lifting the fence and when it is repeated, so it would need a stored stage for that change. A cluster needs recorded servers, and other evidence of a direct successor.
-
-**Tests.** `test_token_of_a_replica_that_was_disconnected_during_unfence_is_not_trusted`, `test_replica_continues_after_unfence`,
-`test_unfence_without_replicaof_leaves_the_fence` and `test_mirror_continues_after_the_backlog_of_a_dead_replica_is_freed`.
+**Tests.** `test_copy_of_a_directory_from_before_its_promotion_deletes_nothing`, `test_token_of_a_cluster_replica_that_missed_unfence_is_not_trusted`,
+`test_token_of_a_cluster_primary_that_missed_unfence_is_not_trusted`, `test_token_of_a_replica_that_was_disconnected_during_unfence_is_not_trusted`,
+`test_mirror_follows_the_cluster_replica_of_a_dead_primary` and `test_concurrent_unfence_commands_succeed`.

@@ -6,9 +6,8 @@
 
 **Cause.** The new replication ID makes each replica synchronize again, and the import takes each synchronization beyond the replicas for that of a former one.
 
-**Fix.** `unfence` sends the marker with which imports discount their own synchronizations, once for each replica that it has seen connected under both IDs.
-A marker follows its synchronization, so an interrupted run can only cause a refusal.
+**Fix.** `unfence` first waited up to 3 s for the replicas, and discounted their synchronizations. It now changes no replication ID, so they stay connected.
 
-**Cost.** `unfence` of a mirror's target waits up to 3 s for the replicas. One that reconnects later still causes the refusal.
+**Cost.** None.
 
 **Test.** `test_import_after_unfence_counts_each_replica_once`.

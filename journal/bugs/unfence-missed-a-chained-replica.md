@@ -6,8 +6,8 @@
 
 **Cause.** The primary's new replication ID makes each replica disconnect its own replicas. The traversal read a replica's list after that.
 
-**Fix.** `unfence` traverses the standalone servers before it changes any.
+**Fix.** `unfence` first traversed the standalone servers before it changed any. It now changes no replication ID, so that order is gone too.
 
-**Cost.** An unreachable standalone server delays the end of all fences by its connection timeout. `promote` and Redis clusters keep the former order.
+**Cost.** None.
 
 **Test.** `test_unfence_reaches_a_chained_replica_that_does_not_reconnect`.

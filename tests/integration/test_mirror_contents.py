@@ -260,7 +260,8 @@ def test_libraries_of_the_target_change_only_with_replace(
     assert "library 'shared'" in mirror.run_promote(check=False).stderr
 
     assert source.execute("SET", "order", 1) == "OK"
-    assert len(target.execute("FUNCTION", "LIST")) == 2
+    names = {library[1] for library in target.execute("FUNCTION", "LIST")}
+    assert names - {"slotkv_mirror_marker"} == {"own", "shared"}
     assert "library 'own'" in mirror.run_promote("--source-fenced", "--replace").stdout
     assert len(target.execute("FUNCTION", "LIST")) == 1
     assert target.execute("FCALL", "get_shared", 1, "key") == 2

@@ -1,17 +1,12 @@
 """A mirror and its promotion under the failovers, pauses and client limits of a Redis target."""
 
 import shutil
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
 from harness import get_error_code, wait_until
-from harness.imports import (
-    KnownIssueError,
-    mark_known_issue,
-    run_failing_import,
-    run_import,
-    unfence_source,
-)
+from harness.imports import run_failing_import, run_import, unfence_source
 from harness.programs import run_program
 from harness.reference_servers import REFERENCE_NAMES, form_reference_cluster
 
@@ -118,15 +113,10 @@ def check_restarted_mirror_keeps_order(mirror, server):
     mirror.flags = ("--timeout", 1)
     assert server.execute("GET", "order") == "1"
     mirror.start()
-    wait_until(
-        lambda: mirror.process.poll() or not server.execute("GET", "order"),
-        "the mirror exits or deletes the key",
-    )
-    if not server.execute("GET", "order"):
-        raise KnownIssueError("the mirror has deleted the key order")
+    assert_mirror_keeps_order(mirror, server)
+    assert "newer writes" in mirror.wait_for_failure()
 
 
-@mark_known_issue("promote changes no replication ID")
 def test_copy_of_a_directory_from_before_its_promotion_deletes_nothing(replicated_target, tmp_path):
     _, primary, replica, mirror = replicated_target
     mirror.kill()
@@ -146,15 +136,53 @@ def test_copy_of_a_directory_from_before_its_promotion_deletes_nothing(replicate
     check_restarted_mirror_keeps_order(mirror, replica)
 
 
-@mark_known_issue("a Redis cluster refuses REPLICAOF")
-def test_token_of_a_cluster_replica_that_missed_unfence_is_not_trusted(
-    start_cluster, start_reference, start_mirror
-):
+@pytest.fixture
+def one_shard_target(start_cluster, start_reference, start_mirror):
+    """The source, the primary and replica of a Redis cluster, and a current mirror."""
+    source = start_cluster(1)
     primary, replica = (start_reference("valkey", "--cluster-enabled", "yes") for _ in range(2))
     form_reference_cluster([primary])
     replica.replicate_from(primary)
-    mirror = start_mirror(start_cluster(1), primary)
+    mirror = start_mirror(source, primary)
     mirror.wait_until_current()
+    return source, primary, replica, mirror
+
+
+def take_over_shard(replica, key):
+    replica.execute("CLUSTER", "FAILOVER", "TAKEOVER")
+    with replica.connect() as client:
+        wait_until(lambda: not get_error_code(client.try_execute("GET", key)), "it serves the key")
+
+
+def test_mirror_follows_the_cluster_replica_of_a_dead_primary(one_shard_target):
+    source, primary, replica, _ = one_shard_target
+    wait_until(lambda: replica.execute("FUNCTION", "LIST"), "the replica has the marker")
+    primary.kill()
+    take_over_shard(replica, "seat")
+
+    source.execute("SET", "seat", "sold")
+
+    wait_until(lambda: replica.execute("GET", "seat") == "sold", "the mirror follows")
+
+
+def test_token_of_a_cluster_primary_that_missed_unfence_is_not_trusted(one_shard_target):
+    _, primary, replica, mirror = one_shard_target
+    wait_until(lambda: replica.execute("FUNCTION", "LIST"), "the replica has the marker")
+    mirror.kill()
+    primary.kill()
+    assert run_program("slotkv", "unfence", "--from", replica.url, check=False).returncode == 1
+    take_over_shard(replica, "order")
+    replica.execute("SET", "order", 1)
+    primary.restart()
+    wait_until(lambda: "master_link_status:up" in primary.execute("INFO"), "it has the key")
+    replica.kill()
+    take_over_shard(primary, "order")
+
+    check_restarted_mirror_keeps_order(mirror, primary)
+
+
+def test_token_of_a_cluster_replica_that_missed_unfence_is_not_trusted(one_shard_target):
+    _, primary, replica, mirror = one_shard_target
     mirror.kill()
     replica.kill()
     assert run_program("slotkv", "unfence", "--from", primary.url, check=False).returncode == 1
@@ -162,8 +190,7 @@ def test_token_of_a_cluster_replica_that_missed_unfence_is_not_trusted(
     replica.restart()
     wait_until(lambda: replica.execute("DBSIZE") == 1, "the replica has the key")
     primary.kill()
-    replica.execute("CLUSTER", "FAILOVER", "TAKEOVER")
-    wait_until(lambda: replica.execute("GET", "order"), "the replica serves the key")
+    take_over_shard(replica, "order")
 
     check_restarted_mirror_keeps_order(mirror, replica)
 
@@ -223,14 +250,39 @@ def test_replica_continues_after_unfence(start_cluster, start_reference, start_m
     assert "no longer fenced" in mirror.wait_for_failure()
 
 
-def test_unfence_without_replicaof_leaves_the_fence(replicated_target):
+@pytest.mark.parametrize("subcommand", ["list", "delete"])
+def test_unfence_that_cannot_delete_the_marker_leaves_the_fence(replicated_target, subcommand):
     _, primary, _, _ = replicated_target
-    primary.execute("ACL", "SETUSER", "default", "-replicaof")
+    primary.execute("ACL", "SETUSER", "default", f"-function|{subcommand}")
 
     result = run_program("slotkv", "unfence", "--from", primary.url, check=False)
 
-    assert result.returncode == 1 and "REPLICAOF" in result.stderr
+    assert result.returncode == 1 and "slotkv_mirror_marker" in result.stderr
     assert get_write_error(primary) == "NOREPLICAS"
+
+
+def test_concurrent_unfence_commands_succeed(replicated_target):
+    _, primary, replica, _ = replicated_target
+    primary.execute("CLIENT", "PAUSE", 600_000, "WRITE")
+
+    with ThreadPoolExecutor() as executor:
+        list(executor.map(unfence_source, [primary, replica] * 3))
+
+    assert get_write_error(primary) is None
+    assert primary.execute("FUNCTION", "LIST") == []
+    for server in (primary, replica):
+        assert server.execute("CONFIG", "GET", "min-replicas-to-write")[1] == "0"
+        assert server.execute("CONFIG", "GET", "min-replicas-max-lag")[1] == "10"
+
+
+def test_import_omits_the_marker(replicated_target, start_cluster):
+    _, primary, _, _ = replicated_target
+    cluster = start_cluster(1)
+    assert primary.execute("FUNCTION", "LIST")
+
+    run_import(cluster, primary.url)
+
+    assert cluster.execute("FUNCTION", "LIST") == []
 
 
 def test_mirror_continues_after_the_backlog_of_a_dead_replica_is_freed(replicated_target):

@@ -5,6 +5,7 @@
 #include "cli/console.h"
 #include "cli/import/script_permissions.h"
 #include "cli/import/source_replicas.h"
+#include "cli/mirror/fence_marker.h"
 #include "util/mirror_names.h"
 
 namespace slotkv::cli {
@@ -207,39 +208,6 @@ bool is_node_fenced(SourceNode& node) {
   return is_fenced && *is_fenced;
 }
 
-Result<bool> revoke_fence_token(SourceNode& node) {
-  SLOTKV_ASSIGN_OR_RETURN(const client::Reply reply, node.run_checked_command({"INFO"}));
-  const std::string_view info = reply.text;
-  // Without a backlog, the next synchronization changes the replication ID.
-  if (client::find_info_field(info, "role") != "master" ||
-      client::find_info_field(info, "repl_backlog_active") != "1" ||
-      !client::find_info_field(info, kGoodReplicasField)) {
-    return false;
-  }
-  const char* const name = kFenceSettings.front();
-  const Result<int64_t> value = fetch_setting(node, name);
-  if (!value || decode_fence_token(*value) == 0) {
-    return false;  // Without CONFIG GET, unfence_node cannot lift the fence either.
-  }
-  SLOTKV_RETURN_IF_ERROR(disconnect_held_clients(node));
-  // No server listens on port 0, and no client observes the role inside the transaction.
-  const std::vector<client::Command> transaction{
-      {"MULTI"},
-      {"REPLICAOF", "127.0.0.1", "0"},
-      {"REPLICAOF", "NO", "ONE"},
-      {"CONFIG", "SET", name, std::to_string(get_unfenced_value(*value) + kFenceOffset)},
-      {"EXEC"}};
-  SLOTKV_ASSIGN_OR_RETURN(client::Connection* const connection, node.get_connection());
-  SLOTKV_ASSIGN_OR_RETURN(auto replies, connection->run_pipeline(transaction));
-  std::ranges::copy(std::vector(replies.back().elements), std::back_inserter(replies));
-  if (const auto error = std::ranges::find_if(replies, &client::Reply::is_error);
-      error != replies.end()) {
-    return make_error("cannot change the replication ID with REPLICAOF, so the fence stays: {}",
-                      sanitize_text(error->text));
-  }
-  return true;
-}
-
 Status unfence_node(SourceNode& node) {
   const std::string address = format_endpoint(node.get_endpoint());
   if (const Status status = disconnect_held_clients(node); !status) {
@@ -262,13 +230,22 @@ Status unfence_node(SourceNode& node) {
       print_warning("the users of {} may still lack EVAL and EVALSHA: {}", address,
                     status.get_error().message);
     }
+    if (const Status status =
+            decode_fence_token(*readable_value) != 0 ? delete_fence_marker(node) : Status{};
+        !status) {
+      return make_error("cannot delete the function library {}, so the fence stays: {}",
+                        kFenceMarkerName, status.get_error().message);
+    }
     SLOTKV_RETURN_IF_ERROR(set_fence_offset(node, 0));
     if (const std::string cause = rewrite_configuration(node);
         !cause.empty() && !client::find_info_field(info.text, "config_file").value_or("").empty()) {
       print_warning("the configuration file of {} may still have the fence: {}", address, cause);
     }
   }
-  return node.resume_writes();
+  SLOTKV_RETURN_IF_ERROR(node.resume_writes());
+  // A server that was unfenced as a replica can have a marker, which no mirror accepts any more.
+  std::ignore = delete_fence_marker(node);
+  return {};
 }
 
 Status check_real_replica_count(SourceNode& node, std::string_view info) {

@@ -33,13 +33,8 @@ int64_t decode_fence_token(int64_t value);
 Result<int64_t> fetch_fence_token(SourceNode& node);
 // Like fetch_fence_state, but false if it does not answer.
 bool is_node_fenced(SourceNode& node);
-// Removes a mirror's token from a standalone primary, and changes its
-// replication ID at the same instant. A replica that keeps the token then cannot both have a
-// later write and pass for the successor of the fenced primary. The connected replicas reconnect.
-// Returns whether it has changed the ID.
-Result<bool> revoke_fence_token(SourceNode& node);
-// Restores the settings that fence_node has changed, and ends any pause. Idempotent. Only
-// an operator may ask for this, since any run of an import may rely on the fence.
+// Deletes a mirror's marker, restores the settings that fence_node has changed, and ends any pause.
+// Idempotent. Only an operator may ask for this, since any run of an import may rely on the fence.
 Status unfence_node(SourceNode& node);
 
 // Fails if a primary, whose reply to INFO is `info`, meets its min-replicas-to-write only because

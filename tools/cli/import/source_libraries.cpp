@@ -6,6 +6,7 @@
 #include "cli/console.h"
 #include "cli/import/import_context.h"
 #include "cli/import/target_cluster.h"
+#include "cli/mirror/fence_marker.h"
 #include "cli/retry.h"
 #include "commands/scripts/script.h"
 #include "rdb/function_payload.h"
@@ -116,6 +117,9 @@ Status SourceLibraries::add_library(std::string_view source, ImportContext& cont
     return context.report_unsupported(
         "the source", format_text("a function library ({})", name.get_error().message));
   }
+  if (*name == kFenceMarkerName) {
+    return {};
+  }
   const std::scoped_lock lock(mutex_);
   if (sources_.emplace(*name, source).first->second != source) {
     return context.report_unsupported(
@@ -131,6 +135,9 @@ bool SourceLibraries::has_libraries() {
 
 bool SourceLibraries::has_library(std::string_view source) {
   const Result<std::string_view> name = parse_library_name(source);
+  if (name && *name == kFenceMarkerName) {
+    return true;
+  }
   const std::scoped_lock lock(mutex_);
   const auto library = name ? sources_.find(std::string(*name)) : sources_.end();
   return library != sources_.end() && library->second == source;

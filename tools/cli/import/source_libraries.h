@@ -15,6 +15,7 @@ class TargetCluster;
 class SourceLibraries {
  public:
   // Reports a library without a valid name, or one that differs from an earlier one of its name.
+  // Ignores the marker of a mirror's fence, for which has_library is always true.
   Status add_library(std::string_view source, ImportContext& context);
   bool has_libraries();
   bool has_library(std::string_view source);

@@ -4,6 +4,7 @@
 
 #include "cli/console.h"
 #include "cli/import/source_fence.h"
+#include "cli/mirror/fence_marker.h"
 
 namespace slotkv::cli {
 namespace {
@@ -12,6 +13,10 @@ constexpr const char* kReplicatedBytesField = "total_net_repl_input_bytes";
 
 std::string get_info_text(std::string_view info, const char* name) {
   return std::string(client::find_info_field(info, name).value_or(""));
+}
+
+bool is_cluster_node(std::string_view info) {
+  return client::find_info_field(info, "cluster_enabled") == "1";
 }
 
 }  // namespace
@@ -24,40 +29,62 @@ void FencedServers::record_server(const Endpoint& endpoint, std::string_view inf
     return other.endpoint == endpoint || other.run_id == server.run_id;
   });
   if (is_primary) {
-    replicated_bytes_ = get_info_text(info, kReplicatedBytesField);
+    replicated_bytes_[server.run_id] = get_info_text(info, kReplicatedBytesField);
   }
   servers_.insert(is_primary ? servers_.begin() : servers_.end(), std::move(server));
 }
 
-Result<bool> FencedServers::verify_primary(const Endpoint& primary, std::string_view info) const {
-  const std::string run_id = get_info_text(info, "run_id");
-  if (servers_.empty()) {
+void FencedServers::retain_servers(const std::vector<Endpoint>& endpoints) {
+  std::erase_if(servers_, [&](const FencedServer& server) {
+    return std::ranges::count(endpoints, server.endpoint) == 0;
+  });
+}
+
+Result<bool> FencedServers::has_recorded_history(SourceNode& primary, std::string_view info) const {
+  const auto server =
+      std::ranges::find(servers_, get_info_text(info, "run_id"), &FencedServer::run_id);
+  if (server == servers_.end() || server->replication_id.empty() ||
+      (server != servers_.begin() && !is_cluster_node(info))) {
+    return false;
+  }
+  if (server->replication_id == get_info_text(info, "master_replid")) {
     return true;
   }
-  if (servers_.front().run_id == run_id) {
-    if (servers_.front().replication_id == get_info_text(info, "master_replid")) {
-      return true;
-    }
-    if (replicated_bytes_ == get_info_text(info, kReplicatedBytesField)) {
-      // This request follows `info`, so it reports any reset that has preceded that.
-      SLOTKV_ASSIGN_OR_RETURN(
-          const client::Reply statistics,
-          SourceNode(primary, options_).run_checked_command({"INFO", "commandstats"}));
-      if (!client::find_info_field(statistics.text, "cmdstat_config|resetstat")) {
-        return true;
-      }
-    }
+  const auto bytes = replicated_bytes_.find(server->run_id);
+  if (get_info_text(info, kReplicatedBytesField) !=
+      (bytes != replicated_bytes_.end() ? bytes->second : "0")) {
+    return false;
   }
-  // It is the last recorded primary, or has replaced that one without a restart, and neither
-  // another primary nor revoke_fence_token came in between. A server forgets its previous ID with
-  // its backlog.
+  // This request follows `info`, so it reports any reset that has preceded that.
+  SLOTKV_ASSIGN_OR_RETURN(const client::Reply statistics,
+                          primary.run_checked_command({"INFO", "commandstats"}));
+  return !client::find_info_field(statistics.text, "cmdstat_config|resetstat");
+}
+
+// The token covers the writes under the server's own ID. It forgets the previous ID with its
+// backlog.
+bool FencedServers::has_marked_history(SourceNode& primary, std::string_view info) const {
+  const Result<std::string> marker = fetch_fence_marker(primary);
+  return marker &&
+         std::ranges::any_of(std::array{"master_replid", "master_replid2"}, [&](const char* name) {
+           return *marker == format_fence_marker(token_, get_info_text(info, name));
+         });
+}
+
+Result<bool> FencedServers::verify_primary(SourceNode& primary, std::string_view info) const {
+  SLOTKV_ASSIGN_OR_RETURN(const bool is_recorded, has_recorded_history(primary, info));
+  if (is_recorded || servers_.empty()) {
+    return true;
+  }
+  // A fence that is lifted with CONFIG SET leaves the marker, so the other servers are asked
+  // anyway, and a standalone replica must not have restarted.
   const bool is_direct_successor =
-      get_info_text(info, "master_replid2") == servers_.front().replication_id &&
-      (servers_.front().endpoint == primary ||
-       std::ranges::count(servers_, run_id, &FencedServer::run_id) > 0);
+      has_marked_history(primary, info) &&
+      (is_cluster_node(info) || servers_.front().endpoint == primary.get_endpoint() ||
+       std::ranges::count(servers_, get_info_text(info, "run_id"), &FencedServer::run_id) > 0);
   Result<bool> verdict = true;
   for (const FencedServer& server : servers_) {
-    if (server.endpoint == primary) {
+    if (server.endpoint == primary.get_endpoint()) {
       continue;
     }
     SourceNode node(server.endpoint, options_);
@@ -73,7 +100,8 @@ Result<bool> FencedServers::verify_primary(const Endpoint& primary, std::string_
       verdict = make_error(
           "the primary {} may have replicated newer writes from {}, which does not confirm this "
           "mirror's fence. A mirror with a new --dir and --replace overwrites them",
-          sanitize_text(format_endpoint(primary)), sanitize_text(format_endpoint(server.endpoint)));
+          sanitize_text(format_endpoint(primary.get_endpoint())),
+          sanitize_text(format_endpoint(server.endpoint)));
     }
   }
   return verdict;

@@ -1,7 +1,9 @@
 #pragma once
 
-// The servers of a standalone Redis target to which a mirror has given its token. Nothing else
-// lists one that is disconnected, and such a server keeps the token when the fence is lifted.
+// The servers of a Redis target to which a mirror has given its token. One that is unreachable
+// keeps the token when the fence is lifted. Nothing else lists a disconnected standalone server.
+
+#include <map>
 
 #include "cli/import/source_node.h"
 #include "cli/mirror/target_identity.h"
@@ -17,21 +19,28 @@ class FencedServers {
   const std::vector<FencedServer>& get_servers() const { return servers_; }
   void set_servers(std::vector<FencedServer> servers) { servers_ = std::move(servers); }
   void record_server(const Endpoint& endpoint, std::string_view info);
+  // Removes the records of all other servers.
+  void retain_servers(const std::vector<Endpoint>& endpoints);
 
   // `primary` has the token. Returns false if the fence was lifted on another server, whose writes
   // `primary` may have replicated. Fails while that is unknown.
-  Result<bool> verify_primary(const Endpoint& primary, std::string_view info) const;
-  // Lifts the fence of each server other than the primary that still has the token. Fails for an
-  // unreachable replica, unless `skips_unreachable`.
+  Result<bool> verify_primary(SourceNode& primary, std::string_view info) const;
+  // Lifts the fence of each standalone server other than the primary that still has the token.
+  // Fails for an unreachable replica, unless `skips_unreachable`.
   Status unfence_servers(bool skips_unreachable) const;
 
  private:
+  // Whether `primary` is a recorded primary, and has replicated from no server since then.
+  Result<bool> has_recorded_history(SourceNode& primary, std::string_view info) const;
+  // Whether `primary` has the marker of its own replication ID or of the previous one.
+  bool has_marked_history(SourceNode& primary, std::string_view info) const;
+
   const client::ConnectionOptions options_;
   const int64_t token_;
-  std::vector<FencedServer> servers_;  // The latest primary is first.
-  // What that primary had received as a replica. While it is unchanged, so are its writers,
-  // unless the server has ever run CONFIG RESETSTAT.
-  std::string replicated_bytes_ = "0";
+  std::vector<FencedServer> servers_;  // The latest primary of a standalone target is first.
+  // What each primary had received as a replica, by run ID. While it is unchanged, so are its
+  // writers, unless the server has ever run CONFIG RESETSTAT.
+  std::map<std::string, std::string> replicated_bytes_;
 };
 
 }  // namespace slotkv::cli

@@ -51,7 +51,7 @@ struct MirrorState {
   uint64_t source_fence_sequence = 0;
   std::vector<Endpoint> source_endpoints;
 
-  std::vector<FencedServer> fenced_servers;  // Of a standalone Redis target.
+  std::vector<FencedServer> fenced_servers;  // Of a Redis target.
 
   std::string describe_reserved_slots() const {
     return format_text("the reservation of slots {}, which it would serve empty",

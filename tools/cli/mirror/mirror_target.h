@@ -29,6 +29,8 @@ class MirrorTarget {
   virtual Status unfence_disconnected_servers(bool /*skips_unreachable*/) { return {}; }
   // Makes this mirror the only one that may write to the fenced target, until the fence is lifted.
   virtual Status store_fence_owner() = 0;
+  // Follows a refresh_identity that shows this mirror as the owner. See fence_marker.h.
+  virtual Status store_fence_markers() { return {}; }
   // Unlike the identity, it survives restarts and failovers.
   virtual std::string get_name() const = 0;
   // Zero unless the target is a slotkv cluster.

@@ -5,6 +5,7 @@
 #include "cli/console.h"
 #include "cli/import/source_fence.h"
 #include "cli/import/source_replicas.h"
+#include "cli/mirror/fence_marker.h"
 #include "cli/mirror/fenced_servers.h"
 #include "cli/mirror/mirror_target.h"
 #include "cli/mirror/redis_fence_bypass.h"
@@ -89,6 +90,7 @@ class RedisTarget final : public MirrorTarget {
     TargetIdentity identity{.data_history = std::to_string(database_index_),
                             .primary_count = primaries_.size()};
     std::set<std::string> lines;
+    primary_infos_.clear();
     Status status;
     for (const auto& [endpoint, primary] : primaries_) {
       if (Result<std::string> line = inspect_primary(get_node(endpoint), primary.slots, identity)) {
@@ -101,15 +103,7 @@ class RedisTarget final : public MirrorTarget {
     for (const std::string& line : lines) {
       identity.data_history += "\n" + line;
     }
-    if (identity.is_owned() && !is_cluster_) {
-      SLOTKV_ASSIGN_OR_RETURN(const bool is_token_valid,
-                              fenced_servers_.verify_primary(seed_, topology.info));
-      if (is_token_valid) {
-        fenced_servers_.record_server(seed_, topology.info);
-      } else {
-        identity.foreign_count = std::exchange(identity.owned_count, 0);
-      }
-    }
+    SLOTKV_RETURN_IF_ERROR(identity.is_owned() ? verify_primaries(identity) : Status{});
     if (identity.is_owned()) {
       fence_new_members(topology);
     }
@@ -120,6 +114,27 @@ class RedisTarget final : public MirrorTarget {
   Status store_fence_owner() override {
     for (const Endpoint& endpoint : std::views::keys(primaries_)) {
       SLOTKV_RETURN_IF_ERROR(store_fence_token(get_node(endpoint), token_));
+    }
+    return {};
+  }
+
+  Status store_fence_markers() override {
+    for (const auto& [endpoint, info] : primary_infos_) {
+      const std::string marker =
+          format_fence_marker(token_, client::find_info_field(info, "master_replid").value_or(""));
+      // `unfence` deletes the marker before the token, so a missing one must not be loaded again.
+      if (loaded_markers_[endpoint] == marker) {
+        continue;
+      }
+      SLOTKV_ASSIGN_OR_RETURN(const std::string refusal, load_marker(endpoint, marker));
+      if (refusal.empty()) {
+        loaded_markers_[endpoint] = marker;
+      } else if (!std::exchange(has_reported_marker_refusal_, true)) {
+        print_warning(
+            "{} refuses the function library {}. Without it, the mirror waits for all servers "
+            "after a failover: {}",
+            format_endpoint(endpoint), kFenceMarkerName, refusal);
+      }
     }
     return {};
   }
@@ -143,7 +158,8 @@ class RedisTarget final : public MirrorTarget {
   }
 
   Status unfence_disconnected_servers(bool skips_unreachable) override {
-    return fenced_servers_.unfence_servers(skips_unreachable);
+    // A cluster lists its disconnected nodes, so set_fenced has covered them.
+    return is_cluster_ ? Status{} : fenced_servers_.unfence_servers(skips_unreachable);
   }
 
  private:
@@ -154,6 +170,37 @@ class RedisTarget final : public MirrorTarget {
   bool has_own_token(SourceNode& node) const {
     const Result<int64_t> token = fetch_fence_token(node);
     return token && *token == token_;
+  }
+
+  // Returns the cause of a refusal, or an empty text.
+  Result<std::string> load_marker(const Endpoint& primary, const std::string& marker) {
+    SLOTKV_ASSIGN_OR_RETURN(client::Connection* const connection, get_connection(primary));
+    // Without the permission for WAIT, the bypass would fail only after a timeout.
+    SLOTKV_ASSIGN_OR_RETURN(client::Reply reply, connection->run_command({"WAIT", "0", "0"}));
+    if (!reply.is_error()) {
+      SLOTKV_ASSIGN_OR_RETURN(reply,
+                              run_behind_fence(primary, {"FUNCTION", "LOAD", "REPLACE", marker}));
+    }
+    return reply.is_error() ? sanitize_text(reply.text) : "";
+  }
+
+  // All primaries have the token. Makes `identity` foreign if it is stale on one of them.
+  Status verify_primaries(TargetIdentity& identity) {
+    for (const auto& [endpoint, info] : primary_infos_) {
+      SLOTKV_ASSIGN_OR_RETURN(const bool is_token_valid,
+                              fenced_servers_.verify_primary(get_node(endpoint), info));
+      if (!is_token_valid) {
+        identity.foreign_count = std::exchange(identity.owned_count, 0);
+        return {};
+      }
+    }
+    for (const auto& [endpoint, info] : primary_infos_) {
+      fenced_servers_.record_server(endpoint, info);
+    }
+    if (is_cluster_) {
+      fenced_servers_.retain_servers(members_);
+    }
+    return {};
   }
 
   // For a standalone target, the result is that of its primary, even after a failover.
@@ -213,6 +260,7 @@ class RedisTarget final : public MirrorTarget {
     SLOTKV_ASSIGN_OR_RETURN(primaries_.at(node.get_endpoint()).max_group_bytes,
                             fetch_max_group_bytes(node));
     apply_version_limits(own.info, slots, identity.limits);
+    primary_infos_[node.get_endpoint()] = own.info;
     return format_text("{} {} {} {}", get_field("run_id"), get_field("master_replid"),
                        get_field("evicted_keys"), format_slot_set(slots));
   }
@@ -276,7 +324,7 @@ class RedisTarget final : public MirrorTarget {
       SLOTKV_RETURN_IF_ERROR(fence_node(node, /*may_hold_pause=*/false));
       SLOTKV_RETURN_IF_ERROR(store_fence_token(node, token_));
     }
-    if (!is_cluster_) {
+    if (!primaries_.contains(node.get_endpoint())) {  // verify_primaries records the others.
       fenced_servers_.record_server(node.get_endpoint(), own.info);
     }
     return {};
@@ -322,6 +370,9 @@ class RedisTarget final : public MirrorTarget {
   FencedServers fenced_servers_;
   bool is_cluster_ = false;
   std::vector<Endpoint> members_;
+  std::map<Endpoint, std::string> primary_infos_;  // The replies to INFO in refresh_identity.
+  std::map<Endpoint, std::string> loaded_markers_;
+  bool has_reported_marker_refusal_ = false;
   std::set<Endpoint> fenced_members_;
   std::string sync_history_;                       // Of a standalone primary.
   std::set<Endpoint> unverified_members_;          // Since the last change of `sync_history_`.

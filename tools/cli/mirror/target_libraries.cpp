@@ -1,6 +1,7 @@
 #include "cli/mirror/target_libraries.h"
 
 #include "cli/console.h"
+#include "cli/mirror/fence_marker.h"
 #include "commands/scripts/script.h"
 
 namespace slotkv::cli {
@@ -27,6 +28,9 @@ class LibraryCopier {
     // All deletions come first, because a function may have moved to another library.
     for (const client::Reply& library : libraries.elements) {
       const std::string& name = library.get_field("library_name").text;
+      if (name == kFenceMarkerName) {
+        continue;
+      }
       const auto source = missing_sources.find(name);
       const bool is_in_source = source != missing_sources.end();
       if (is_in_source && source->second == library.get_field("library_code").text) {
@@ -102,6 +106,7 @@ Result<std::vector<std::string>> copy_libraries(MirrorTarget& target, MirrorStat
     SLOTKV_ASSIGN_OR_RETURN(const std::string_view name, parse_library_name(source));
     sources.emplace(name, source);
   }
+  sources.erase(kFenceMarkerName);  // An import of release 0.4.0 copies it.
   LibraryCopier copier(target, state, directory, passes_fence);
   for (const Endpoint& node : target.list_library_nodes()) {
     SLOTKV_RETURN_IF_ERROR(copier.copy_to_node(node, sources));

@@ -89,6 +89,9 @@ class Mirror {
       return Error{"the target is no longer fenced for this mirror, so it may have other writes"};
     }
     state_.fenced_servers = identity->fenced_servers;
+    if (!record_target_status(target_.store_fence_markers())) {
+      return false;
+    }
     const bool has_lost_writes = !has_acknowledged_writes(state_, *identity);
     if (has_lost_writes) {
       SLOTKV_RETURN_IF_ERROR(write_mirror_metrics(options_.directory, {}));
