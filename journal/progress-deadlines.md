@@ -75,7 +75,7 @@ The second attempt at a fix made all writers wait while a voter is two windows b
 | Throttling | 405 of 2,500 | 0.4 s |
 
 With throttling, one replica's disk stall of 900 ms also refused 422 of 1,000 writes. So one slow member would cause the outage that now needs a slow member and a failure,
-as [the argument](bugs/lagging-survivor.md) predicts. It stays a documented limit.
+as [the argument](bugs/lagging-survivor.md) predicts. A [third attempt](bugs/lagging-survivor.md#the-third-attempt-which-stays) avoids that.
 
 ## Details as of 0.4.0: client memory
 

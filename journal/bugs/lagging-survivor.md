@@ -11,7 +11,7 @@ the entry at the log's middle byte, which is any entry larger than the rest toge
 
 **Cost.** Heavy writers run at the slower voter's rate, and the backlog can hold one entry more.
 
-**Remaining limit.** Light writers are not limited, and 16 MiB take over 2 s below about 70 Mbit/s. Pacing all writes was built
+**Light writers** were not limited by that, and 16 MiB take over 2 s below about 70 Mbit/s. Pacing all writes was built
 (1d2f48c) and removed. It allowed half a voter's rate, but at least 2 MiB/s, while that voter's backlog exceeded 0.5 s of its rate.
 
 | Load | Without pacing | With it |
@@ -36,3 +36,29 @@ the primary.
 
 **Tests.** `LaggingVoterCountsAsBackloggedUntilItCatchesUp`, `OneEntryBeyondTheBacklogLimitCausesNoSnapshot`, and
 `CatchUpTest`. A [second attempt](../progress-deadlines.md#a-lagging-survivor) had the same result.
+
+## The third attempt, which stays
+
+The customer accepts that a slow voter limits the writers, so the wait moves there. `LagLimiter` differs from the first attempt in four ways.
+
+- The bound is a whole second of the voter's rate, and must be exceeded for 400 ms of steady progress. So a voter that is only late, or has
+  stalled, limits nothing.
+- Within the bound, writers get the voter's whole rate. Only the excess is worked off at half of it.
+- Heavy writers and transfers wait first, and a quarter of the bound is left to the others.
+- The debt of a large entry is capped, so it delays others for at most half a second.
+
+Three processes with one replica's link shaped, 8 s of load, and then a kill of the other replica. Single runs on a loaded machine:
+
+| Link; writers | Served MB/s, before and now | Slowest lone `INCR`, s | Outage, s |
+|---|---|---|---|
+| 100 Mbit/s; 16 of 8 KB values | 21.0, 13.8 | 0.00, 0.05 | 5.7, **1.0** |
+| 40 Mbit/s; 400 of 37 KB | 7.0, 5.5 | 0.01, 0.01 | 3.5, **1.2** |
+| 40 Mbit/s; 400 of 4 KB | 14.8, 5.5 | 0.02, 0.95 | 16.4, **1.1** |
+
+**Cost.** A shard that writes over 2 MiB/s runs at its slowest voter's rate, and at half of it while that voter catches up after a stop. The
+on-sale's shards write less. `SlowVoterDelaysNoWrite` required the opposite, and four tests replace it. They require the voter's rate, and no
+delay within it, during a catch-up, or beside a stall.
+
+**What remains** follows from the argument above. Below 2 MiB/s, one nearly dead disk would stop the on-sale by itself. A voter that has been
+down starts with a backlog, and blocking writers until it has caught up would turn every restart into an outage. During the first 2 s of a
+slowdown to a sixth of the load, the backlog reached 2.6 s in the simulator.

@@ -136,7 +136,11 @@ uint64_t RaftLeader::count_uncommitted_bytes() const {
 }
 
 uint64_t RaftLeader::get_window_capacity() const {
-  return subtract_saturating(commit_window_.get_limit(), count_uncommitted_bytes());
+  uint64_t capacity = subtract_saturating(commit_window_.get_limit(), count_uncommitted_bytes());
+  for (const Replicator& replicator : replicators_) {
+    capacity = std::min(capacity, replicator.get_lag_capacity());
+  }
+  return capacity;
 }
 
 bool RaftLeader::has_backlogged_member() const {

@@ -43,6 +43,9 @@ bool Replicator::is_lagging() const {
   const auto* state = std::get_if<ReplicateState>(&progress_);
   const MemoryLog& entries = log_.get_entries();
   const LogIndex commit_index = log_.get_commit().index;
+  if (lag_limiter_.is_exceeded(entries.get_last_offset())) [[unlikely]] {
+    return true;
+  }
   return state != nullptr && state->window_index < commit_index &&
          state->window_index >= entries.get_base().index &&
          entries.count_bytes(state->window_index, commit_index) > 2 * config_.max_inflight_bytes &&
@@ -178,10 +181,22 @@ void Replicator::update_progress(const AppendReply& reply) {
   if (is_current && reply.is_rejected) {
     rewind_replicator(reply);
   } else if (auto* state = std::get_if<ReplicateState>(&progress_)) {
+    record_lag(state->window_index, reply.match_index);
     state->window_index = std::max(state->window_index, reply.match_index);
     state->sent_index = std::max(state->sent_index, state->window_index);
   } else if (is_current && reply.send_time) {
     progress_ = ReplicateState{match_index_, match_index_};
+  }
+}
+
+void Replicator::record_lag(LogIndex old_index, LogIndex new_index) {
+  const MemoryLog& entries = log_.get_entries();
+  if (new_index > old_index && old_index >= entries.get_base().index &&
+      log_.get_committed_membership().has_voter(peer_.id)) {
+    const LogIndex commit_index = std::max(log_.get_commit().index, new_index);
+    lag_limiter_.record_progress(clock_.get_time(), entries.count_bytes(old_index, new_index),
+                                 entries.count_bytes(new_index, commit_index),
+                                 entries.get_last_offset());
   }
 }
 
@@ -307,6 +322,7 @@ void Replicator::flush_output(bool should_campaign) {
   if (SnapshotSender* sender = find_snapshot_sender()) {
     advance_snapshot(*sender);
   }
+  lag_limiter_.update_limit(clock_.get_time(), log_.get_entries().get_last_offset());
   next_send_time_ = compute_send_time();
   needs_heartbeat_ = needs_heartbeat_ || get_requested_log_bytes() > sent_requested_bytes_;
   if (needs_heartbeat_ || clock_.get_time() >= next_send_time_) {

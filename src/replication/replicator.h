@@ -6,6 +6,7 @@
 #include "health/failure_detector.h"
 #include "health/observer_clock.h"
 #include "replication/follower_progress.h"
+#include "replication/lag_limiter.h"
 #include "replication/local_log.h"
 #include "replication/replication_config.h"
 #include "replication/shard_clock.h"
@@ -52,8 +53,13 @@ class Replicator {
   LogSpace get_log_space() const { return get_log_space_after(log_.get_last().index); }
   // Whether its next entry exceeds that.
   bool lacks_space() const { return count_excess_entry_bytes() > 0; }
-  // Whether the member is writing entries, but is more than two windows behind the commit index.
+  // Whether the member is writing entries, but is more than two windows behind the commit index, or
+  // its LagLimiter is exceeded.
   bool is_lagging() const;
+  // What may follow the leader's log, so that a slow voter stays close.
+  uint64_t get_lag_capacity() const {
+    return lag_limiter_.get_capacity(log_.get_entries().get_last_offset());
+  }
   // The size of the entries that are sent and not yet durable on the member.
   size_t count_inflight_bytes() const;
   bool is_sending_snapshot() const { return std::holds_alternative<SnapshotState>(progress_); }
@@ -103,6 +109,7 @@ class Replicator {
   uint64_t get_requested_log_bytes() const;
   bool should_replace_state(const AppendReply& reply) const;
   void update_progress(const AppendReply& reply);
+  void record_lag(LogIndex old_index, LogIndex new_index);
   void rewind_replicator(const AppendReply& reply);
   void advance_snapshot(SnapshotSender& sender);
   bool can_send_entries() const;
@@ -152,6 +159,7 @@ class Replicator {
   bool is_eager_ = true;
   bool is_link_shared_ = false;
   bool needs_heartbeat_ = true;
+  LagLimiter lag_limiter_{clock_.get_time(), config_.max_inflight_bytes / 4};
   RetryBackoff snapshot_backoff_ = kSnapshotBackoff;
 };
 

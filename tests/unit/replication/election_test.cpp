@@ -418,12 +418,12 @@ class CatchUpTest : public ShardFixture {
 
   CatchUpTest() : ShardFixture({.max_inflight_bytes = 8 * kKiB}) {}
 
-  // Offers 256 KB/s, and returns the number of writes that the primary has accepted.
-  int64_t offer_writes(Duration duration) {
+  // Offers 256 KB/s by default, and returns the number of writes that the primary has accepted.
+  int64_t offer_writes(Duration duration, Duration interval = kWriteInterval) {
     int64_t accepted_count = 0;
-    for (Duration elapsed{}; elapsed < duration; elapsed += kWriteInterval) {
+    for (Duration elapsed{}; elapsed < duration; elapsed += interval) {
       accepted_count += primary.propose_write(kWriteBytes) != LogPosition{} ? 1 : 0;
-      shard.run_for(kWriteInterval);
+      shard.run_for(interval);
     }
     return accepted_count;
   }
@@ -437,18 +437,20 @@ class CatchUpTest : public ShardFixture {
   }
 };
 
-// The voter stores 40 KB/s, so the other 216 KB/s of 5 s take it 27 s.
-// See docs/guide/guarantees.md.
-TEST_F(CatchUpTest, WritesThatOutranAVoterResumeOnceItHasCaughtUp) {
-  other_replica.set_disk_latency(100ms);
-  offer_writes(5s);
-  EXPECT_TRUE(commit_write_without_replica(30s));
-}
-
-// Expected to fail: see README.md#known-issues.
+// The voter stores 40 KB/s, so the other 216 KB/s of 5 s would take it 27 s.
 TEST_F(CatchUpTest, WritesThatOutranAVoterResumeWithinTwoSeconds) {
   other_replica.set_disk_latency(100ms);
   offer_writes(5s);
+  EXPECT_TRUE(commit_write_without_replica(2s));
+}
+
+// Expected to fail: see README.md#known-issues.
+TEST_F(CatchUpTest, WritesBesideARestartedSlowVoterResumeWithinTwoSeconds) {
+  other_replica.kill_process();
+  offer_writes(2s);
+  other_replica.set_disk_latency(100ms);
+  other_replica.start_process();
+  offer_writes(2s);
   EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(commit_write_without_replica(2s)), "commit_write");
 }
 
@@ -479,9 +481,38 @@ TEST_F(CatchUpTest, LargeEntryOnSlowLinksStopsWritesForAtMostTwoSeconds) {
   EXPECT_NONFATAL_FAILURE(EXPECT_GE(commit_index, index), "commit_index");
 }
 
-TEST_F(CatchUpTest, SlowVoterDelaysNoWrite) {
+// It stores about 350 writes in 5 s.
+TEST_F(CatchUpTest, WritersKeepTheRateOfASlowVoter) {
   other_replica.set_disk_latency(100ms);
-  EXPECT_EQ(offer_writes(5s), 5s / kWriteInterval);
+  offer_writes(5s);
+  const LogIndex start_index = other_replica.get_log().get_commit_index();
+  const int64_t accepted_count = offer_writes(10s);
+  const auto stored_count =
+      static_cast<int64_t>(other_replica.get_log().get_commit_index().value - start_index.value);
+  EXPECT_GE(stored_count, 600);
+  EXPECT_GE(accepted_count, stored_count * 9 / 10);
+}
+
+TEST_F(CatchUpTest, SlowVoterDelaysNoWriteWithinItsRate) {
+  other_replica.set_disk_latency(100ms);
+  EXPECT_EQ(offer_writes(5s, 20ms), 5s / 20ms);
+}
+
+TEST_F(CatchUpTest, VoterThatCatchesUpAfterARestartDelaysNoWriteWithinHalfOfItsRate) {
+  other_replica.kill_process();
+  offer_writes(2s);
+  other_replica.set_disk_latency(100ms);
+  other_replica.start_process();
+  EXPECT_EQ(offer_writes(6s, 40ms), 6s / 40ms);
+  EXPECT_LT(other_replica.get_log().get_commit_index() + 100, primary.get_log().get_commit_index());
+}
+
+TEST_F(CatchUpTest, SlowVoterThatStallsLimitsNoWrite) {
+  other_replica.set_disk_latency(100ms);
+  offer_writes(3s);
+  other_replica.stall_disk(5s);
+  offer_writes(600ms);
+  EXPECT_EQ(offer_writes(2s), 2s / kWriteInterval);
 }
 
 TEST_F(CatchUpTest, StalledVoterDelaysNoWrite) {
