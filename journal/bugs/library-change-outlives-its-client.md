@@ -3,26 +3,40 @@
 **Found by** a developer (a model), as the open part of [an earlier fix](unknown-library-change-undoes-rollback.md). A client gave up on
 `FUNCTION LOAD REPLACE`, or got `UNKNOWN`, and loaded another version. The shards then returned to the first.
 
-**Cause.** A proxy did not report the hangup to the node, which repeated the change for 3 s. It also sent a change that it had held back,
-however long ago its client had left. During an upgrade there is no sequencer: a delayed change and its successor drew the same sequence,
-so their contents decided, and a rollback to unchanged content got no version at all.
+**Cause.** A change ran unless somebody had noticed its client's close in time. A paused proxy notices nothing, a proxy of 0.4.0 reports nothing, and a
+request that is read together with the close looks like a half-close. During an upgrade there is no sequencer: a delayed change and its successor
+drew the same sequence, so their contents decided, and a rollback to unchanged content got no version at all.
 
-**Fix.** The proxy reports the hangup. If the change is over 50 ms old, it closes the circuit instead, or does not send the change.
-Without a sequencer, a round first stores a tombstone with its sequence on all shards, which 0.4.0 takes for a deleted library. So the entries
-are in transit only once every later change must exceed them. Each change gets a version, and one whose client has hung up loses a tie.
-The sequence advances by two, to exceed an unreserved one of 0.4.0. No test covers that step.
+**First attempt.** The proxy canceled a change that was over 50 ms old at the hangup. That missed every pause and slow reset, and
+[refused half-closed pipelines](half-closed-pipeline-of-changes-refused.md). It is deleted, except for a primary of 0.4.0.
 
-**Not fixable.** A node of 0.4.0 can draw its version after it has answered `UNKNOWN`. A process that reads a request together with its
-connection's end, as after a pause, gets the same bytes from a client that has half-closed and awaits the reply. That change runs, like any write.
+**Fix.** The default is reversed: a change needs evidence that its client was still there after the entry that it replaces was stored
+(`src/commands/client_presence.h`). Only the coordinator's monotonic clock dates both.
 
-A tester (a model) showed the first case through a new proxy: beside a paused primary of 0.4.0, 19 of 53 later changes were undone. Both rounds
-draw one sequence, and the contents decide. No message cancels a round of 0.4.0, and its versions ignore the proxy. Holding the later change back
-would need knowledge of the earlier one, which another proxy or node lacks. So a proxy could only refuse all changes until the upgrade
-ends. Likewise, a proxy of 0.4.0 keeps a closed client's circuit open, so a node gets the same bytes as from a client that waits.
+| Client | Evidence |
+|---|---|
+| Direct, connected | It has not hung up once the node has read all shards |
+| Proxied, connected | The node refuses with its time, the proxy polls the client's socket, and repeats the change with that time. A paused proxy repeats nothing |
+| Closed or half-closed | The TCP handshake, which the kernel dates also for a connection in the backlog of a paused process |
+| Of a proxy of 0.4.0 | The change's arrival at the node. No close is needed |
 
-**Cost.** One more quorum round for each change of libraries or settings during an upgrade. A client of a proxy that half-closes over 50 ms
-after its change, or while that waits so long for a node, gets an error. The fix caused two regressions:
-[shared versions](hung-up-changes-share-a-version.md) and [refused pipelines](half-closed-pipeline-of-changes-refused.md).
+Equal content, other libraries and the connection's own changes overtake nothing. Without a sequencer, a round first stores a tombstone with
+its sequence on all shards, which 0.4.0 takes for a deleted library. So the entries are in transit only once every later change must exceed them.
+One whose client has hung up loses a tie, which caused [a regression](hung-up-changes-share-a-version.md). The sequence advances by two, to exceed an
+unreserved one of 0.4.0. No test covers that step.
 
-**Tests.** `tests/unit/proxy/library_order_test.cpp`. Expected failures: `ChangeThatIsReadWithItsHangupUndoesALaterOne` there, and
-`tests/faults/test_upgrade_library_order.py`.
+**What 0.4.0 allows.** Both orders of two changes are valid while both clients wait, so the first one's close or arrival time must reach whoever orders them.
+
+- A primary of 0.4.0 draws its version whenever its round gets that far, also after it has answered `UNKNOWN`, and no message cancels a round. A new
+  proxy therefore holds its later changes until the abandoned one is answered. That removes the case of a tester (a model), in which 19 of 53 changes
+  were undone. Another proxy cannot know of it, so only a refusal of all changes until the upgrade's end would be safe.
+- A proxy of 0.4.0 sends neither a close nor an age. A change that it has held, or resent after a failover, is byte for byte a new one.
+- Without a sequencer, two rounds can reserve one sequence. If no hangup is known then, the contents decide.
+
+In every release, a request whose close is still in the network is byte for byte that of a waiting client, as is any other write.
+
+**Cost.** One round trip between proxy and node to replace a library or setting, and one `getsockopt` for each accepted connection. One more quorum round
+for each change during an upgrade. A half-closed client's change gets `UNKNOWN` if another connection has changed that library since it connected.
+Through a proxy of 0.4.0, so does the second of two concurrent changes of one library.
+
+**Tests.** `tests/unit/proxy/library_order_test.cpp`, and `tests/faults/test_upgrade_library_order.py`, whose case with two proxies and old nodes is an expected failure.

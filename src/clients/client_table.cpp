@@ -112,6 +112,7 @@ ClientConnection& ClientTable::open_circuit(ClientId id, std::string remote_addr
 
 void ClientTable::open_connection(ClientId id, std::string remote_address) {
   ClientConnection& connection = add_connection(id, std::move(remote_address));
+  connection.session.presence = {id.value, now_ - io_.measure_accept_delay(id)};
   unauthenticated_.update_connection(connection, now_);
   const bool is_below_client_limit =
       ++open_count_ <= settings_.clients.max_client_count + import_flow_.count_sources();

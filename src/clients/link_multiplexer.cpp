@@ -268,6 +268,10 @@ size_t MultiplexedClientIo::count_unread_bytes(ClientId id) {
   return is_link_id(id) ? 0 : sockets_.count_unread_bytes(id);
 }
 
+Duration MultiplexedClientIo::measure_accept_delay(ClientId id) {
+  return is_link_id(id) ? Duration{} : sockets_.measure_accept_delay(id);
+}
+
 bool MultiplexedClientIo::has_hung_up(ClientId id) {
   return !is_link_id(id) && sockets_.has_hung_up(id);
 }

@@ -115,6 +115,7 @@ class MultiplexedClientIo final : public ClientIo {
   void set_client_reading(ClientId id, bool is_enabled) override;
   size_t count_unread_bytes(ClientId id) override;
   bool has_hung_up(ClientId id) override;
+  Duration measure_accept_delay(ClientId id) override;
   void close_client(ClientId id) override;
   void multiplex_client(ClientId id, const std::string& remote_address) override;
   size_t get_max_connection_count() const override { return sockets_.get_max_connection_count(); }

@@ -282,6 +282,8 @@ void LinkServer::set_client_reading(ClientId id, bool is_enabled) {
 }
 
 // A proxy forwards only complete requests, so a paused circuit stalls only if its link does.
+Duration LinkServer::measure_accept_delay(ClientId id) { return sockets_.measure_accept_delay(id); }
+
 bool LinkServer::has_hung_up(ClientId id) { return !is_circuit_id(id) && sockets_.has_hung_up(id); }
 
 size_t LinkServer::count_unread_bytes(ClientId id) {

@@ -4,6 +4,7 @@
 #include <string>
 
 #include "commands/blocked_request.h"
+#include "commands/client_presence.h"
 #include "commands/command_spec.h"
 #include "commands/transaction_queue.h"
 #include "protocol/link_records.h"
@@ -67,6 +68,7 @@ struct Session {
   std::shared_ptr<TrackingChannel> tracking_channel;
   SlotSet refused_slots;  // Of a proxied request. The proxy learns their owners.
 
+  ClientPresence presence;
   std::string remote_address;
   std::string user_name;
   bool has_subscribed = false;  // At any time.

@@ -41,7 +41,8 @@ void CatalogReplicator::handle_record_change(std::string_view name) {
     node_.scripts.update_catalog(name.substr(kCatalogRecordPrefix.size()),
                                  record != keyspace_.get_records().end()
                                      ? decode_value<CatalogEntry>(record->second)
-                                     : std::nullopt);
+                                     : std::nullopt,
+                                 node_.now.monotonic);
     next_repair_time_ = std::min(next_repair_time_, node_.now.monotonic + kAnnouncementInterval);
     node_.statistics.script_flush_sequence = catalog_.get_flush_version(kScriptKeyPrefix).sequence;
     has_setting_change_ |= name.substr(kCatalogRecordPrefix.size()).starts_with(kSettingKeyPrefix);

@@ -24,6 +24,8 @@ namespace slotkv {
 // During an upgrade there is no sequencer. The round then first stores a tombstone with its
 // sequence, so that a later change has a higher one even if the entries are still in transit.
 //
+// No change undoes a later one of its client. See commands/client_presence.h.
+//
 // Announcements repair what a shard has missed. A node with an empty, complete catalog sends
 // nothing.
 class CatalogReplicator {
@@ -69,6 +71,7 @@ class CatalogReplicator {
     std::shared_ptr<CatalogChange> change;
     std::optional<Term> primary_term;  // Present if a primary has admitted an awaited change.
     MonotonicTime deadline;
+    MonotonicTime submit_time;
     uint64_t initial_sequenced_digest = 0;  // This node's, when the change was submitted.
     Phase phase = Phase::kQueued;
     uint64_t id = 0;  // New in each phase.
@@ -93,6 +96,8 @@ class CatalogReplicator {
   void advance_rounds();
   CatalogChange::State advance_round(Round& round);
   bool is_abandoned(const Round& round) const;
+  // Returns the final state if `change` would undo a later one.
+  std::optional<CatalogChange::State> refuse_overtaken_change(CatalogChange& change) const;
   void begin_phase(Round& round, Phase phase);
   CatalogChange::State restart_round(Round& round);
   bool send_requests(Round& round, const std::vector<const ShardRecord*>& shards);

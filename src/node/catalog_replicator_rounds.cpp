@@ -57,7 +57,7 @@ void CatalogReplicator::advance_rounds() {
           node_.serving_state == ServingState::kPrimary && !change->skips_silent_shards;
       rounds_.push_back({std::move(change),
                          has_term ? std::optional(node_.log.get_term()) : std::nullopt, deadline,
-                         catalog_.get_sequenced_digest()});
+                         node_.now.monotonic, catalog_.get_sequenced_digest()});
     }
   }
   sent_bytes_ = 0;
@@ -96,6 +96,24 @@ bool CatalogReplicator::is_abandoned(const Round& round) const {
                                  node_.serving_state != ServingState::kPrimary));
 }
 
+// A SCRIPT FLUSH of a connected client is exempt, because a stream of loads would starve it.
+std::optional<State> CatalogReplicator::refuse_overtaken_change(CatalogChange& change) const {
+  const bool may_have_left =
+      change.has_client_hung_up || (change.is_proxied && needs_sequencer(change));
+  if (!may_have_left || change.skips_silent_shards ||
+      std::ranges::none_of(change.entries, [&](const CatalogEntry& entry) {
+        return catalog_.is_overtaken(entry, change.presence);
+      })) {
+    return std::nullopt;
+  }
+  if (!change.presence.can_renew) {
+    return State::kUnknown;
+  }
+  change.validation_status =
+      make_error("{}{}", kOvertakenChangeError, node_.now.monotonic.time_since_epoch().count());
+  return State::kRefused;
+}
+
 void CatalogReplicator::begin_phase(Round& round, Phase phase) {
   round.phase = phase;
   round.id = next_round_id_++;
@@ -113,6 +131,9 @@ State CatalogReplicator::restart_round(Round& round) {
     if (!change.validation_status) {
       return State::kRefused;
     }
+  }
+  if (const std::optional<State> state = refuse_overtaken_change(change)) {
+    return *state;
   }
   if (node_.now.monotonic >= round.deadline) {
     return State::kUnknown;
@@ -257,6 +278,9 @@ State CatalogReplicator::finish_read_phase(Round& round) {
     repair_divergent_shards(round);
     return restart_round(round);
   }
+  if (const std::optional<State> state = refuse_overtaken_change(change)) {
+    return *state;
+  }
   if (!uses_sequencer && needs_sequencer(change)) {
     round.is_overtaken =
         !has_equal_digests || catalog_.get_sequenced_digest() != round.initial_sequenced_digest;
@@ -265,22 +289,18 @@ State CatalogReplicator::finish_read_phase(Round& round) {
     return advance_round(round);
   }
   // An unchanged setting needs a new version too, which overrides each node's CONFIG SET. So does
-  // an unchanged library, which invalidates the preconditions of earlier changes that got UNKNOWN.
-  // Any change since its submission has done that too, so a cluster client's concurrent copies
-  // share one.
-  const bool has_intervening_change =
-      round.initial_sequenced_digest != round.precondition.sequenced_digest;
-  const bool has_invalidated_preconditions =
-      !change.is_proxied && round.primary_term && has_intervening_change;
-  const bool has_contents = std::ranges::all_of(change.entries, [&](const CatalogEntry& entry) {
-    return entry.get_prefix() != kSettingKeyPrefix && catalog_.has_content(entry);
-  });
-  if (has_contents && (uses_sequencer ? has_invalidated_preconditions : has_equal_digests)) {
+  // an unchanged library, which overtakes the earlier changes that got UNKNOWN. A version that has
+  // arrived since its submission has done that too, so a cluster client's concurrent copies share
+  // one.
+  const bool may_share_version = !change.is_proxied && round.primary_term;
+  if (std::ranges::all_of(change.entries, [&](const CatalogEntry& entry) {
+        return entry.get_prefix() != kSettingKeyPrefix && catalog_.has_content(entry) &&
+               (uses_sequencer
+                    ? may_share_version &&
+                          catalog_.get_items().at(entry.key).store_time >= round.submit_time
+                    : has_equal_digests);
+      })) {
     return acknowledge_change(change);
-  }
-  // A close looks like a half-close, and the intervening change may be that client's next one.
-  if (uses_sequencer && has_intervening_change && change.has_client_hung_up) {
-    return State::kUnknown;
   }
   assign_version(change, max_sequence + 1, /*salt=*/round.id);
   begin_phase(round, uses_sequencer ? Phase::kCompareAndSet : Phase::kStore);
@@ -303,7 +323,7 @@ State CatalogReplicator::finish_reserve_phase(Round& round) {
 
 State CatalogReplicator::acknowledge_change(const CatalogChange& change) {
   for (const CatalogEntry& entry : change.entries) {
-    node_.scripts.get_catalog().mark_acknowledged(entry);
+    node_.scripts.get_catalog().mark_acknowledged(entry, change.presence.client_id);
   }
   return State::kStored;
 }

@@ -168,6 +168,8 @@ class NodeLink : public AutoUnlinkHook {
 
   // Whether the node ran 0.3.0 at the last handshake.
   bool is_legacy_node() const { return is_legacy_node_; }
+  // The node is known to run release 0.4.0.
+  bool is_version_4_node() const { return logs_replies_ && !script_flush_sequence_; }
   // Of the node's last SCRIPT FLUSH. A node of 0.4.0 reports none.
   std::optional<uint64_t> get_script_flush_sequence() const { return script_flush_sequence_; }
 

@@ -101,6 +101,8 @@ struct RetryState {
   std::string last_error;             // From a node.
   std::optional<Slot> redirect_slot;  // That the last refusal of a script has named.
   MonotonicTime retry_time;
+  LinkId overtaking_link_id;  // Its node has answered kOvertakenChangeError, with `node_time`.
+  int64_t node_time = 0;
   std::optional<MonotonicTime> route_wait_time;  // Of the last dispatch, if that found no node.
   Duration retry_duration{};
 

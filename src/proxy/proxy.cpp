@@ -69,7 +69,6 @@ void Proxy::handle_client_writable(ClientId id) {
 // The requests that have arrived still run, up to a blocking pop, and their replies are discarded.
 void Proxy::handle_client_error(ClientId id) {
   connections_.get_connection(id).forbids_blocking_pops = true;
-  clients_.at(id)->get_pipeline().record_reset();
   disconnected_client_ids_.insert(id);
   sockets_.close_client(id);
   connections_.resume_sending(id);

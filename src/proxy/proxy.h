@@ -72,6 +72,7 @@ class Proxy final : public ClientReceiver, private ClientIo, private ClientDirec
   bool has_hung_up(ClientId id) override {
     return disconnected_client_ids_.contains(id) || sockets_.has_hung_up(id);
   }
+  Duration measure_accept_delay(ClientId id) override { return sockets_.measure_accept_delay(id); }
   void close_client(ClientId id) override;
   std::vector<ClientSummary> list_clients() const override { return connections_.list_clients(); }
   SubscriptionTable& get_subscriptions() override { return connections_.get_subscriptions(); }

@@ -278,6 +278,9 @@ void RequestPipeline::handle_reply(PendingRequest& request, std::string_view las
     request.is_refused = true;
     return;
   }
+  if (request.route.changes_catalog && repeat_overtaken_change(request, reply)) [[unlikely]] {
+    return;
+  }
   circuit.last_answer_time = proxy_.now;
   if (reply.front() == '-' && request.route.may_write &&
       reply.substr(1).starts_with(kUnknownOutcomeError)) [[unlikely]] {

@@ -93,8 +93,6 @@ class RequestPipeline {
   void advance_waiter();
   // Ends a blocking command of a client that has hung up, unless the command has already run.
   void handle_hangup();
-  // The client cannot be waiting for a reply, unlike one that has half-closed its connection.
-  void record_reset() { is_reset_ = true; }
   // For a circuit in ProxyServices::blocked_circuits. Wakes the client if its request must move.
   void check_waiter_route();
 
@@ -259,11 +257,15 @@ class RequestPipeline {
                          std::span<const std::string_view> indexes_and_values);
   void begin_waiter(MonotonicTime start_time, std::chrono::milliseconds timeout);
   bool is_waiter_misrouted() const;
-  // These two require a change of the catalog whose client has hung up.
-  bool is_abandoned_change(const PendingRequest& request) const;
-  // Returns the result of the dispatch of `request`, or nothing if the dispatch may continue.
-  std::optional<bool> check_change_after_hangup(PendingRequest& request);
   void end_waiter();
+
+  // request_pipeline_catalog.cpp
+  // Returns the command that must precede the change `request` on `link`.
+  std::string encode_presence(const PendingRequest& request, const NodeLink& link);
+  // Returns whether `reply` asks for that, and the change is therefore repeated.
+  bool repeat_overtaken_change(PendingRequest& request, std::string_view reply);
+  // Returns the result of the dispatch of `request`, or nothing if the dispatch may continue.
+  std::optional<bool> check_change_for_version_4_node(PendingRequest& request);
 
   // request_pipeline_messages.cpp
   bool has_message_on_other_shard(const ShardLinks& shard) const;
@@ -412,10 +414,9 @@ class RequestPipeline {
   ByteBuffer later_output_;  // See PendingRequest::later_output_bytes.
   DispatchCache dispatch_cache_;
   std::vector<ShardState> shards_;  // By ShardLinks::index.
-  bool is_reset_ = false;
-  MonotonicTime hangup_time_;
-  // After a hangup: when the last change of the catalog was first sent, or the next one is due.
-  MonotonicTime change_start_time_;
+  // The last cleared ones of ShardState::message_position, oldest first.
+  std::vector<std::pair<ShardIndex, ReadPosition>> followed_positions_;
+  uint64_t presence_id_ = 0;  // ClientPresence::client_id, from the first change of the catalog.
 };
 
 }  // namespace slotkv

@@ -11,8 +11,6 @@ namespace {
 
 using State = PendingRequest::State;
 
-constexpr Duration kMaxHalfCloseDelay = 50ms;
-
 }  // namespace
 
 void RequestPipeline::handle_blocking_notice(PendingRequest& request, std::string_view notice) {
@@ -73,42 +71,11 @@ void RequestPipeline::check_waiter_route() {
   }
 }
 
-// A client that hangs up after a wait has given up, and may send another change that this one must
-// not follow. An earlier hangup can be a half-close, so only the node's CatalogReplicator acts on
-// it.
-bool RequestPipeline::is_abandoned_change(const PendingRequest& request) const {
-  return (is_reset_ ? proxy_.now : hangup_time_) - request.arrival_time > kMaxHalfCloseDelay;
-}
-
-// An early hangup can also be a close. Such a client resets the connection when a reply arrives, so
-// a change that has waited only for earlier requests awaits that reset instead of failing.
-std::optional<bool> RequestPipeline::check_change_after_hangup(PendingRequest& request) {
-  if (!is_abandoned_change(request)) {
-    if (!is_first_unanswered(request)) {
-      return false;
-    }
-    if (proxy_.now - std::max(request.arrival_time, change_start_time_) <= kMaxHalfCloseDelay) {
-      return std::nullopt;
-    }
-    if (request.circuit_number == 0 && !request.retry.is_allocated()) {
-      change_start_time_ = request.retry.get_mutable().retry_time = proxy_.now + kMaxHalfCloseDelay;
-      return std::nullopt;
-    }
-  }
-  fail_request(request, "-TRYAGAIN The change was not applied, because its client has hung up\r\n");
-  return true;
-}
-
 // Only the node knows whether a request in flight has taken an element, which is then the client's.
 void RequestPipeline::handle_hangup() {
-  hangup_time_ = proxy_.now;
-  if (has_blocking_request() && first_request_->state == State::kSent) {
+  if (!is_empty() && (first_request_->may_block || first_request_->route.changes_catalog) &&
+      first_request_->state == State::kSent) {
     first_request_->circuit->send_hangup();
-  } else if (!is_empty() && first_request_->route.changes_catalog &&
-             first_request_->state == State::kSent) {
-    is_abandoned_change(*first_request_)
-        ? abandon_circuit(*first_request_->circuit, /*is_clean=*/false)
-        : first_request_->circuit->send_hangup();
   } else if (connection_.session.blocked && doubt_count_ == 0) {
     connection_.session.is_closing = true;
   }

@@ -25,11 +25,6 @@ bool RequestPipeline::dispatch_request(PendingRequest& request) {
     connection_.session.is_closing = true;  // It must take no element for a client that has left.
     return false;
   }
-  if (request.route.changes_catalog && connection_.has_hung_up) [[unlikely]] {
-    if (const std::optional<bool> is_unblocked = check_change_after_hangup(request)) {
-      return *is_unblocked;
-    }
-  }
   if (request.retry->route_wait_time) [[unlikely]] {
     request.retry.get_mutable().retry_duration += proxy_.now - *request.retry->route_wait_time;
     request.retry.get_mutable().route_wait_time.reset();
@@ -85,6 +80,12 @@ bool RequestPipeline::dispatch_to_shard(PendingRequest& request, ShardLinks& sha
   if (has_exclusive_conflict(request) || may_overtake_watch(request, shard) ||
       (request.route.may_publish && may_message_overtake_write(shard))) [[unlikely]] {
     return false;
+  }
+  if (request.route.changes_catalog && shard.primary != nullptr &&
+      shard.primary->is_version_4_node()) [[unlikely]] {
+    if (const std::optional<bool> is_unblocked = check_change_for_version_4_node(request)) {
+      return *is_unblocked;
+    }
   }
   if (request.route.may_publish && message_probes_) [[unlikely]] {
     if (const std::optional<bool> is_unblocked = await_returned_messages(request)) {
@@ -302,13 +303,16 @@ void RequestPipeline::send_request(PendingRequest& request, ShardCircuit& circui
       ++request.skipped_reply_count;
     });
   }
+  if (request.route.changes_catalog && !circuit.link.is_version_4_node()) [[unlikely]] {
+    circuit.send_bytes(header, encode_presence(request, circuit.link));
+    ++request.skipped_reply_count;
+  }
   circuit.send_bytes(header, request.cross_shard ? request.cross_shard->encode_decision()
                                                  : get_request_bytes(request));
   circuit.await_reply(request);
   if (connection_.has_hung_up && (request.may_block || request.route.changes_catalog))
       [[unlikely]] {
     circuit.send_hangup();
-    change_start_time_ = request.circuit_number == 0 ? proxy_.now : change_start_time_;
   }
 
   --waiting_count_;

@@ -32,6 +32,7 @@ class ShardCircuit final : public AutoUnlinkHook, private CircuitReceiver {
     has_hung_up_ = true;
     link.send_hangup(*circuit_);
   }
+  bool has_hung_up() const { return has_hung_up_; }
   // `borrower` gets the events of the idle circuit until end_loan, or until it is closed.
   LinkCircuit& lend_circuit(CircuitReceiver& borrower) {
     borrower_ = &borrower;

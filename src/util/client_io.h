@@ -6,6 +6,7 @@
 #include <string_view>
 
 #include "util/byte_size.h"
+#include "util/clock.h"
 #include "util/identifiers.h"
 
 namespace slotkv {
@@ -52,6 +53,8 @@ class ClientIo {
   virtual size_t count_unread_bytes(ClientId /*id*/) { return 0; }
   // Whether the client's input has an end, even if the receiver has yet to be told.
   virtual bool has_hung_up(ClientId /*id*/) { return false; }
+  // For how long a new connection has waited for this process, as during a pause.
+  virtual Duration measure_accept_delay(ClientId /*id*/) { return {}; }
   // Called exactly once for each connection. No input for `id` may follow.
   virtual void close_client(ClientId id) = 0;
   // Replaces close_client for a proxy's connection that is to carry links to all nodes of the

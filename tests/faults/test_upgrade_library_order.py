@@ -1,4 +1,4 @@
-"""The order of library changes while the nodes or the proxy still run release 0.4.0."""
+"""A library change whose client has left undoes no later one, also beside release 0.4.0."""
 
 import socket
 import time
@@ -20,7 +20,28 @@ def make_load(version: int) -> tuple[str, ...]:
     return "FUNCTION", "LOAD", "REPLACE", source
 
 
-@mark_known_issue("see README.md#known-issues", strict=False)
+def count_undone_changes(cluster, first_proxy, later_proxy) -> int:
+    """In each round, a client gives up on its change beside a paused primary, and sends another."""
+    undone_count = 0
+    for round_index in range(ROUND_COUNT):
+        later_version = 2 * round_index + 1
+        paused_node = cluster.shards[round_index % 3].wait_for_primary()
+        paused_node.pause()
+        with socket.create_connection(("127.0.0.1", first_proxy.port)) as connection:
+            connection.sendall(encode_command(make_load(later_version - 1)))
+            time.sleep(0.07)
+        with socket.create_connection(("127.0.0.1", later_proxy.port), timeout=30) as connection:
+            connection.sendall(encode_command(make_load(later_version)))
+            time.sleep(0.01)
+            paused_node.resume()
+            is_acknowledged = connection.recv(1) == b"$"
+        time.sleep(0.3)
+        with later_proxy.connect() as client:
+            if is_acknowledged and client.execute("FCALL", "get", 0) == later_version - 1:
+                undone_count += 1
+    return undone_count
+
+
 @pytest.mark.parametrize("is_proxy_old", [True, False], ids=["old_proxy", "old_nodes"])
 def test_change_of_a_closed_connection_does_not_undo_a_later_one(
     start_cluster, start_proxy, is_proxy_old
@@ -31,21 +52,29 @@ def test_change_of_a_closed_connection_does_not_undo_a_later_one(
     proxy_directory = old_directory if is_proxy_old else new_directory
     cluster = start_cluster(3, program_directory=node_directory, host_count=0)
     proxy = start_proxy(cluster, program=proxy_directory / "slotkv-proxy")
-    address = ("127.0.0.1", proxy.port)
+    assert count_undone_changes(cluster, proxy, proxy) == 0
 
-    for round_index in range(ROUND_COUNT):
-        later_version = 2 * round_index + 1
-        paused_node = cluster.shards[round_index % 3].wait_for_primary()
-        paused_node.pause()
-        with socket.create_connection(address) as connection:
-            connection.sendall(encode_command(make_load(later_version - 1)))
-            time.sleep(0.07)
-        with socket.create_connection(address, timeout=30) as connection:
-            connection.sendall(encode_command(make_load(later_version)))
-            time.sleep(0.01)
-            paused_node.resume()
-            is_acknowledged = connection.recv(1) == b"$"
-        time.sleep(0.3)
-        with proxy.connect() as client:
-            if is_acknowledged and client.execute("FCALL", "get", 0) == later_version - 1:
-                raise KnownIssueError(f"version={later_version} was undone")
+
+@mark_known_issue("see README.md#known-issues", strict=False)
+def test_change_on_an_old_node_does_not_undo_one_through_another_proxy(start_cluster, start_proxy):
+    cluster = start_cluster(3, program_directory=find_previous_release(4), host_count=0)
+    if undone_count := count_undone_changes(cluster, start_proxy(cluster), start_proxy(cluster)):
+        raise KnownIssueError(f"undone_count={undone_count}")
+
+
+def test_change_that_waits_in_the_backlog_of_a_paused_proxy_does_not_undo_a_later_one(
+    start_cluster, start_proxy
+):
+    cluster = start_cluster(2)
+    paused_proxy, other_proxy = start_proxy(cluster), start_proxy(cluster)
+    with other_proxy.connect() as client:
+        client.execute(*make_load(0))
+        paused_proxy.pause()
+        with socket.create_connection(("127.0.0.1", paused_proxy.port), timeout=30) as connection:
+            connection.sendall(encode_command(make_load(1)))
+            time.sleep(0.1)  # The client's timeout.
+            connection.shutdown(socket.SHUT_WR)
+            client.execute(*make_load(2))
+            paused_proxy.resume()
+            assert connection.recv(1) == b"-"
+        assert client.execute("FCALL", "get", 0) == 2

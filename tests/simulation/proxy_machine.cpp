@@ -151,6 +151,10 @@ bool ProxyMachine::has_hung_up(ClientId id) {
   return process_->sockets.at(id)->has_unreported_hangup();
 }
 
+Duration ProxyMachine::measure_accept_delay(ClientId id) {
+  return process_->sockets.at(id)->get_age();
+}
+
 void ProxyMachine::close_client(ClientId id) {
   process_->sockets.extract(id).mapped()->close_from_server();
 }

@@ -58,6 +58,7 @@ class ProxyMachine final : public SocketServer, ClientIo, LinkIo, ProcessMonitor
   void set_client_reading(ClientId id, bool is_enabled) override;
   size_t count_unread_bytes(ClientId id) override;
   bool has_hung_up(ClientId id) override;
+  Duration measure_accept_delay(ClientId id) override;
   void close_client(ClientId id) override;
   uint64_t generate_token() override { return world_.get_random()(); }
   Duration read_min_round_trip(LinkId /*id*/) override { return 300us; }

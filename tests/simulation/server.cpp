@@ -149,6 +149,10 @@ bool Server::has_hung_up(ClientId id) {
   return process_->connections.at(id).socket->has_unreported_hangup();
 }
 
+Duration Server::measure_accept_delay(ClientId id) {
+  return process_->connections.at(id).socket->get_age();
+}
+
 void Server::close_client(ClientId id) {
   process_->connections.at(id).socket->close_from_server();
   process_->connections.erase(id);

@@ -79,6 +79,7 @@ class Server final : public ClientIo, LoopHost, DiskExecutor {
   void set_client_reading(ClientId id, bool is_enabled) override;
   size_t count_unread_bytes(ClientId id) override;
   bool has_hung_up(ClientId id) override;
+  Duration measure_accept_delay(ClientId id) override;
   void close_client(ClientId id) override;
 
  private:

@@ -53,6 +53,7 @@ class Socket : public std::enable_shared_from_this<Socket> {
 
   // The machine's side.
 
+  Duration get_age() const { return world_.get_elapsed() - connect_time_; }
   size_t accept_from_server(std::string_view bytes);
   void set_server_reading(bool is_enabled);
   void close_from_server();
@@ -74,6 +75,7 @@ class Socket : public std::enable_shared_from_this<Socket> {
 
   World& world_;
   SocketServer& machine_;
+  Duration connect_time_ = world_.get_elapsed();
   ClientId id_;
   bool has_unreported_hangup_ = false;
   bool is_open_ = true;

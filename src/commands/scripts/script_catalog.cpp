@@ -32,12 +32,13 @@ size_t CatalogEntry::get_charged_bytes() const {
   return bytes;
 }
 
-void ScriptCatalog::set_entry(CatalogEntry entry, uint64_t library_id) {
+void ScriptCatalog::set_entry(CatalogEntry entry, uint64_t library_id, MonotonicTime store_time) {
   const auto previous = items_.find(entry.key);
   if (previous != items_.end() && previous->second.entry.version == entry.version) {
     return;
   }
-  Item item{.is_acknowledged = has_content(entry) && previous->second.is_acknowledged};
+  Item item{.is_acknowledged = has_content(entry) && previous->second.is_acknowledged,
+            .store_time = store_time};
   if (!entry.functions.empty()) {
     item.library = {
         .id = library_id, .source = entry.source, .shebang_bytes = entry.source.find('\n')};
@@ -72,9 +73,11 @@ void ScriptCatalog::toggle_digests(const CatalogEntry& entry) {
   sequenced_digest_ ^= entry.is_sequenced() ? hash : 0;
 }
 
-void ScriptCatalog::mark_acknowledged(const CatalogEntry& entry) {
-  if (has_content(entry)) {
-    items_.at(entry.key).is_acknowledged = true;
+void ScriptCatalog::mark_acknowledged(const CatalogEntry& entry, uint64_t client_id) {
+  if (const auto position = items_.find(entry.key); position != items_.end()) {
+    Item& item = position->second;
+    item.is_acknowledged |= has_content(entry);
+    item.client_id = item.entry.version == entry.version ? client_id : item.client_id;
   }
 }
 
@@ -139,6 +142,21 @@ CatalogVersion ScriptCatalog::find_current_version(const CatalogEntry& entry) co
 bool ScriptCatalog::has_content(const CatalogEntry& entry) const {
   const Item* item = find_item(entry.get_prefix(), entry.get_name());
   return item != nullptr && item->entry.source == entry.source;
+}
+
+bool ScriptCatalog::is_overtaken(const CatalogEntry& entry, const ClientPresence& presence) const {
+  const auto is_later = [&](const Item& item) {
+    return item.store_time >= presence.time && item.entry.source != entry.source &&
+           (presence.client_id == 0 || item.client_id != presence.client_id);
+  };
+  if (entry.is_flush()) {
+    return std::ranges::any_of(items_, [&](const auto& element) {
+      return element.first.starts_with(entry.key) && is_later(element.second);
+    });
+  }
+  auto position = items_.find(entry.key);
+  position = position != items_.end() ? position : items_.find(entry.get_prefix());
+  return position != items_.end() && is_later(position->second);
 }
 
 std::vector<std::string> ScriptCatalog::list_obsolete_keys() const {

@@ -8,6 +8,7 @@
 #include <set>
 #include <vector>
 
+#include "commands/client_presence.h"
 #include "commands/scripts/script.h"
 
 namespace slotkv {
@@ -69,6 +70,7 @@ struct CatalogChange {
   Validator validate_entries;
   std::deque<std::string> uncompiled_sources;  // Libraries that are not in `entries` yet.
   bool is_proxied = false;
+  ClientPresence presence;
   bool has_client_hung_up = false;  // It has closed or half-closed its connection.
   State state = State::kPending;
   Status validation_status;  // The error of kRefused.
@@ -84,6 +86,8 @@ class ScriptCatalog {
     Script library;  // Only of a library.
     // This node has acknowledged a command that stored this content.
     bool is_acknowledged = false;
+    MonotonicTime store_time;  // When this node got this version.
+    uint64_t client_id = 0;    // If this node has acknowledged this version. See ClientPresence.
   };
   struct Function {
     const Script& library;
@@ -92,9 +96,9 @@ class ScriptCatalog {
   using ItemMap = std::map<std::string, Item, std::less<>>;
 
   // Mirrors a record. `library_id` is a new Script::id.
-  void set_entry(CatalogEntry entry, uint64_t library_id);
+  void set_entry(CatalogEntry entry, uint64_t library_id, MonotonicTime store_time = {});
   void erase_entry(std::string_view key);
-  void mark_acknowledged(const CatalogEntry& entry);
+  void mark_acknowledged(const CatalogEntry& entry, uint64_t client_id);
 
   const ItemMap& get_items() const { return items_; }
   const Item* find_item(std::string_view prefix, std::string_view name) const;
@@ -110,6 +114,8 @@ class ScriptCatalog {
   CatalogVersion find_current_version(const CatalogEntry& entry) const;
   // Whether the catalog has the content of `entry`, at any version.
   bool has_content(const CatalogEntry& entry) const;
+  // Whether `entry` would undo a change that may have followed the departure of its client.
+  bool is_overtaken(const CatalogEntry& entry, const ClientPresence& presence) const;
   // The entries that precede a flush, and the oldest scripts beyond kMaxCatalogBytes.
   std::vector<std::string> list_obsolete_keys() const;
   CatalogVersion get_flush_version(std::string_view prefix) const;

@@ -47,14 +47,15 @@ const Script* ScriptEngine::find_script(std::string_view digest, size_t max_cach
   return script ? &cache_.insert_script(*std::move(script), max_cache_bytes) : nullptr;
 }
 
-void ScriptEngine::update_catalog(std::string_view key, std::optional<CatalogEntry> entry) {
+void ScriptEngine::update_catalog(std::string_view key, std::optional<CatalogEntry> entry,
+                                  MonotonicTime now) {
   if (!entry) {
     return catalog_.erase_entry(key);
   }
   if (key == kScriptKeyPrefix && entry->version > catalog_.get_flush_version(key)) {
     flush_scripts();
   }
-  catalog_.set_entry(*std::move(entry), next_script_id_++);
+  catalog_.set_entry(*std::move(entry), next_script_id_++, now);
 }
 
 void ScriptEngine::flush_scripts() {

@@ -48,7 +48,7 @@ class ScriptEngine {
   // Empties the cache, and not the catalog.
   void flush_scripts();
   // Mirrors the record of `key`, which has `entry` or was deleted.
-  void update_catalog(std::string_view key, std::optional<CatalogEntry> entry);
+  void update_catalog(std::string_view key, std::optional<CatalogEntry> entry, MonotonicTime now);
 
   ScriptCatalog& get_catalog() { return catalog_; }
   const ScriptCatalog& get_catalog() const { return catalog_; }

@@ -50,6 +50,10 @@ bool has_valid_flush_mode(Arguments arguments) {
 
 void start_catalog_change(CatalogChange change, ScriptContext& context) {
   change.is_proxied = context.session.is_proxied;
+  change.presence = context.session.presence;
+  if (change.presence.client_id == 0) {  // A proxy of 0.4.0.
+    change.presence.time = context.node.now.monotonic;
+  }
   context.session.catalog_change = std::make_shared<CatalogChange>(std::move(change));
   context.node.scripts.get_submitted_changes().push_back(context.session.catalog_change);
 }

@@ -350,6 +350,28 @@ void execute_outcomes(ServerContext& context, ReplyWriter& reply) {
   }
 }
 
+// CLIENT PRESENCE client-id [node-time [connection-age]], in ticks. The age is that of a client
+// that has hung up. See client_presence.h.
+void execute_presence(ServerContext& context, ReplyWriter& reply) {
+  if (!context.session.is_proxied) {
+    return reply.write_error("ERR CLIENT PRESENCE is for slotkv-proxy only");
+  }
+  std::vector<int64_t> numbers;
+  for (const std::string_view argument : context.arguments.subspan(2)) {
+    if (numbers.emplace_back(parse_int64(argument).value_or(-1)) < 0 || numbers.size() > 3) {
+      return reply.write_error(kSyntaxError);
+    }
+  }
+  const bool has_hung_up = numbers.size() == 3;
+  context.session.presence = {
+      .client_id = static_cast<uint64_t>(numbers[0]),
+      .time = numbers.size() == 1
+                  ? MonotonicTime::min()
+                  : MonotonicTime(Duration(numbers[1] - (has_hung_up ? numbers[2] : 0))),
+      .can_renew = !has_hung_up};
+  reply.write_ok();
+}
+
 constexpr CommandFlags kOutcomesFlags{.forbids_transaction = true, .reads_replicated_state = true};
 
 constexpr auto kCommands = std::to_array<CommandSpec>({
@@ -363,6 +385,12 @@ constexpr auto kCommands = std::to_array<CommandSpec>({
     {"client|no-evict", 3, execute_ignored_switch, {}, {}, "Accepted, but has no effect."},
     {"client|no-touch", 3, execute_ignored_switch, {}, {}, "Accepted, but has no effect."},
     {"client|outcomes", 5, execute_outcomes, {}, kOutcomesFlags, "For slotkv-proxy only."},
+    {"client|presence",
+     -3,
+     execute_presence,
+     {},
+     {.forbids_transaction = true},
+     "For slotkv-proxy only."},
     {"client|reply",
      3,
      execute_reply,

@@ -129,6 +129,13 @@ bool ClientTransport::has_hung_up(ClientId id) {
   return ::poll(&interest, 1, /*timeout=*/0) > 0;
 }
 
+// The kernel counts in ticks. A client that connects just after a reply must not precede that.
+Duration ClientTransport::measure_accept_delay(ClientId id) {
+  constexpr Duration kMaxKernelTick = 10ms;
+  const Duration duration = get_idle_output_duration(connections_.at(id).stream.get_socket());
+  return std::max(duration - kMaxKernelTick, Duration{});
+}
+
 void ClientTransport::close_client(ClientId id) {
   Connection& connection = connections_.at(id);
   if (!connection.has_failed) {

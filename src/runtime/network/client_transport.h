@@ -36,6 +36,7 @@ class ClientTransport final : public ClientIo {
   void set_client_reading(ClientId id, bool is_enabled) override;
   size_t count_unread_bytes(ClientId id) override;
   bool has_hung_up(ClientId id) override;
+  Duration measure_accept_delay(ClientId id) override;
   void close_client(ClientId id) override;
   size_t get_max_connection_count() const override { return max_connection_count_; }
   size_t* find_shared_source_count() override { return &import_source_count_; }

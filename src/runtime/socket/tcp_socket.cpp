@@ -114,6 +114,13 @@ void enable_keepalive(const FileDescriptor& socket, std::chrono::seconds idle_ti
   set_option(socket, IPPROTO_TCP, TCP_KEEPCNT, kProbeCount);
 }
 
+Milliseconds get_idle_output_duration(const FileDescriptor& socket) {
+  tcp_info info{};
+  socklen_t size = sizeof(info);
+  ::getsockopt(socket.get(), IPPROTO_TCP, TCP_INFO, &info, &size);
+  return Milliseconds(info.tcpi_last_data_sent);
+}
+
 void set_acknowledgement_timeout(const FileDescriptor& socket, Milliseconds timeout) {
   set_option(socket, IPPROTO_TCP, TCP_USER_TIMEOUT, static_cast<int>(timeout.count()));
 }

@@ -50,4 +50,7 @@ void set_acknowledgement_timeout(const FileDescriptor& socket, Milliseconds time
 // The socket accepts no more bytes while `byte_count` of them wait for their first transmission.
 void set_unsent_byte_limit(const FileDescriptor& socket, size_t byte_count);
 
+// The time since the last sent data, or else since the TCP handshake. Zero for other sockets.
+Milliseconds get_idle_output_duration(const FileDescriptor& socket);
+
 }  // namespace slotkv

@@ -1,7 +1,5 @@
 // A library change without a reply must not undo a later one.
 
-#include <gtest/gtest-spi.h>
-
 #include "node/catalog_messages.h"
 #include "topology/gossip_messages.h"
 #include "unit/proxy/proxy_fixture.h"
@@ -65,32 +63,80 @@ TEST_F(ProxyLibraryOrderTest, AllChangesOfAHalfClosedPipelineRun) {
   expect_version(cluster, kChangeCount);
 }
 
-TEST_F(ProxyLibraryOrderTest, ChangeBehindASlowRequestAwaitsTheResetOfAClosedConnection) {
-  foreign_primary.pause_process(80ms);
-  loader.send_command({"GET", foreign_key});
-  loader.send_command(make_load(1));
-  loader.get_socket().end_output();
-  loader.receive_text();
-  world.run_for(20ms);
-  loader.get_socket().close_socket();
-  world.run_for(1s);
-  EXPECT_EQ(client.run_command({"FUNCTION", "LIST"}), "[]");
+TEST_F(ProxyLibraryOrderTest, ChangeOfAHalfClosedConnectionReplacesAnEarlierOne) {
+  for (int version = 1; version <= 10; ++version) {
+    BlockingClient connection = version % 3 == 0 ? cluster.connect_to(primary) : proxy.connect();
+    connection.send_command(make_load(version));
+    connection.get_socket().end_output();
+    ASSERT_EQ(connection.receive_text(), "seats") << "version=" << version;
+  }
+  expect_version(cluster, 10);
 }
 
-// An expected failure: see README.md#known-issues.
-TEST_F(ProxyLibraryOrderTest, ChangeThatIsReadWithItsHangupUndoesALaterOne) {
+TEST_F(ProxyLibraryOrderTest, ConcurrentChangesOfConnectedClientsAllRun) {
+  std::deque<BlockingClient> connections;
+  for (int version = 1; version <= 30; ++version) {
+    connections.push_back(proxy.connect());
+    connections.back().send_command(make_load(version));
+  }
+  for (BlockingClient& connection : connections) {
+    EXPECT_EQ(connection.receive_text(), "seats");
+  }
+}
+
+TEST_F(ProxyLibraryOrderTest, ChangeThatIsReadWithItsHangupDoesNotUndoALaterOne) {
   proxy.pause_process(1s);
-  loader.send_command(make_load(1));
-  world.run_for(500ms);
+  BlockingClient unaccepted_loader = proxy.connect();
+  for (BlockingClient* connection : {&loader, &unaccepted_loader}) {
+    connection->send_command(make_load(1));
+    world.run_for(200ms);
+    connection->get_socket().end_output();
+  }
+  ASSERT_EQ(client.run_command(make_load(2)), "seats");
+  expect_version(cluster, 2);
+}
+
+TEST_F(ProxyLibraryOrderTest, FlushesThatAreReadWithTheirHangupsDoNotUndoLaterLoads) {
+  proxy.pause_process(1s);
+  loader.send_command({"FUNCTION", "FLUSH"});
+  loader.send_command({"SCRIPT", "FLUSH"});
+  world.run_for(200ms);
   loader.get_socket().end_output();
   ASSERT_EQ(client.run_command(make_load(2)), "seats");
-  world.run_for(2s);
-  const std::string version = client.run_command({"FCALL", "get", "0"});
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(version, "2"), "version");
+  const std::string digest = client.run_command({"SCRIPT", "LOAD", "return 7"});
+  expect_version(cluster, 2);
+  EXPECT_EQ(client.run_command({"EVALSHA", digest, "0"}), "7");
 }
 
-// An expected failure: see README.md#known-issues.
-TEST_F(ProxyLibraryOrderTest, PipelinedChangeUndoesALaterOneIfTheResetIsLate) {
+TEST_F(ProxyLibraryOrderTest, ChangeThatIsReadWithItsHangupDoesNotUndoItsRollback) {
+  ASSERT_EQ(client.run_command(make_load(0)), "seats");
+  proxy.pause_process(1s);
+  BlockingClient connection = proxy.connect();
+  connection.send_command(make_load(1));
+  world.run_for(200ms);
+  connection.get_socket().end_output();
+  ASSERT_EQ(client.run_command(make_load(0)), "seats");
+  expect_version(cluster, 0);
+}
+
+TEST_F(ProxyLibraryOrderTest, ChangeBehindASlowRequestDoesNotUndoALaterOne) {
+  int version = 1;
+  for (const Duration close_delay : {20ms, 200ms}) {
+    BlockingClient connection = connect_to_foreign_shard();
+    proxy.set_link_reading(foreign_primary, false);
+    connection.send_command({"GET", foreign_key});
+    connection.send_command(make_load(1));
+    connection.get_socket().end_output();
+    world.run_for(10ms);
+    ASSERT_EQ(client.run_command(make_load(++version)), "seats");
+    proxy.set_link_reading(foreign_primary, true);
+    world.run_for(close_delay);
+    connection.get_socket().close_socket();
+    expect_version(cluster, version);
+  }
+}
+
+TEST_F(ProxyLibraryOrderTest, PipelinedChangeDoesNotUndoALaterOneIfTheResetIsLate) {
   foreign_primary.pause_process(80ms);
   loader.send_command({"GET", foreign_key});
   loader.send_command(make_load(1));
@@ -99,8 +145,20 @@ TEST_F(ProxyLibraryOrderTest, PipelinedChangeUndoesALaterOneIfTheResetIsLate) {
   ASSERT_EQ(client.run_command(make_load(2)), "seats");
   world.run_for(200ms);
   loader.get_socket().close_socket();
-  const std::string version = client.run_command({"FCALL", "get", "0"});
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(version, "2"), "version");
+  expect_version(cluster, 2);
+}
+
+TEST_F(ProxyLibraryOrderTest, ChangeOfAPausedProxyIsNotRepeatedAfterALaterOne) {
+  network.set_message_filter([](const Endpoint&, PeerChannel, std::string& message) {
+    return message.find("return 1 end") == std::string::npos;
+  });
+  loader.send_command(make_load(1));
+  world.run_for(50ms);
+  proxy.pause_process(2s);
+  loader.get_socket().end_output();
+  ASSERT_EQ(client.run_command(make_load(2)), "seats");
+  network.set_message_filter({});
+  expect_version(cluster, 2);
 }
 
 TEST_F(ProxyLibraryOrderTest, ChangeOfAClosedConnectionIsNotRepeatedAfterALaterOne) {
@@ -140,14 +198,13 @@ TEST_F(ProxyLibraryOrderTest, ChangeOfAClosedConnectionIsNotSentAfterALaterOne) 
   expect_version(cluster, 2);
 }
 
-TEST_F(ProxyLibraryOrderTest, ChangeOfAClosedConnectionOnASlowLinkIsCanceled) {
+TEST_F(ProxyLibraryOrderTest, ChangeOfAClosedConnectionOnASlowLinkDoesNotUndoALaterOne) {
   foreign_primary.pause_process(100ms);
   loader.send_command(make_load(1));
   world.run_for(80ms);
   loader.get_socket().end_output();
-  EXPECT_THAT(loader.receive_text(), StartsWith("-UNKNOWN"));
-  world.run_for(1s);
-  EXPECT_EQ(client.run_command({"FUNCTION", "LIST"}), "[]");
+  ASSERT_EQ(client.run_command(make_load(2)), "seats");
+  expect_version(cluster, 2);
 }
 
 // The shards have no sequencer yet.
