@@ -9,6 +9,13 @@
 #include "util/serialization.h"
 
 namespace slotkv {
+namespace {
+
+// A consumer keeps the order although it lacks the entries of this many shards. See
+// message_order.h.
+constexpr size_t kMaxFollowedPositionCount = 8;
+
+}  // namespace
 
 bool RequestPipeline::has_message_on_other_shard(const ShardLinks& shard) const {
   return message_shard_count_ > (shards_[shard.index].message_position.value != 0 ? 1 : 0);
@@ -16,6 +23,12 @@ bool RequestPipeline::has_message_on_other_shard(const ShardLinks& shard) const 
 
 std::string RequestPipeline::encode_message_order(const ShardLinks& shard) const {
   MessagePredecessors predecessors;
+  for (const auto& [index, position] : followed_positions_) {
+    if (const ShardLinks& source = proxy_.routes.get_shard_at(index);
+        index != shard.index && shards_[index].message_position.value == 0 && !source.is_removed) {
+      predecessors.push_back({source.id, position});
+    }
+  }
   for (size_t index = 0; index < shards_.size(); ++index) {
     if (const ReadPosition position = shards_[index].message_position;
         position.value != 0 && index != shard.index) {
@@ -31,8 +44,15 @@ void RequestPipeline::record_message(const PendingRequest& request, std::string_
   }
   // Its PUBSUB FOLLOW has put the earlier messages before its position.
   if (request.route.may_publish && has_message_on_other_shard(*request.shard)) {
-    for (ShardState& state : shards_) {
-      state.message_position = {};
+    for (size_t index = 0; index < shards_.size(); ++index) {
+      if (const ReadPosition position = std::exchange(shards_[index].message_position, {});
+          position.value != 0) {
+        std::erase_if(followed_positions_, [&](const auto& entry) { return entry.first == index; });
+        if (followed_positions_.size() == kMaxFollowedPositionCount) {
+          followed_positions_.erase(followed_positions_.begin());
+        }
+        followed_positions_.emplace_back(static_cast<ShardIndex>(index), position);
+      }
     }
     message_shard_count_ = 0;
   }

@@ -6,6 +6,8 @@
 //
 // The positions have committed before the entry is proposed, so they form no cycle. A feed carries
 // them whatever its filter, so the order also holds across messages that it omits.
+// A consumer still lacks the entries before the start of a feed, and those of a shard that it has
+// given up. So an entry also repeats the positions of the connection's last few other shards.
 //
 // A cross-shard script can publish to a participant's shard channel. That message is logged with
 // the outcome, behind the position of the decision. The decision's reply names it, and the proxy

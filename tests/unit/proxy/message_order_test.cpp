@@ -254,8 +254,7 @@ class ThreeShardMessageOrderTest : public testing::Test {
   BlockingClient publisher = proxy.connect();
 };
 
-// An expected failure: see README.md#known-issues. The feed of `middle_shard` starts after the
-// entry that orders it behind `first_shard`, so message 2 does not wait for message 1.
+// The feed of `middle_shard` starts after the entry that orders it behind `first_shard`.
 TEST_F(ThreeShardMessageOrderTest, LateFeedKeepsTheOrderOfOneConnection) {
   world.run_for(100ms);
   RecordingSubscriber subscriber(world, subscriber_node, "PING");
@@ -269,10 +268,22 @@ TEST_F(ThreeShardMessageOrderTest, LateFeedKeepsTheOrderOfOneConnection) {
   restore_links_to(middle_shard);
   world.run_for(1300ms);
   restore_links_to(first_shard);
-  const std::vector<std::string> texts = subscriber.take_texts(2500ms);
-  ASSERT_THAT(texts, testing::UnorderedElementsAre("[subscribe, seats, 1]", "[message, seats, 1]",
-                                                   "[message, seats, 2]"));
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(texts.back(), "[message, seats, 2]"), "[message, seats, 1]");
+  EXPECT_THAT(subscriber.take_texts(2500ms),
+              ElementsAre("[subscribe, seats, 1]", "[message, seats, 1]", "[message, seats, 2]"));
+}
+
+TEST_F(ThreeShardMessageOrderTest, MessageBeforeAShardThatWasGivenUpDoesNotArriveLate) {
+  world.run_for(100ms);
+  RecordingSubscriber subscriber(world, subscriber_node, "SUBSCRIBE seats");
+  cut_links_to(first_shard);
+  cut_links_to(middle_shard);
+  publish_on_shard(first_shard, "seats", "1");
+  publish_on_shard(middle_shard, "news", "0");
+  publish_on_shard(last_shard, "seats", "2");
+  EXPECT_THAT(subscriber.take_texts(12s), ElementsAre("[message, seats, 2]"));
+  network.restore_all_links();
+  EXPECT_THAT(subscriber.take_texts(3s), IsEmpty());
+  EXPECT_FALSE(subscriber.get_socket().is_open());
 }
 
 TEST_F(MessageOrderTest, UnreachableShardClosesOnlyTheSubscribersOfOvertakenMessages) {
