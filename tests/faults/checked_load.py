@@ -33,6 +33,8 @@ from harness.transfers import wait_until_transfers_released
 MAX_DURATION_SECONDS = 1200
 RECORDER_EXIT_TIMEOUT_SECONDS = 200
 NO_DEADLINE = -1  # As PEXPIRETIME reports it.
+MAX_LISTED_KEYS = 1_000_000  # The names of many more exceed the limit of one reply.
+DISJOINT_KEY_PATTERNS = ["*[0-1]", "*[2-3]", "*[4-5]", "*[6-7]", "*[8-9]", "*[^0-9]"]
 READ_COMMANDS = {
     "string": ["GET"],
     "hash": ["HGETALL"],
@@ -154,18 +156,27 @@ def _audit_shard(shard: Shard) -> None:
 
 
 def _audit_slot_counts(node: Node, owned_slots: set[int]) -> None:
-    """Compares the counters of every slot with a recount at the same instant."""
+    """Compares the counters of every slot with a recount of the same state."""
     commands = [["CLUSTER", "COUNTKEYSINSLOT", str(slot)] for slot in range(SLOT_COUNT)]
 
     # A proxy that was killed late in the load may have left a prepare that has yet to time out.
-    def try_recount() -> Reply:
+    def try_recount() -> tuple[list[str], int, list[int]] | None:
         with node.connect(readonly=True) as client:
-            reply = client.execute_transaction(["KEYS", "*"], ["DBSIZE"], *commands)
-        return None if get_error_code(reply) == "LOCKED" else reply
+            is_large = client.execute("DBSIZE") > MAX_LISTED_KEYS
+            replies = [
+                client.execute_transaction(["KEYS", pattern], ["DBSIZE"], *commands)
+                for pattern in (DISJOINT_KEY_PATTERNS if is_large else ["*"])
+            ]
+        for reply in replies:
+            if get_error_code(reply) == "LOCKED":
+                return None
+            assert get_error_code(reply) is None, f"{node} refused the recount: {reply}"
+        # Without writers, keys can only expire, so equal counters imply equal sets of keys.
+        if any(reply[1:] != replies[0][1:] for reply in replies):
+            return None
+        return [key for reply in replies for key in reply[0]], replies[0][1], replies[0][2:]
 
-    reply = wait_until(try_recount, f"{node} has no locked key")
-    assert get_error_code(reply) is None, f"{node} refused the recount: {reply}"
-    keys, key_count, *slot_counts = reply
+    keys, key_count, slot_counts = wait_until(try_recount, f"{node} has no locked or expiring key")
     recount = Counter(map(compute_slot, keys))
     assert key_count == len(set(keys)) == len(keys), f"{node}: DBSIZE differs from KEYS"
     assert recount.keys() <= owned_slots, f"{node} lists keys of slots that it does not own"
