@@ -3,7 +3,6 @@
 import contextlib
 import itertools
 import random
-import sysconfig
 import time
 from datetime import datetime
 
@@ -12,9 +11,8 @@ import pytest
 from faults.checked_load import MAX_DURATION_SECONDS
 from faults.node_faults import NODE_FAULTS, FaultTarget, wait_for_write
 from harness import wait_until
-from harness.programs import BUILD_DIRECTORY
+from harness.programs import BUILD_DIRECTORY, LIBFAKETIME_PATH
 
-LIBFAKETIME_PATH = f"/usr/lib/{sysconfig.get_config_var('MULTIARCH')}/faketime/libfaketimeMT.so.1"
 MARKS_BY_FAULT = {
     "empty_disk": [pytest.mark.sanitize],
     # Each stall doubles the node's hold-off, so the full-size load runs for three minutes.

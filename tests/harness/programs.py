@@ -2,6 +2,7 @@
 
 import os
 import subprocess
+import sysconfig
 from collections.abc import Mapping
 from pathlib import Path
 from typing import NoReturn
@@ -10,6 +11,7 @@ import pytest
 
 REPOSITORY_ROOT = Path(__file__).resolve().parents[2]
 BUILD_DIRECTORY = REPOSITORY_ROOT / "build" / os.environ.get("SLOTKV_PRESET", "release")
+LIBFAKETIME_PATH = f"/usr/lib/{sysconfig.get_config_var('MULTIARCH')}/faketime/libfaketimeMT.so.1"
 
 
 def get_program(name: str) -> Path:

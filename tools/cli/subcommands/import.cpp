@@ -12,6 +12,7 @@
 #include "cli/import/key_conflicts.h"
 #include "cli/import/progress_reporter.h"
 #include "cli/import/slot_loader.h"
+#include "cli/import/source_clock.h"
 #include "cli/import/source_url.h"
 #include "cli/subcommands/subcommands.h"
 #include "client/stop_signal.h"
@@ -112,7 +113,13 @@ class Importer {
       warn_of_unselected_fenced_slots();
     }
     SLOTKV_RETURN_IF_ERROR(find_moving_groups());
+    SLOTKV_RETURN_IF_ERROR(check_clocks());
     return inspect_target();
+  }
+
+  Status check_clocks() {
+    return check_source_clocks(read_shards_, source_options_, target_, options_.slots,
+                               context_.timeout);
   }
 
   // Only --follow can verify that the source has not changed since its slots were finished.
@@ -413,6 +420,7 @@ class Importer {
       SLOTKV_RETURN_IF_ERROR(check_conflicts());
       SLOTKV_RETURN_IF_ERROR(context_.libraries.update_plan(context_, target_));
       SLOTKV_RETURN_IF_ERROR(claims_->verify_claims(context_.slots));
+      SLOTKV_RETURN_IF_ERROR(check_clocks());
       SLOTKV_RETURN_IF_ERROR(cutover_->pause_and_drain());
     }
     SLOTKV_RETURN_IF_ERROR(wait_for_loaders(progress, &SlotLoader::is_finished));
