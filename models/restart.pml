@@ -20,6 +20,10 @@
 // SUSPEND_VOTER and LIFT_SUSPENSION begin and end a suspension of node 2. With HAS_WITNESS,
 // a write-once register may name one other voter as the survivor at any time (membership.h).
 // TWO_WITNESSES adds an independent second one. Its checks also pass without MAX_INDEX=1, in minutes.
+// RENEW_SUSPENSION replaces one suspension with another in one entry, and SWAP_BESIDE_SUSPENDED also
+// replaces node 1 with node 3 in it. Each suspension has its own registers. Node 2 may answer at any time,
+// so the reason for its suspension does not matter. RESTARTED_NODES is the bit mask of the nodes that
+// may restart. The swap also passes with 1, 2 and 4, in a minute each.
 //
 // check passes: -DREMOVE_VOTER
 // check passes: -DADD_THEN_REMOVE_VOTER
@@ -63,6 +67,10 @@
 // check passes: -DLIFT_SUSPENSION -DTWO_WITNESSES -DMAX_INDEX=1
 // check fails: -DSUSPEND_VOTER -DTWO_WITNESSES -DMAX_INDEX=1 -DBUG_SKIPS_WITH_ONE_WITNESS
 // check fails: -DSUSPEND_VOTER -DTWO_WITNESSES -DMAX_INDEX=1 -DBUG_SKIPS_WITH_DIFFERENT_SURVIVORS
+// check passes: -DRENEW_SUSPENSION -DHAS_WITNESS
+// check passes: -DSWAP_BESIDE_SUSPENDED -DHAS_WITNESS -DRESTARTED_NODES=8
+// check fails: -DRENEW_SUSPENSION -DHAS_WITNESS -DBUG_SKIPS_WITH_OTHER_DECISION
+// check fails: -DSWAP_BESIDE_SUSPENDED -DHAS_WITNESS -DRESTARTED_NODES=8 -DBUG_KEEPS_VOTES_OF_FORMER_QUORUM
 //
 // These show that the rule is not vacuous: the named node can skip a voter.
 // check fails: -DFIVE_VOTERS -DREACH_SKIP_BY=2
@@ -70,6 +78,7 @@
 // check fails: -DSUSPEND_VOTER -DHAS_WITNESS -DREACH_SKIP_BY=1
 // check fails: -DSUSPEND_VOTER -DHAS_WITNESS -DREACH_SKIP_BY=2
 // check fails: -DSUSPEND_VOTER -DTWO_WITNESSES -DMAX_INDEX=1 -DREACH_SKIP_BY=1
+// check fails: -DSWAP_BESIDE_SUSPENDED -DHAS_WITNESS -DREACH_SKIP_BY=0
 
 // VOTERS is the bit mask of the voters after `change_count` membership entries.
 #if defined(REMOVE_VOTER)
@@ -119,6 +128,20 @@
 #else
 #define IS_SUSPENDED(change_count) ((change_count) == 0)
 #endif
+#elif defined(RENEW_SUSPENSION) || defined(SWAP_BESIDE_SUSPENDED)
+#define SKIPS_VOTERS
+#define MAX_CHANGES 1
+#define MAX_INDEX 1
+#define IS_SUSPENDED(change_count) true
+#define SUSPENSION_INDEX(change_count) (change_count)
+#ifdef RENEW_SUSPENSION
+#define NODE_COUNT 3
+#define VOTERS(change_count) 7
+#else
+#define NODE_COUNT 4
+#define VOTERS(change_count) (((change_count) == 0 -> 7 : 13))
+#define POSSIBLE_LEADERS(change_count) 15
+#endif
 #endif
 
 #ifdef TWO_WITNESSES
@@ -127,8 +150,14 @@
 #ifndef CANDIDATES
 #define CANDIDATES 31
 #endif
+#ifndef RESTARTED_NODES
+#define RESTARTED_NODES 31
+#endif
 #ifndef IS_SUSPENDED
 #define IS_SUSPENDED(change_count) false
+#endif
+#ifndef SUSPENSION_INDEX
+#define SUSPENSION_INDEX(change_count) 0
 #endif
 
 // The voters, and both members of a replacement that is swapping.
@@ -160,26 +189,35 @@
 // The voters that every quorum includes during a suspension. A leader needs a voter until
 // either witness has named the other one. A recovering node relies on a voter only once both
 // witnesses have named it.
-#define NAMED_VOTERS (survivor_masks[0] | survivor_masks[1])
+#define SURVIVOR(change_count, witness_index) \
+  survivor_masks[2 * SUSPENSION_INDEX(change_count) + (witness_index)]
+#define UNSUSPENDED_VOTERS(change_count) (VOTERS(change_count) & ~BIT(2))
+#define NAMED_VOTERS(change_count) (SURVIVOR(change_count, 0) | SURVIVOR(change_count, 1))
 #ifdef BUG_COUNTS_SUSPENDED_VOTER
-#define REQUIRED_VOTERS 0
+#define REQUIRED_VOTERS(change_count) 0
 #else
-#define REQUIRED_VOTERS ((NAMED_VOTERS == 3 -> 0 : (NAMED_VOTERS != 0 -> NAMED_VOTERS : 3)))
+#define REQUIRED_VOTERS(change_count) \
+  ((NAMED_VOTERS(change_count) == 0 -> UNSUSPENDED_VOTERS(change_count) : \
+    (COUNT(NAMED_VOTERS(change_count)) == 1 -> NAMED_VOTERS(change_count) : 0)))
 #endif
 #if !defined(HAS_WITNESS) || defined(BUG_SKIPS_WITHOUT_WITNESS)
-#define PROVEN_REQUIRED_VOTERS 3
+#define PROVEN_REQUIRED_VOTERS(change_count) UNSUSPENDED_VOTERS(change_count)
 #elif defined(BUG_SKIPS_WITH_ONE_WITNESS)
-#define PROVEN_REQUIRED_VOTERS REQUIRED_VOTERS
+#define PROVEN_REQUIRED_VOTERS(change_count) REQUIRED_VOTERS(change_count)
 #elif defined(BUG_SKIPS_WITH_DIFFERENT_SURVIVORS)
-#define PROVEN_REQUIRED_VOTERS survivor_masks[1]
+#define PROVEN_REQUIRED_VOTERS(change_count) SURVIVOR(change_count, 1)
+#elif defined(BUG_SKIPS_WITH_OTHER_DECISION)
+#define PROVEN_REQUIRED_VOTERS(change_count) SURVIVOR(0, 0)
 #else
-#define PROVEN_REQUIRED_VOTERS (survivor_masks[0] & survivor_masks[1])
+#define PROVEN_REQUIRED_VOTERS(change_count) (SURVIVOR(change_count, 0) & SURVIVOR(change_count, 1))
 #endif
 #define IS_QUORUM(node_mask, change_count, required_mask) \
   (IS_MAJORITY(node_mask, VOTERS(change_count)) && \
    (!IS_SUSPENDED(change_count) || ((node_mask) & required_mask) == required_mask))
 #define MAY_BE_QUORUM(node_mask, change_count) \
-  IS_QUORUM(node_mask, change_count, PROVEN_REQUIRED_VOTERS)
+  IS_QUORUM(node_mask, change_count, PROVEN_REQUIRED_VOTERS(change_count))
+#define CAN_SURVIVE(change_count) \
+  (HAS(UNSUSPENDED_VOTERS(change_count), self) && SURVIVOR(change_count, 1) == 0)
 
 // Positions compare by term and then by index.
 #define POSITION(id, log_index) (nodes[id].terms[log_index] * 8 + (log_index))
@@ -240,7 +278,7 @@ byte recovering_id = NOBODY;
 bool has_restarted;
 Recovery recovery;
 // The witnesses' registers. By symmetry, the first is written first. A single witness writes both.
-byte survivor_masks[2];
+byte survivor_masks[2 * (SUSPENSION_INDEX(1) + 1)];
 #ifdef SKIPS_VOTERS
 byte restarted_id = NOBODY;
 byte epoch_mask;  // The nodes that know the new address epoch of restarted_id.
@@ -293,10 +331,10 @@ inline truncate_log(id, new_last_index) {
 // Sets is_satisfied to whether `node_mask` is a quorum for `self`.
 inline check_quorum() {
   other = LATEST_CHANGES(self);
-  is_satisfied = IS_QUORUM(node_mask, other, REQUIRED_VOTERS);
+  is_satisfied = IS_QUORUM(node_mask, other, REQUIRED_VOTERS(other));
 #ifndef BUG_QUORUM_OF_LATEST_VOTERS_ONLY
   other = COMMITTED_CHANGES(self);
-  is_satisfied = is_satisfied && IS_QUORUM(node_mask, other, REQUIRED_VOTERS)
+  is_satisfied = is_satisfied && IS_QUORUM(node_mask, other, REQUIRED_VOTERS(other))
 #endif
 }
 
@@ -412,6 +450,14 @@ inline learn_commit() {
   find_matched_index();
   log_index =
       (nodes[peer].commit_index < matched_index -> nodes[peer].commit_index : matched_index);
+#ifndef BUG_KEEPS_VOTES_OF_FORMER_QUORUM
+  // Only the former voters may know that one of these votes is lost.
+  if
+  :: nodes[self].role == CANDIDATE && nodes[self].change_counts[log_index] > COMMITTED_CHANGES(self) ->
+    nodes[self].vote_mask = BIT(self)
+  :: else
+  fi;
+#endif
   nodes[self].commit_index = MAX(nodes[self].commit_index, log_index)
 }
 
@@ -632,14 +678,17 @@ inline take_local_step() {
   :: STEP(CAN_CHANGE_MEMBERSHIP(self), append_entry(1))
 #endif
   :: STEP(HAS_UNCOMMITTED_ENTRY(self), advance_commit())
-  :: STEP(!has_restarted && copied_id == NOBODY, copied_id = self; copy_disk(DISK_COPY, self))
+  :: STEP(HAS(RESTARTED_NODES, self) && !has_restarted && copied_id == NOBODY,
+          copied_id = self; copy_disk(DISK_COPY, self))
 #ifdef BUG_WITNESS_FORGETS
   :: STEP(self != 2, survivor_masks[0] = BIT(self); survivor_masks[1] = BIT(self))
 #elif defined(TWO_WITNESSES)
-  :: STEP(self != 2 && survivor_masks[1] == 0, survivor_masks[survivor_masks[0] != 0] = BIT(self))
+  :: STEP(CAN_SURVIVE(0), SURVIVOR(0, SURVIVOR(0, 0) != 0) = BIT(self))
 #elif defined(HAS_WITNESS)
-  :: STEP(self != 2 && survivor_masks[0] == 0,
-          survivor_masks[0] = BIT(self); survivor_masks[1] = BIT(self))
+  :: STEP(CAN_SURVIVE(0), SURVIVOR(0, 0) = BIT(self); SURVIVOR(0, 1) = BIT(self))
+#if SUSPENSION_INDEX(1) == 1
+  :: STEP(CAN_SURVIVE(1), SURVIVOR(1, 0) = BIT(self); SURVIVOR(1, 1) = BIT(self))
+#endif
 #endif
   :: STEP(copied_id == self, restart_node())
   :: STEP(IS_PROBING(self), compute_floor())

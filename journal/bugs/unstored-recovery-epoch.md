@@ -12,8 +12,13 @@ cannot complete alone after a slow write.
 
 **Rejected.** An empty member could probe a sender of an earlier epoch. It would then tell real discarded members the present term.
 
-**Not covered.** A `ProbeReply` of the forcing node still carries the term before it is durable. An empty voter gets no floor from such a
-reply, but by the code an empty learner could. That was not reproduced.
+**The same for a learner.** An independent tester (a model) showed that an empty learner took the term from a `ProbeReply`, and later
+spread it to a serving shard, which then waited for a slot plan. Fetches and the epoch of a discard had the same flaw. Now the messenger
+sends nothing of an epoch that its node has begun and not stored. Complete silence failed `StalledForcedRecoveryTest`, because the node's
+reports of the others expired. So its probes and address notices continue, with the previous term.
 
-**Tests.** `RecoveryTest.EmptyMemberRejoinsAfterTheForcingNodeHasLostItsRecoveryEpoch` and
+**Cost.** The other members get no answer from the forcing node for one sync.
+
+**Tests.** `ReturningLearnerTest.TermOfALostRecoveryDoesNotSpread`,
+`RecoveryTest.EmptyMemberRejoinsAfterTheForcingNodeHasLostItsRecoveryEpoch` and
 `RecoveryTest.ForcedRecoveryIncludesAnEmptyMemberAfterASlowWriteOfItsEpoch`.

@@ -1,6 +1,7 @@
 #include "node/suspension_arbiter.h"
 
 #include <algorithm>
+#include <set>
 
 #include "util/features.h"
 #include "util/serialization.h"
@@ -44,24 +45,23 @@ void SuspensionArbiter::record_reply(const Endpoint& sender,
   if (!query.witness_incarnation) {
     return record_candidate({sender, reply.sender_incarnation});
   }
-  const Suspension* suspension = log_.find_suspension();
-  if (suspension == nullptr) {
-    return;
+  const LogPosition suspension_id{Term{query.suspension_term}, LogIndex{query.suspension_index}};
+  for (const auto& [suspension, proposed_id] : log_.list_survivor_proposals()) {
+    const std::vector<SuspensionWitness>& witnesses = suspension.witnesses;
+    const size_t index =
+        std::ranges::find(witnesses, SuspensionWitness{sender, query.witness_incarnation}) -
+        witnesses.begin();
+    if (suspension.id != suspension_id || index == witnesses.size()) {
+      continue;
+    }
+    if (suspension_id == polled_id_) {
+      unanswered_counts_[index] =
+          query.witness_incarnation == reply.sender_incarnation ? 0 : kMaxUnansweredCount;
+    }
+    SurvivorDecisions decisions{suspension_id, std::vector<NodeId>(witnesses.size())};
+    decisions.survivor_ids[index] = reply.survivor_id;
+    log_.merge_survivor_decisions(suspension, decisions);
   }
-  const std::vector<SuspensionWitness>& witnesses = suspension->witnesses;
-  const size_t index =
-      std::ranges::find(witnesses, SuspensionWitness{sender, query.witness_incarnation}) -
-      witnesses.begin();
-  if (index == witnesses.size()) {
-    return;
-  }
-  unanswered_counts_.resize(witnesses.size());
-  unanswered_counts_[index] =
-      query.witness_incarnation == reply.sender_incarnation ? 0 : kMaxUnansweredCount;
-  SurvivorDecisions decisions{{Term{query.suspension_term}, LogIndex{query.suspension_index}},
-                              std::vector<NodeId>(witnesses.size())};
-  decisions.survivor_ids[index] = reply.survivor_id;
-  log_.merge_survivor_decisions(decisions);
 }
 
 void SuspensionArbiter::record_candidate(const SuspensionWitness& candidate) {
@@ -98,6 +98,26 @@ void SuspensionArbiter::handle_message(const Endpoint& sender, const GossipMessa
   }
 }
 
+std::vector<const NodeRecord*> SuspensionArbiter::list_nodes_of_other_hosts() const {
+  std::vector<const NodeRecord*> nodes;
+  const ShardRecord* own_shard = map_.find_shard(log_.get_shard_id());
+  const auto add_node = [&](const NodeRecord& node) {
+    const auto shares_host = [&](const NodeRecord& member) {
+      return member.is_voter && member.get_host() == node.get_host();
+    };
+    if (own_shard != nullptr && std::ranges::none_of(own_shard->nodes, shares_host)) {
+      nodes.push_back(&node);
+    }
+  };
+  for (const auto& [id, shard] : map_.get_shards()) {
+    std::ranges::for_each(shard.nodes, add_node);
+  }
+  for (const auto& [id, spare] : map_.get_spares()) {
+    add_node(spare.node);
+  }
+  return nodes;
+}
+
 SuspensionArbiter::CandidateGroups SuspensionArbiter::group_candidates() const {
   CandidateGroups groups;
   const ShardRecord* own_shard = map_.find_shard(log_.get_shard_id());
@@ -113,20 +133,14 @@ SuspensionArbiter::CandidateGroups SuspensionArbiter::group_candidates() const {
           std::max(rank, voter->id == log_.get_node_id() ? ZoneRank::kPrimary : ZoneRank::kReplica);
     }
   }
-  const auto add_candidate = [&](const NodeRecord& node) {
-    const auto shares_host = [&](const NodeRecord& member) {
-      return member.is_voter && member.get_host() == node.get_host();
-    };
-    if (!node.is_down && std::ranges::none_of(own_shard->nodes, shares_host)) {
-      groups[ranks[node.get_zone()]].push_back(node.address.get_peer_endpoint());
-    }
-  };
-  for (const auto& [id, shard] : map_.get_shards()) {
-    std::ranges::for_each(shard.nodes, add_candidate);
+  CandidateGroups down_groups;
+  for (const NodeRecord* node : list_nodes_of_other_hosts()) {
+    (node->is_down ? down_groups : groups)[ranks[node->get_zone()]].push_back(
+        node->address.get_peer_endpoint());
   }
-  for (const auto& [id, spare] : map_.get_spares()) {
-    add_candidate(spare.node);
-  }
+  // A node in a required voter's zone may be down only for a primary behind a broken link.
+  down_groups.erase(ZoneRank::kNone);
+  groups.merge(down_groups);
   return groups;
 }
 
@@ -158,50 +172,68 @@ void SuspensionArbiter::suspend_voter(MonotonicTime now) {
   }
   search_ = {};
   attempt_count_ = 0;
-  unanswered_counts_.clear();
   log_.suspend_voter(std::move(witnesses));
 }
 
-// Replaces a single witness in a required voter's zone once a better selection has replied. The
-// next suspension takes its witnesses from the same search.
+// Replaces the witnesses once a better selection has replied. One is enough outside the zones of
+// the required voters. A replacement of a voter can also leave one on the new voter's host.
 void SuspensionArbiter::improve_witnesses(const Suspension& suspension, MonotonicTime now) {
-  if (search_.first_responders.contains(ZoneRank::kNone) || search_.first_responders.size() > 1) {
-    log_.renew_suspension();
-  } else if (now >= next_improvement_time_) {
-    next_improvement_time_ = now + kPollInterval;
-    CandidateGroups groups = group_candidates();
-    const auto outside_group = groups.find(ZoneRank::kNone);
-    const bool is_outside =
-        outside_group != groups.end() &&
-        std::ranges::count(outside_group->second, suspension.witnesses.front().endpoint) > 0;
-    if (!is_outside && groups.size() > 1) {
-      start_search(std::move(groups), now);
+  const bool has_better_selection =
+      search_.first_responders.contains(ZoneRank::kNone) || search_.first_responders.size() > 1;
+  if (searched_id_ == suspension.id &&
+      (has_better_selection || (has_unsuitable_witness_ && now >= search_.end_time))) {
+    searched_id_ = {};
+    return log_.renew_suspension(search_.select_witnesses());
+  }
+  if (now < next_improvement_time_) {
+    return;
+  }
+  next_improvement_time_ = now + kPollInterval;
+  CandidateGroups groups = group_candidates();
+  std::set<ZoneRank> ranks;
+  for (const auto& [rank, endpoints] : groups) {
+    for (const SuspensionWitness& witness : suspension.witnesses) {
+      if (std::ranges::count(endpoints, witness.endpoint) > 0) {
+        ranks.insert(rank);
+      }
     }
+  }
+  const auto is_witness = [&](const NodeRecord* node) {
+    return std::ranges::count(suspension.witnesses, node->address.get_peer_endpoint(),
+                              &SuspensionWitness::endpoint) > 0;
+  };
+  has_unsuitable_witness_ =
+      ranks.empty() && std::ranges::none_of(list_nodes_of_other_hosts(), is_witness);
+  if (has_unsuitable_witness_ ||
+      (!ranks.contains(ZoneRank::kNone) && ranks.size() < 2 && groups.size() > 1)) {
+    searched_id_ = suspension.id;
+    start_search(std::move(groups), now);
   }
 }
 
-// A primary also polls, to learn of another member's proposal and of a witness's loss.
-void SuspensionArbiter::query_witnesses(const Suspension& suspension, MonotonicTime now) {
-  const NodeId proposed_id = log_.select_survivor();
-  const bool is_polling =
-      log_.get_serving_role() == ServingRole::kPrimary && now >= next_poll_time_;
-  if (!is_polling && !proposed_id) {
-    return;
-  }
+void SuspensionArbiter::query_witnesses(const Suspension& suspension, NodeId proposed_id) {
   for (const SuspensionWitness& witness : suspension.witnesses) {
     send_body(witness.endpoint, GossipMessage::SurvivorQuery{
                                     log_.get_shard_id(), suspension.id.term.value,
                                     suspension.id.index.value, witness.incarnation, proposed_id});
   }
-  if (is_polling) {
-    next_poll_time_ = now + kPollInterval;
-    unanswered_counts_.resize(suspension.witnesses.size());
-    for (int& unanswered_count : unanswered_counts_) {
-      if (unanswered_count == kMaxUnansweredCount) {
-        log_.renew_suspension();
-      }
-      unanswered_count = std::min(unanswered_count + 1, kMaxUnansweredCount);
+}
+
+// A primary polls to learn of another member's proposal and of a witness's loss.
+void SuspensionArbiter::poll_witnesses(const Suspension& suspension, MonotonicTime now) {
+  if (now < next_poll_time_) {
+    return;
+  }
+  next_poll_time_ = now + kPollInterval;
+  query_witnesses(suspension, /*proposed_id=*/{});
+  if (std::exchange(polled_id_, suspension.id) != suspension.id) {
+    unanswered_counts_.assign(suspension.witnesses.size(), 0);
+  }
+  for (int& unanswered_count : unanswered_counts_) {
+    if (unanswered_count == kMaxUnansweredCount) {
+      log_.renew_suspension();
     }
+    unanswered_count = std::min(unanswered_count + 1, kMaxUnansweredCount);
   }
 }
 
@@ -213,13 +245,22 @@ void SuspensionArbiter::run_timers() {
   next_run_time_ = now + kRunInterval;
   if (now >= search_.end_time + kPollInterval) {
     search_ = {};  // Its responders may have failed since.
+    searched_id_ = {};
+  }
+  for (const auto& [suspension, proposed_id] : log_.list_survivor_proposals()) {
+    if (proposed_id) {
+      query_witnesses(suspension, proposed_id);
+    }
   }
   if (const Suspension* current = log_.find_suspension()) {
+    if (log_.get_serving_role() != ServingRole::kPrimary) {
+      return;
+    }
     const Suspension suspension = *current;  // A renewal can replace the membership.
-    query_witnesses(suspension, now);
-    if (suspension.witnesses.size() == 1 && log_.get_serving_role() == ServingRole::kPrimary) {
+    poll_witnesses(suspension, now);
+    if (!suspension.witnesses.empty()) {
       improve_witnesses(suspension, now);
-    } else if (suspension.witnesses.empty() && settings_.needs_suspension_witness) {
+    } else if (settings_.needs_suspension_witness) {
       log_.renew_suspension();
     }
   } else if (log_.has_suspendable_voter()) {

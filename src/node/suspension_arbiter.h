@@ -43,11 +43,14 @@ class SuspensionArbiter {
   void answer_query(const Endpoint& sender, const GossipMessage::SurvivorQuery& query);
   void record_reply(const Endpoint& sender, const GossipMessage::SurvivorReply& reply);
   void record_candidate(const SuspensionWitness& candidate);
+  // The members and spares on hosts without a voter of this shard.
+  std::vector<const NodeRecord*> list_nodes_of_other_hosts() const;
   CandidateGroups group_candidates() const;
   void start_search(CandidateGroups groups, MonotonicTime now);
   void suspend_voter(MonotonicTime now);
   void improve_witnesses(const Suspension& suspension, MonotonicTime now);
-  void query_witnesses(const Suspension& suspension, MonotonicTime now);
+  void query_witnesses(const Suspension& suspension, NodeId proposed_id);
+  void poll_witnesses(const Suspension& suspension, MonotonicTime now);
   void send_body(const Endpoint& recipient, GossipMessage::Body body);
 
   const RepairSettings& settings_;
@@ -60,8 +63,11 @@ class SuspensionArbiter {
   std::map<std::tuple<ShardId, uint64_t, uint64_t>, NodeId> survivor_ids_;
   WitnessSearch search_;
   size_t search_count_ = 0;
-  int attempt_count_ = 0;               // The searches for the voter that is suspendable now.
-  std::vector<int> unanswered_counts_;  // By witness index: the polls since its last reply.
+  int attempt_count_ = 0;                // The searches for the voter that is suspendable now.
+  LogPosition searched_id_;              // Of the suspension whose witnesses `search_` may replace.
+  bool has_unsuitable_witness_ = false;  // Each of its witnesses is on the host of a voter.
+  LogPosition polled_id_;                // Of the suspension that `unanswered_counts_` describes.
+  std::vector<int> unanswered_counts_;   // By witness index: the polls since its last reply.
   MonotonicTime next_run_time_ = MonotonicTime::min();
   MonotonicTime next_improvement_time_ = MonotonicTime::min();
   MonotonicTime next_poll_time_ = MonotonicTime::min();

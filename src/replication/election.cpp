@@ -71,17 +71,12 @@ bool RaftElection::has_granted(NodeId id) const {
          grant->second == log_.get_addresses().get_epoch(id);
 }
 
-NodeId RaftElection::select_survivor(NodeId suspended_id) const {
-  if (!campaign_ || !has_granted(suspended_id) || has_quorum_of_grants() ||
+NodeId RaftElection::select_survivor(const Membership& membership) const {
+  if (!campaign_ || !has_granted(membership.suspension->voter_id) || has_quorum_of_grants() ||
       clock_.get_time() - campaign_->start_time < config_.heartbeat_interval) {
     return {};
   }
-  for (const Member& member : log_.get_committed_membership().members) {
-    if (member.is_voter && member.id != suspended_id && has_granted(member.id)) {
-      return member.id;
-    }
-  }
-  return {};
+  return membership.find_sole_required_voter([&](NodeId id) { return has_granted(id); });
 }
 
 bool RaftElection::has_quorum_of_grants() const {
@@ -95,8 +90,11 @@ bool RaftElection::has_won() const {
 
 bool RaftElection::handle_pre_vote(const ShardPeer& sender, Term term, const VoteRequest& request,
                                    bool has_live_leader) {
-  const bool is_granted =
-      !has_live_leader && term >= log_.get_term() && request.last >= log_.get_last();
+  // An election that needs a vote which cannot be stored only lengthens the candidate's timeouts.
+  const bool can_store_vote =
+      disk_health_.is_healthy() || log_.get_writer().is_hard_state_durable();
+  const bool is_granted = can_store_vote && !has_live_leader && term >= log_.get_term() &&
+                          request.last >= log_.get_last();
   send_vote_reply(sender, request.campaign_id, is_granted);
   if (is_granted) {
     yield_to_candidate(sender.id, request.last);
@@ -145,7 +143,12 @@ void RaftElection::send_vote_reply(const ShardPeer& candidate, ExchangeId campai
 
 void RaftElection::handle_reply(NodeId sender_id, const VoteReply& reply) {
   if (campaign_) {
+    const LogPosition former_position = log_.get_committed_membership().position;
     log_.adopt_commit(reply.committed_membership_position);
+    // A voter can have lost its vote in a restart that only a former quorum would have reported.
+    if (log_.get_committed_membership().position != former_position) {
+      start_campaign(campaign_->is_pre_vote);
+    }
   }
   // A node that lacks a committed entry cannot win, and a removed one campaigns indefinitely.
   if (campaign_ && reply.committed_membership_position > log_.get_last()) {

@@ -47,8 +47,9 @@ class RaftElection {
   bool is_eligible() const;
   // Whether a quorum, this node included, has durably voted for it in the present term.
   bool has_won() const;
-  // Returns the other voter if only it and `suspended_id` support the campaign, and otherwise zero.
-  NodeId select_survivor(NodeId suspended_id) const;
+  // Returns the required voter of `membership` if only it and the suspended one support the
+  // campaign, and otherwise zero.
+  NodeId select_survivor(const Membership& membership) const;
 
   // `term` is the sender's. Returns whether the pre-vote was granted.
   bool handle_pre_vote(const ShardPeer& sender, Term term, const VoteRequest& request,

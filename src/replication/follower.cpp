@@ -205,7 +205,8 @@ void RaftFollower::flush_output(bool is_serving) {
                            : log_.get_addresses().get_members(),
       .is_disk_space_low = budget_.is_low(),
       .is_disk_space_critical = budget_.is_critical(),
-      .log_space = budget_.get_log_space()};
+      .log_space = budget_.get_log_space(),
+      .is_unconfirmed = !evidence_.is_confirmed};
   messenger_.send_message(session_.leader, reply);
 }
 

@@ -27,7 +27,7 @@ class RaftFollower {
   RaftFollower(const ReplicationConfig& config, const ObserverClock& clock, LocalLog& log,
                ShardMessenger& messenger, ShardClock& shard_clock,
                const DiskHealthMonitor& disk_health, const MemberResources& resources,
-               DiskBudget& budget)
+               const MembershipEvidence& evidence, DiskBudget& budget)
       : config_(config),
         clock_(clock),
         log_(log),
@@ -35,6 +35,7 @@ class RaftFollower {
         shard_clock_(shard_clock),
         disk_health_(disk_health),
         resources_(resources),
+        evidence_(evidence),
         budget_(budget) {}
 
   // The leader of the present term. Null if unknown or presumed dead.
@@ -105,6 +106,7 @@ class RaftFollower {
   ShardClock& shard_clock_;
   const DiskHealthMonitor& disk_health_;
   const MemberResources& resources_;
+  const MembershipEvidence& evidence_;
   DiskBudget& budget_;
   LeaderSession session_;
   LogIndex trim_index_;     // No member needs the entries through this index.

@@ -100,13 +100,16 @@ bool RaftLeader::has_active_quorum() const {
           2 * clock_.extend_timeout(config_.get_response_timeout())) {
     return false;
   }
+  const bool has_waiting_snapshot =
+      log_.has_proposals() && std::ranges::any_of(replicators_, &Replicator::is_sending_snapshot);
   return has_quorum(log_, [&](NodeId id) {
     if (id == log_.get_node_id()) {
       return true;
     }
     const Replicator& replicator = get_replicator(id);
     return !replicator.get_detector().is_down() &&
-           !(replicator.is_sending_snapshot() && log_.has_proposals());
+           !(has_waiting_snapshot &&
+             (replicator.is_sending_snapshot() || replicator.has_disk_fault()));
   });
 }
 
@@ -439,8 +442,12 @@ Status RaftLeader::request_membership(Membership membership) {
   const auto keeps_role = [&](const Member& member) {
     return member.is_voter == log_.get_committed_membership().has_voter(member.id);
   };
-  if (membership.count_voters() != 3 || !std::ranges::all_of(membership.members, keeps_role)) {
-    membership.suspension.reset();
+  std::optional<Suspension>& suspension = membership.suspension;
+  if (suspension &&
+      (membership.count_voters() != 3 || !membership.has_voter(suspension->voter_id))) {
+    suspension.reset();
+  } else if (suspension && !std::ranges::all_of(membership.members, keeps_role)) {
+    suspension->id = log_.get_last();  // The survivor of the former voters may be the replaced one.
   }
   requested_membership_ = std::move(membership);
   return {};

@@ -73,6 +73,10 @@ class RaftLeader {
   MemoryLimits compute_memory_limits(const MemoryLimits& local_limits) const;
   // Whether `id` is this node, or a member that answers and serves.
   bool is_member_serving(NodeId id) const;
+  // Whether `id` is this node, or a member that answers and stores entries.
+  bool can_acknowledge(NodeId id) const {
+    return id == log_.get_node_id() || get_replicator(id).can_acknowledge();
+  }
 
   // `successor_id` zero selects the best voter.
   Status request_leadership_transfer(NodeId successor_id);

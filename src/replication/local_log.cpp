@@ -10,6 +10,8 @@ namespace {
 
 // Bounds the stall when a long backlog becomes unnecessary at once.
 constexpr uint64_t kMaxTrimmedEntries = 4096;
+// A recovering node can need those of one uncommitted membership of each member.
+constexpr size_t kMaxDecidedSuspensions = kMaxShardMembers + 1;
 
 // A running node whose state no longer follows its log must not serve or vote.
 void abort_unless_applied(const Status& is_applied) {
@@ -37,9 +39,20 @@ const Suspension* LocalLog::find_suspension() const {
   return suspension ? &*suspension : nullptr;
 }
 
-void LocalLog::merge_survivor_decisions(const SurvivorDecisions& decisions) {
-  if (const Suspension* suspension = find_suspension()) {
-    survivor_decisions_.merge_decisions(*suspension, decisions);
+// A node that forgets a decision only waits for more voters.
+void LocalLog::merge_survivor_decisions(const Suspension& suspension,
+                                        const SurvivorDecisions& decisions) {
+  if (decisions.count_decisions(suspension) == 0) {
+    return;
+  }
+  auto known = std::ranges::lower_bound(survivor_decisions_, suspension.id, {},
+                                        &SurvivorDecisions::suspension_id);
+  if (known == survivor_decisions_.end() || known->suspension_id != suspension.id) {
+    known = survivor_decisions_.emplace(known);
+  }
+  known->merge_decisions(suspension, decisions);
+  if (survivor_decisions_.size() > kMaxDecidedSuspensions) {
+    survivor_decisions_.erase(survivor_decisions_.begin());
   }
 }
 
@@ -70,6 +83,11 @@ void LocalLog::set_term(Term term, NodeId voted_for) {
   HardState& hard_state = writer_.modify_hard_state();
   hard_state.term = term;
   hard_state.voted_for = voted_for;
+}
+
+void LocalLog::begin_recovery_epoch(RecoveryEpoch epoch) {
+  term_before_unstored_epoch_ = term_before_unstored_epoch_.value_or(get_term());
+  set_term(Term{get_first_term(epoch)}, get_node_id());
 }
 
 LogEntry LocalLog::make_effects_entry(UnixTime shard_time, std::string_view effects) const {
@@ -128,6 +146,9 @@ void LocalLog::handle_write_completion(const DiskCompletion& completion, Monoton
   const bool awaits_membership = self_committing_position_.index > writer_.get_durable_index();
   writer_.handle_completion(completion.status,
                             completion.is_hard_state_stored && !awaits_membership, now);
+  if (writer_.is_hard_state_durable()) {
+    term_before_unstored_epoch_.reset();
+  }
   if (self_committing_position_.index <= writer_.get_durable_index()) {
     adopt_commit(self_committing_position_);
   }

@@ -11,6 +11,7 @@
 #include "replication/membership.h"
 #include "replication/memory_log.h"
 #include "replication/state_machine.h"
+#include "util/recovery_epoch.h"
 
 namespace slotkv {
 
@@ -29,6 +30,13 @@ class LocalLog {
   NodeId get_node_id() const { return get_hard_state().node_id; }
   Term get_term() const { return get_hard_state().term; }
   void set_term(Term term, NodeId voted_for);
+  // Enters the first term of `epoch`, which no other node has.
+  void begin_recovery_epoch(RecoveryEpoch epoch);
+  // The previous term while a crash would lose that one. A peer that had stored it would then
+  // spread an epoch in which no recovery has taken place.
+  std::optional<Term> find_term_before_unstored_epoch() const {
+    return term_before_unstored_epoch_;
+  }
 
   LogPosition get_last() const { return entries_.get_last(); }
   LogPosition get_commit() const { return commit_; }
@@ -40,11 +48,14 @@ class LocalLog {
     return pending_membership_ ? *pending_membership_ : committed_membership_;
   }
   bool has_pending_membership() const { return pending_membership_.has_value(); }
-  // Of the latest or the committed membership. They never have different ones.
+  // Of the latest membership, or else of the committed one.
   const Suspension* find_suspension() const;
-  const SurvivorDecisions& get_survivor_decisions() const { return survivor_decisions_; }
-  // Ignores decisions for another suspension than find_suspension.
-  void merge_survivor_decisions(const SurvivorDecisions& decisions);
+  // Of the most recent suspensions, in the order of their IDs.
+  const std::vector<SurvivorDecisions>& get_survivor_decisions() const {
+    return survivor_decisions_;
+  }
+  // Ignores `decisions` for another suspension.
+  void merge_survivor_decisions(const Suspension& suspension, const SurvivorDecisions& decisions);
   // Searches the latest and the committed membership.
   const Member* find_member(NodeId id) const;
   // The members of both. A member is a voter if it is one in either.
@@ -119,9 +130,10 @@ class LocalLog {
   LogPosition self_committing_position_;
   Membership committed_membership_;
   std::optional<Membership> pending_membership_;
-  SurvivorDecisions survivor_decisions_;
+  std::vector<SurvivorDecisions> survivor_decisions_;
   AddressTable addresses_;
   bool has_address_change_ = false;
+  std::optional<Term> term_before_unstored_epoch_;
   std::deque<LogIndex> proposals_;  // Unconfirmed, in increasing order.
   bool has_state_ = true;
 };

@@ -31,6 +31,13 @@ void SurvivorDecisions::merge_decisions(const Suspension& suspension,
   }
 }
 
+const SurvivorDecisions& find_decisions(std::span<const SurvivorDecisions> decisions,
+                                        const Suspension& suspension) {
+  static const SurvivorDecisions kNoDecisions;
+  const auto known = std::ranges::find(decisions, suspension.id, &SurvivorDecisions::suspension_id);
+  return known != decisions.end() ? *known : kNoDecisions;
+}
+
 const Member* Membership::find_member(NodeId id) const {
   const auto member = std::ranges::find(members, id, &Member::id);
   return member == members.end() ? nullptr : &*member;
@@ -39,6 +46,10 @@ const Member* Membership::find_member(NodeId id) const {
 bool Membership::has_voter(NodeId id) const {
   const Member* member = find_member(id);
   return member != nullptr && member->is_voter;
+}
+
+bool Membership::has_required_voter(NodeId id) const {
+  return suspension && suspension->voter_id != id && has_voter(id);
 }
 
 bool Membership::has_possible_leader(NodeId id) const {

@@ -45,15 +45,21 @@ struct SuspensionWitness {
   friend bool operator==(const SuspensionWitness&, const SuspensionWitness&) = default;
 };
 
-// One of three voters is down, and every quorum includes both others. A voter that any witness has
-// named as the survivor may form a quorum with the suspended one. A voter that all witnesses have
-// named is in every quorum, so it can vouch for a rebooted member (journal/second-faults.md).
+// One of three voters has failed, and every quorum includes both others. A voter that any witness
+// has named as the survivor may form a quorum with the suspended one. A voter that all witnesses
+// have named is in every quorum, so it can vouch for a rebooted member (journal/second-faults.md).
 struct Suspension {
-  LogPosition id;  // Unique within the shard.
+  LogPosition id;  // Unique within the shard. A change of the voters or witnesses gets a new one.
   NodeId voter_id;
   std::vector<SuspensionWitness> witnesses;  // Without any, there is never a survivor.
 
   friend bool operator==(const Suspension&, const Suspension&) = default;
+};
+
+// A suspension that can decide a quorum, and the voter that a node needs its witnesses to name.
+struct SurvivorProposal {
+  Suspension suspension;
+  NodeId survivor_id;  // Zero if the node needs no decision.
 };
 
 // The known decisions of one suspension's witnesses. It has none for any other `suspension`.
@@ -68,6 +74,10 @@ struct SurvivorDecisions {
   // Adds the decisions that `other` has for `suspension`.
   void merge_decisions(const Suspension& suspension, const SurvivorDecisions& other);
 };
+
+// Returns the element of `decisions` for `suspension`, or an empty one.
+const SurvivorDecisions& find_decisions(std::span<const SurvivorDecisions> decisions,
+                                        const Suspension& suspension);
 
 struct Membership {
   LogPosition position;  // Of the entry that established it.
@@ -84,6 +94,19 @@ struct Membership {
   // Whether `id` is a voter, or one of the two members of a replacement that is swapping.
   bool has_possible_leader(NodeId id) const;
   size_t count_voters() const;
+  // Whether a suspension exists, and `id` is one of the two other voters.
+  bool has_required_voter(NodeId id) const;
+  // Returns the required voter that satisfies `predicate(NodeId)` if the other does not, else zero.
+  template <typename Predicate>
+  NodeId find_sole_required_voter(const Predicate& predicate) const {
+    NodeId sole_id;
+    for (const Member& member : members) {
+      if (has_required_voter(member.id) && predicate(member.id)) {
+        sole_id = sole_id ? NodeId{} : member.id;
+      }
+    }
+    return sole_id;
+  }
   bool is_valid() const;
   friend bool operator==(const Membership&, const Membership&) = default;
 };

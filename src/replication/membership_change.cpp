@@ -32,7 +32,8 @@ Status request_members(RaftLeader& leader, std::vector<Member> members, NodeId c
 
 // Returns `membership` unchanged while the replacement must wait for `new_member`, which is null
 // only if that member leads.
-Membership plan_replacement_step(Membership membership, const Replicator* new_member) {
+Membership plan_replacement_step(Membership membership, const Replicator* new_member,
+                                 const MembershipEvidence& evidence) {
   MemberReplacement& replacement = *membership.replacement;
   if (membership.has_voter(replacement.new_id)) {
     erase_member(membership.members, replacement.old_id);
@@ -40,6 +41,7 @@ Membership plan_replacement_step(Membership membership, const Replicator* new_me
   } else if (!new_member->is_serving() || !new_member->get_last_reply()->is_disk_healthy) {
     replacement.is_swapping = false;
   } else if (new_member->get_match_index() >= membership.position.index &&
+             !(evidence.is_confirmed && new_member->get_last_reply()->is_unconfirmed) &&
              std::exchange(replacement.is_swapping, true)) {
     for (Member& member : membership.members) {
       member.is_voter =
@@ -101,6 +103,10 @@ Status request_member_removal(RaftLeader& leader, NodeId id, size_t min_voter_co
 Status request_member_replacement(RaftLeader& leader, NodeId old_id, NodeId new_id,
                                   const NodeAddress& address, bool is_automatic) {
   Membership target = leader.get_target_membership();
+  // A learner that has lost its disk reports another ID until it takes over its former one.
+  if (target.replacement && target.find_member(target.replacement->new_id)->address == address) {
+    new_id = target.replacement->new_id;
+  }
   const Member* old_member = target.find_member(old_id);
   const Member* new_member = target.find_member(new_id);
   const bool is_added = new_member != nullptr && new_member->address == address;
@@ -130,7 +136,7 @@ Status request_member_replacement(RaftLeader& leader, NodeId old_id, NodeId new_
   return request_change(leader, std::move(target));
 }
 
-void advance_replacement(RaftLeader& leader, NodeId leader_id) {
+void advance_replacement(RaftLeader& leader, NodeId leader_id, const MembershipEvidence& evidence) {
   const Membership& membership = leader.get_target_membership();
   if (!membership.replacement || !leader.is_serving() || leader.is_changing_membership())
       [[likely]] {
@@ -140,8 +146,8 @@ void advance_replacement(RaftLeader& leader, NodeId leader_id) {
     std::ignore = leader.request_leadership_transfer({});  // Repeated until a voter can take over.
     return;
   }
-  const Status status = leader.request_membership(
-      plan_replacement_step(membership, leader.find_replicator(membership.replacement->new_id)));
+  const Status status = leader.request_membership(plan_replacement_step(
+      membership, leader.find_replicator(membership.replacement->new_id), evidence));
   SLOTKV_CHECK(status);
 }
 

@@ -80,6 +80,7 @@ struct AppendReply {
   bool is_disk_space_critical = false;
   static constexpr size_t kVersion4FieldCount = 23;
   std::optional<LogSpace> log_space;  // Absent if it is ample.
+  bool is_unconfirmed = false;        // See MembershipEvidence.
 
   bool is_valid() const;
 };

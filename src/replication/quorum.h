@@ -31,12 +31,14 @@ auto compute_majority_value(const Membership& membership, const GetValue& get_va
 
 // The same for a majority that includes the voters which a suspension requires.
 template <typename GetValue>
-auto compute_membership_value(const Membership& membership, const SurvivorDecisions& decisions,
+auto compute_membership_value(const Membership& membership,
+                              std::span<const SurvivorDecisions> known_decisions,
                               const GetValue& get_value) {
   auto value = compute_majority_value(membership, get_value);
   if (!membership.suspension) [[likely]] {
     return value;
   }
+  const SurvivorDecisions& decisions = find_decisions(known_decisions, *membership.suspension);
   for (const Member& member : membership.members) {
     if (member.is_voter && member.id != membership.suspension->voter_id &&
         decisions.count_decisions(*membership.suspension, /*excluded_id=*/member.id) == 0) {

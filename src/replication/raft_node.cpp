@@ -36,7 +36,7 @@ RaftNode::RaftNode(const ReplicationConfig& config, NodeAddress address,
       fetch_responder_(config_, clock_, log_, messenger_),
       election_(config_, clock_, log_, messenger_, disk_health_, random_),
       follower_(config_, clock_, log_, messenger_, shard_clock_, disk_health_, resources_,
-                disk_budget_) {}
+                evidence_, disk_budget_) {}
 
 void RaftNode::finish_loading(const HardState& hard_state, DiskTrust trust) {
   const bool is_log_empty = log_.get_commit().index == LogIndex{};
@@ -444,7 +444,7 @@ void RaftNode::flush_output() {
     force_recovery(*std::exchange(force_request_, std::nullopt));
   }
   if (leader_) {
-    advance_replacement(*leader_, get_node_id());
+    advance_replacement(*leader_, get_node_id(), evidence_);
     advance_suspension(*leader_, log_);
     leader_->flush_output();
   } else if (!is_inactive()) {
@@ -549,21 +549,35 @@ std::string RaftNode::describe_unavailability() const {
   return "no primary is known: waiting for a quorum of voters";
 }
 
-NodeId RaftNode::select_survivor() const {
-  const Suspension* suspension = log_.find_suspension();
-  if (suspension == nullptr ||
-      log_.get_survivor_decisions().count_decisions(*suspension) == suspension->witnesses.size() ||
-      recovery_ || is_inactive() || follower_.find_leader() != nullptr ||
-      !election_.is_eligible()) {
+NodeId RaftNode::select_survivor(const Membership& membership) const {
+  const Suspension& suspension = *membership.suspension;
+  if (find_decisions(log_.get_survivor_decisions(), suspension).count_decisions(suspension) ==
+          suspension.witnesses.size() ||
+      is_inactive() || follower_.find_leader() != nullptr || !election_.is_eligible()) {
     return {};
   }
   const bool is_probed = clock_.get_time() < probe_expiry_time_;
   if (leader_) {
-    return should_leader_survive(*leader_, log_, is_probed) ? get_node_id() : NodeId{};
+    return select_leaders_survivor(*leader_, membership, is_probed);
   }
-  return is_probed && suspension->voter_id != get_node_id()
+  return is_probed && membership.has_required_voter(get_node_id())
              ? get_node_id()
-             : election_.select_survivor(suspension->voter_id);
+             : election_.select_survivor(membership);
+}
+
+std::vector<SurvivorProposal> RaftNode::list_survivor_proposals() const {
+  if (recovery_) {
+    return recovery_->list_survivor_proposals();
+  }
+  std::vector<SurvivorProposal> proposals;
+  for (const Membership* membership :
+       {&log_.get_latest_membership(), &log_.get_committed_membership()}) {
+    if (membership->suspension &&
+        (proposals.empty() || proposals.front().suspension.id != membership->suspension->id)) {
+      proposals.push_back({*membership->suspension, select_survivor(*membership)});
+    }
+  }
+  return proposals;
 }
 
 const Member* RaftNode::find_primary() const {

@@ -72,7 +72,7 @@ class RaftNode {
   ServingRole get_serving_role() const;
   std::string describe_unavailability() const;
   const Member* find_primary() const;
-  NodeId select_survivor() const;
+  std::vector<SurvivorProposal> list_survivor_proposals() const;
 
   const ReplicationConfig& get_config() const { return config_; }
   ObserverClock& get_clock() { return clock_; }
@@ -124,6 +124,7 @@ class RaftNode {
   void run_leader();
   void discard_outdated_entries();
   void step_down(std::string_view reason);
+  NodeId select_survivor(const Membership& membership) const;
   bool is_discarded() const { return find_removal_record().has_value(); }
   // Whether the node neither sends nor answers messages.
   bool is_inactive() const {

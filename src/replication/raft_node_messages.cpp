@@ -223,6 +223,10 @@ bool RaftNode::can_confirm_stop(const ShardPeer& sender, const CleanStop& stop) 
 void RaftNode::handle_body(const Delivery& delivery, const ProbeRequest& request) {
   const ReplicationHeader& header = delivery.get_header();
   if (!is_address_durable(header.sender_id)) {
+    // The other required voter can vouch for the sender only once it has no leader.
+    if (leader_ && !disk_health_.is_healthy() && log_.find_suspension() != nullptr) {
+      step_down("its disk cannot store the epoch of a recovering member");
+    }
     return;
   }
   probe_expiry_time_ = clock_.get_time() + config_.get_response_timeout();
@@ -242,7 +246,11 @@ void RaftNode::handle_body(const Delivery& delivery, const ProbeRequest& request
 
 void RaftNode::handle_body(const Delivery& delivery, const ProbeReply& reply) {
   record_committed_membership(reply.committed_membership.position);
-  log_.merge_survivor_decisions(reply.survivor_decisions);
+  for (const Membership* membership : {&reply.committed_membership, &reply.latest_membership}) {
+    if (membership->suspension) {
+      log_.merge_survivor_decisions(*membership->suspension, reply.survivor_decisions);
+    }
+  }
   if (recovery_) {
     for (const Member& member : reply.latest_membership.members) {
       if (member.id != get_node_id()) {

@@ -25,6 +25,7 @@ constexpr uint64_t kDiscardEpochStep = (uint64_t{1} << kEpochSequenceBits) + 16;
 
 ProbeReply make_probe_reply(const LocalLog& log, const MembershipEvidence& evidence,
                             const LogRecovery* recovery, bool is_leader) {
+  const Suspension* suspension = log.find_suspension();
   return {.last = log.get_last(),
           .commit = log.get_commit(),
           .committed_membership = log.get_committed_membership(),
@@ -37,7 +38,9 @@ ProbeReply make_probe_reply(const LocalLog& log, const MembershipEvidence& evide
           .has_moved = recovery != nullptr && recovery->get_state().has_moved,
           .is_unconfirmed = !evidence.is_confirmed,
           .is_former_address_fenced = evidence.is_former_address_fenced,
-          .survivor_decisions = log.get_survivor_decisions()};
+          .survivor_decisions = suspension != nullptr
+                                    ? find_decisions(log.get_survivor_decisions(), *suspension)
+                                    : SurvivorDecisions{}};
 }
 
 LogRecovery::LogRecovery(const ReplicationConfig& config, const ObserverClock& clock, LocalLog& log,
@@ -95,8 +98,7 @@ void LogRecovery::remove_silent_members() {
   }
   log_warning("forced recovery found no quorum and removed the silent members: voter_count={}",
               members.size());
-  log_.set_term(Term{get_first_term(get_recovery_epoch(log_.get_term().value) + kDiscardEpochStep)},
-                log_.get_node_id());
+  log_.begin_recovery_epoch(get_recovery_epoch(log_.get_term().value) + kDiscardEpochStep);
   shard_clock_.advance_to(log_.get_last_time());
   log_.append_membership(shard_clock_.get_time(),
                          {.members = std::move(members),
@@ -124,13 +126,13 @@ void LogRecovery::force_completion(std::span<const RecoveryReport> reports) {
   const Term highest_term =
       std::max(force_request_->published_term,
                std::ranges::max_element(reports, {}, &RecoveryReport::term)->term);
-  handle_forced_probe(log_.get_node_id(),
-                      Term{get_first_term(get_recovery_epoch(highest_term.value) + 1)});
+  record_start();
+  log_.begin_recovery_epoch(get_recovery_epoch(highest_term.value) + 1);
+  handle_forced_probe(log_.get_node_id(), log_.get_term());
 }
 
-// Forced probes make other members store the new recovery epoch. If this node then lost it in a
-// crash and was elected, a member without a log would ignore it as a discarded one. So the probes
-// and the wait for their recipients start once the epoch is durable here.
+// Forced probes make other members store the new recovery epoch. So they and the wait for their
+// recipients start once the epoch is durable here.
 void LogRecovery::start_forced_probes() {
   sends_forced_probes_ = true;
   if (clock_.get_time() >= *force_time_) {
@@ -194,6 +196,15 @@ std::vector<RecoveryReport> LogRecovery::collect_reports() const {
   return reports;
 }
 
+// A reporter proposes itself for the suspensions in its own log, and reports the decisions of one.
+std::vector<SurvivorProposal> LogRecovery::list_survivor_proposals() const {
+  std::vector<SurvivorProposal> proposals;
+  if (!floor_) {
+    proposals = list_possible_suspensions(collect_reports());
+  }
+  return proposals.size() > 1 ? proposals : std::vector<SurvivorProposal>{};
+}
+
 void LogRecovery::set_status(std::string status) {
   if (status != status_) {
     status_ = std::move(status);
@@ -214,7 +225,7 @@ Status LogRecovery::check_force_request(std::span<const RecoveryReport> reports,
                             : format_identifier(id));
     }
   }
-  if (!force_request_->is_fenced && !has_quorum_of_logs(reports)) {
+  if (!force_request_->is_fenced && !has_quorum_of_logs(reports, log_.get_survivor_decisions())) {
     return make_error(
         "the members that answer with their data are no quorum, so the others may still be "
         "serving; stop them, and repeat `slotkv shard recover` with --fenced");
@@ -248,14 +259,16 @@ bool LogRecovery::acquire_epoch(std::span<const RecoveryReport> reports) {
 Result<RecoveryFloor> LogRecovery::compute_floor(std::span<const RecoveryReport> reports) const {
   const bool is_due = force_time_ && clock_.get_time() >= *force_time_;
   if (!is_due || is_forced_locally_) {
-    return compute_recovery_floor(reports, is_due);
+    return compute_recovery_floor(reports, log_.get_survivor_decisions(), is_due);
   }
   const auto forcing = std::ranges::find(reports, forcing_id_, &RecoveryReport::node_id);
   const bool is_decided =
       forcing != reports.end() &&
       get_recovery_epoch(forcing->term.value) >= get_recovery_epoch(log_.get_term().value) &&
       (forcing->reply.floor || !forcing->reply.is_recovering);
-  SLOTKV_ASSIGN_OR_RETURN(RecoveryFloor floor, compute_recovery_floor(reports, is_decided));
+  SLOTKV_ASSIGN_OR_RETURN(
+      RecoveryFloor floor,
+      compute_recovery_floor(reports, log_.get_survivor_decisions(), is_decided));
   if (is_decided) {
     floor.position = std::max(floor.position, forcing->reply.floor.value_or(LogPosition{}));
   }

@@ -45,6 +45,9 @@ class LogRecovery {
   bool has_force_request() const { return force_request_ || force_time_; }
   bool is_forced() const { return force_time_.has_value(); }
 
+  // The decisions that this node has to request itself, while one suspension replaces another.
+  std::vector<SurvivorProposal> list_survivor_proposals() const;
+
   // Probes `peer`, which may know a newer membership than this node.
   void add_contact(const ShardPeer& peer);
   void handle_forced_probe(NodeId sender_id, Term term);

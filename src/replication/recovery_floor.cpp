@@ -117,29 +117,19 @@ Status check_membership_current(std::span<const RecoveryReport> reports, const V
   return {};
 }
 
-SurvivorDecisions collect_decisions(std::span<const RecoveryReport> reports,
-                                    const Membership& membership) {
-  SurvivorDecisions decisions;
-  for (const RecoveryReport& report : reports) {
-    if (membership.suspension) {
-      decisions.merge_decisions(*membership.suspension, report.reply.survivor_decisions);
-    }
-  }
-  return decisions;
-}
-
 // Whether every quorum includes another voter that has reported. That voter holds what the quorum
 // has committed. It also stores the recovering node's new epoch, and sends it with each later vote
 // and acknowledgement, so that the node's lost promises stop counting.
-bool do_reporters_block_quorums(std::span<const RecoveryReport> reports) {
+bool do_reporters_block_quorums(std::span<const RecoveryReport> reports,
+                                std::span<const SurvivorDecisions> decisions) {
   const auto is_silent = [&](NodeId id) {
     const auto report = std::ranges::find(reports.subspan(1), id, &RecoveryReport::node_id);
     return report == reports.subspan(1).end() || report->reply.is_damaged ||
            !kSilentVotersFeature.is_enabled(report->reply.latest_membership.format_version);
   };
   const auto may_have_silent_quorum = [&](const Membership* membership) {
-    const SurvivorDecisions decisions = collect_decisions(reports, *membership);
-    return membership->suspension && decisions.is_unanimous(*membership->suspension)
+    const std::optional<Suspension>& suspension = membership->suspension;
+    return suspension && find_decisions(decisions, *suspension).is_unanimous(*suspension)
                ? compute_membership_value(*membership, decisions, is_silent)
                : compute_majority_value(*membership, is_silent);
   };
@@ -149,9 +139,10 @@ bool do_reporters_block_quorums(std::span<const RecoveryReport> reports) {
 
 // A missing voter may know of a promise that the recovering node has lost, unless it has lost none,
 // or no commit or election can depend on it.
-bool can_ignore_missing_voters(std::span<const RecoveryReport> reports) {
+bool can_ignore_missing_voters(std::span<const RecoveryReport> reports,
+                               std::span<const SurvivorDecisions> decisions) {
   return std::ranges::any_of(reports, &ProbeReply::confirms_stop, &RecoveryReport::reply) ||
-         do_reporters_block_quorums(reports);
+         do_reporters_block_quorums(reports, decisions);
 }
 
 }  // namespace
@@ -167,17 +158,35 @@ std::vector<Member> list_possible_members(std::span<const RecoveryReport> report
   return members;
 }
 
-bool has_quorum_of_logs(std::span<const RecoveryReport> reports) {
+std::vector<SurvivorProposal> list_possible_suspensions(std::span<const RecoveryReport> reports) {
+  const auto is_verified = [&](NodeId id) {
+    const auto report = std::ranges::find(reports, id, &RecoveryReport::node_id);
+    return report != reports.end() && !report->reply.is_recovering;
+  };
+  std::vector<SurvivorProposal> proposals;
+  for (const Membership* membership : list_possible_memberships(reports)) {
+    if (membership->suspension && std::ranges::count(proposals, *membership->suspension,
+                                                     &SurvivorProposal::suspension) == 0) {
+      proposals.push_back(
+          {*membership->suspension, membership->find_sole_required_voter(is_verified)});
+    }
+  }
+  return proposals;
+}
+
+bool has_quorum_of_logs(std::span<const RecoveryReport> reports,
+                        std::span<const SurvivorDecisions> decisions) {
   const auto has_log = [&](NodeId id) {
     const auto report = std::ranges::find(reports, id, &RecoveryReport::node_id);
     return report != reports.end() && report->reply.last.index != LogIndex{};
   };
   return std::ranges::all_of(list_possible_memberships(reports), [&](const Membership* membership) {
-    return compute_membership_value(*membership, collect_decisions(reports, *membership), has_log);
+    return compute_membership_value(*membership, decisions, has_log);
   });
 }
 
 Result<RecoveryFloor> compute_recovery_floor(std::span<const RecoveryReport> reports,
+                                             std::span<const SurvivorDecisions> decisions,
                                              bool is_forced) {
   const Membership possible{.members = list_possible_members(reports)};
   if (possible.find_member(reports.front().node_id) == nullptr) {
@@ -206,7 +215,7 @@ Result<RecoveryFloor> compute_recovery_floor(std::span<const RecoveryReport> rep
         "set `rejoin-seed` on the moved nodes",
         voters.moved_addresses);
   }
-  if (!voters.missing_addresses.empty() && !can_ignore_missing_voters(reports)) {
+  if (!voters.missing_addresses.empty() && !can_ignore_missing_voters(reports, decisions)) {
     return make_error(
         "waiting for an answer from {}; {}if it cannot return, run `slotkv shard recover`",
         voters.missing_addresses,

@@ -27,9 +27,14 @@ struct RecoveryFloor {
 // become committed. A member counts as a voter if it is a possible leader in any of them.
 std::vector<Member> list_possible_members(std::span<const RecoveryReport> reports);
 
+// The suspensions of those memberships, each with its required voter that has reported a verified
+// disk, if there is exactly one.
+std::vector<SurvivorProposal> list_possible_suspensions(std::span<const RecoveryReport> reports);
+
 // Whether the voters that have reported a log are a quorum of every possible membership. The others
 // then cannot serve. An empty node does not count, because it takes any identity at its address.
-bool has_quorum_of_logs(std::span<const RecoveryReport> reports);
+bool has_quorum_of_logs(std::span<const RecoveryReport> reports,
+                        std::span<const SurvivorDecisions> decisions);
 
 // `reports` begins with the recovering node's own. Fails, with what the node is waiting for, unless
 // every possible voter has reported, at most one has lost data, two have a log or one has a
@@ -37,6 +42,7 @@ bool has_quorum_of_logs(std::span<const RecoveryReport> reports);
 // The first is also waived after a confirmed clean stop, and if the node and the silent voters
 // are no quorum.
 Result<RecoveryFloor> compute_recovery_floor(std::span<const RecoveryReport> reports,
+                                             std::span<const SurvivorDecisions> decisions,
                                              bool is_forced);
 
 }  // namespace slotkv

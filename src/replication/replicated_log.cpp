@@ -325,9 +325,9 @@ void ReplicatedLog::suspend_voter(std::vector<SuspensionWitness> witnesses) {
   }
 }
 
-void ReplicatedLog::renew_suspension() {
+void ReplicatedLog::renew_suspension(std::vector<SuspensionWitness> witnesses) {
   if (RaftLeader* leader = node_->find_leader()) {
-    slotkv::renew_suspension(*leader, node_->get_log());
+    slotkv::renew_suspension(*leader, node_->get_log(), std::move(witnesses));
   }
 }
 
@@ -335,10 +335,13 @@ const Suspension* ReplicatedLog::find_suspension() const {
   return node_->get_log().find_suspension();
 }
 
-NodeId ReplicatedLog::select_survivor() const { return node_->select_survivor(); }
+std::vector<SurvivorProposal> ReplicatedLog::list_survivor_proposals() const {
+  return node_->list_survivor_proposals();
+}
 
-void ReplicatedLog::merge_survivor_decisions(const SurvivorDecisions& decisions) {
-  node_->get_log().merge_survivor_decisions(decisions);
+void ReplicatedLog::merge_survivor_decisions(const Suspension& suspension,
+                                             const SurvivorDecisions& decisions) {
+  node_->get_log().merge_survivor_decisions(suspension, decisions);
 }
 
 void ReplicatedLog::request_clean_stop() { node_->request_clean_stop(); }

@@ -191,11 +191,12 @@ class ReplicatedLog : public StoredStateLoader {
 
   bool has_suspendable_voter() const;
   void suspend_voter(std::vector<SuspensionWitness> witnesses);
-  void renew_suspension();
+  // Lifts the suspension, or replaces it in one entry if `witnesses` is not empty.
+  void renew_suspension(std::vector<SuspensionWitness> witnesses = {});
   const Suspension* find_suspension() const;
-  // The voter that this node needs the witnesses to name, or zero.
-  NodeId select_survivor() const;
-  void merge_survivor_decisions(const SurvivorDecisions& decisions);
+  // One for each suspension that this node's quorums or its recovery depend on.
+  std::vector<SurvivorProposal> list_survivor_proposals() const;
+  void merge_survivor_decisions(const Suspension& suspension, const SurvivorDecisions& decisions);
 
   // Requests of a kUnconfigured node.
 

@@ -39,6 +39,11 @@ SnapshotSender* Replicator::find_snapshot_sender() const {
   return state != nullptr ? state->sender.get() : nullptr;
 }
 
+bool Replicator::has_failed() const {
+  const Duration fault_duration = clock_.get_time() - disk_fault_time_.value_or(clock_.get_time());
+  return std::max(detector_.get_silence(), fault_duration) >= detector_.get_response_timeout();
+}
+
 bool Replicator::is_lagging() const {
   const auto* state = std::get_if<ReplicateState>(&progress_);
   const MemoryLog& entries = log_.get_entries();
@@ -49,8 +54,7 @@ bool Replicator::is_lagging() const {
   return state != nullptr && state->window_index < commit_index &&
          state->window_index >= entries.get_base().index &&
          entries.count_bytes(state->window_index, commit_index) > 2 * config_.max_inflight_bytes &&
-         is_responsive() && last_reply_ && last_reply_->is_disk_healthy &&
-         (!is_throttled_ || get_log_space().is_worth_awaiting);
+         can_acknowledge() && (!is_throttled_ || get_log_space().is_worth_awaiting);
 }
 
 LogSpace Replicator::get_log_space_after(LogIndex index) const {
@@ -147,6 +151,11 @@ bool Replicator::handle_reply(IncarnationId incarnation, const AppendReply& repl
   }
   peer_.incarnation = incarnation;
   last_reply_ = reply;
+  if (reply.is_disk_healthy) [[likely]] {
+    disk_fault_time_.reset();
+  } else if (!disk_fault_time_) {
+    disk_fault_time_ = clock_.get_time();
+  }
   // No decision may count on a paused member, just as on one whose log writes fail.
   last_reply_->is_disk_healthy =
       reply.is_disk_healthy && !(is_paused_ && reply.is_disk_space_critical);

@@ -44,6 +44,13 @@ class Replicator {
   bool is_link_shared() const { return is_link_shared_; }
   bool is_responsive() const { return detector_.is_responsive(); }
   bool is_serving() const { return is_responsive() && last_reply_ && last_reply_->is_serving; }
+  // Whether the member answers, and stores the entries that it gets.
+  bool can_acknowledge() const {
+    return is_responsive() && last_reply_ && last_reply_->is_disk_healthy;
+  }
+  bool has_disk_fault() const { return disk_fault_time_.has_value(); }
+  // Whether it has been silent, or has reported an unhealthy disk, for a response timeout.
+  bool has_failed() const;
   bool is_replicating() const {
     return std::holds_alternative<ReplicateState>(progress_) && is_responsive();
   }
@@ -148,7 +155,8 @@ class Replicator {
   LogIndex barrier_index_;
   LogIndex read_index_;
   std::optional<AppendReply> last_reply_;
-  std::optional<NodeProfile> profile_;  // The last one that the member has reported.
+  std::optional<NodeProfile> profile_;            // The last one that the member has reported.
+  std::optional<MonotonicTime> disk_fault_time_;  // Since then, no reply had a healthy disk.
   MonotonicTime last_send_time_;
   MonotonicTime next_send_time_;
   MonotonicTime hedge_time_;

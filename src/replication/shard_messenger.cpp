@@ -41,12 +41,13 @@ AddressEpoch ShardMessenger::get_address_epoch() const {
 
 std::string_view ShardMessenger::encode_message(const ShardPeer& recipient,
                                                 const ReplicationBody& body) {
-  const ReplicationHeader header{.shard_id = log_.get_hard_state().shard_id,
-                                 .sender_id = log_.get_node_id(),
-                                 .recipient_id = recipient.id,
-                                 .sender_incarnation = incarnation_,
-                                 .recipient_incarnation = recipient.incarnation,
-                                 .term = log_.get_term()};
+  const ReplicationHeader header{
+      .shard_id = log_.get_hard_state().shard_id,
+      .sender_id = log_.get_node_id(),
+      .recipient_id = recipient.id,
+      .sender_incarnation = incarnation_,
+      .recipient_incarnation = recipient.incarnation,
+      .term = log_.find_term_before_unstored_epoch().value_or(log_.get_term())};
   encoded_message_.clear();
   encode_replication_message(header, body, get_message_version(recipient.endpoint),
                              encoded_message_, get_address_epoch());
@@ -54,6 +55,12 @@ std::string_view ShardMessenger::encode_message(const ShardPeer& recipient,
 }
 
 void ShardMessenger::send_parts(const ShardPeer& recipient, const ReplicationBody& body) {
+  // These two say nothing about this node's term or log, and keep its reports of the others
+  // current.
+  if (log_.find_term_before_unstored_epoch() && !std::holds_alternative<ProbeRequest>(body) &&
+      !std::holds_alternative<AddressNotice>(body)) [[unlikely]] {
+    return;
+  }
   message_parts_.front() = encode_message(recipient, body);
   const bool is_snapshot =
       std::holds_alternative<SnapshotChunk>(body) || std::holds_alternative<SnapshotReply>(body);

@@ -12,15 +12,6 @@ bool can_change_membership(const RaftLeader& leader) {
   return leader.is_serving() && !leader.is_changing_membership();
 }
 
-bool can_acknowledge(const RaftLeader& leader, const LocalLog& log, NodeId id) {
-  if (id == log.get_node_id()) {
-    return true;
-  }
-  const Replicator& replicator = leader.get_replicator(id);
-  const std::optional<AppendReply>& reply = replicator.get_last_reply();
-  return replicator.is_responsive() && reply && reply->is_disk_healthy;
-}
-
 template <typename Predicate>
 bool do_other_voters_satisfy(const LocalLog& log, NodeId excluded_id, const Predicate& predicate) {
   return std::ranges::all_of(log.get_committed_membership().members, [&](const Member& member) {
@@ -30,7 +21,7 @@ bool do_other_voters_satisfy(const LocalLog& log, NodeId excluded_id, const Pred
 
 bool are_other_voters_serving(const RaftLeader& leader, const LocalLog& log, NodeId excluded_id) {
   return do_other_voters_satisfy(log, excluded_id, [&](NodeId id) {
-    return leader.is_member_serving(id) && can_acknowledge(leader, log, id);
+    return leader.is_member_serving(id) && leader.can_acknowledge(id);
   });
 }
 
@@ -50,12 +41,10 @@ NodeId find_suspendable_voter(const RaftLeader& leader, const LocalLog& log) {
     return {};
   }
   for (const Member& member : membership.members) {
-    if (member.is_voter && member.id != log.get_node_id()) {
-      const FailureDetector& detector = leader.get_replicator(member.id).get_detector();
-      if (detector.get_silence() >= detector.get_response_timeout() &&
-          are_other_voters_serving(leader, log, member.id)) {
-        return member.id;
-      }
+    if (member.is_voter && member.id != log.get_node_id() &&
+        leader.get_replicator(member.id).has_failed() &&
+        are_other_voters_serving(leader, log, member.id)) {
+      return member.id;
     }
   }
   return {};
@@ -68,18 +57,22 @@ void request_suspension(RaftLeader& leader, const LocalLog& log,
     for (const SuspensionWitness& witness : witnesses) {
       endpoints += (endpoints.empty() ? "" : ",") + format_endpoint(witness.endpoint);
     }
-    log_info("suspending the silent voter {}: witnesses={}",
+    log_info("suspending the voter {}, which is silent or cannot write: witnesses={}",
              format_endpoint(log.find_member(id)->address.get_client_endpoint()),
              endpoints.empty() ? "none" : endpoints);
     set_suspension(leader, Suspension{log.get_last(), id, std::move(witnesses)});
   }
 }
 
-void renew_suspension(RaftLeader& leader, const LocalLog& log) {
+void renew_suspension(RaftLeader& leader, const LocalLog& log,
+                      std::vector<SuspensionWitness> witnesses) {
   const std::optional<Suspension>& suspension = log.get_committed_membership().suspension;
   if (suspension && can_change_membership(leader) &&
       are_other_voters_serving(leader, log, suspension->voter_id)) {
-    set_suspension(leader, std::nullopt);
+    set_suspension(leader, witnesses.empty()
+                               ? std::nullopt
+                               : std::optional(Suspension{log.get_last(), suspension->voter_id,
+                                                          std::move(witnesses)}));
   }
 }
 
@@ -88,18 +81,20 @@ void advance_suspension(RaftLeader& leader, const LocalLog& log) {
   if (!membership.suspension || !can_change_membership(leader)) [[likely]] {
     return;
   }
-  if (can_acknowledge(leader, log, membership.suspension->voter_id)) {
+  if (leader.can_acknowledge(membership.suspension->voter_id)) {
     set_suspension(leader, std::nullopt);
-  } else if (log.get_survivor_decisions().count_decisions(*membership.suspension) > 0) {
-    renew_suspension(leader, log);
+  } else if (find_decisions(log.get_survivor_decisions(), *membership.suspension)
+                 .count_decisions(*membership.suspension) > 0) {
+    renew_suspension(leader, log, /*witnesses=*/{});
   }
 }
 
-bool should_leader_survive(const RaftLeader& leader, const LocalLog& log, bool is_probed) {
-  const NodeId suspended_id = log.find_suspension()->voter_id;
-  const auto is_acknowledging = [&](NodeId id) { return can_acknowledge(leader, log, id); };
-  return suspended_id != log.get_node_id() && (is_probed || is_acknowledging(suspended_id)) &&
-         !do_other_voters_satisfy(log, suspended_id, is_acknowledging);
+NodeId select_leaders_survivor(const RaftLeader& leader, const Membership& membership,
+                               bool is_probed) {
+  const auto can_acknowledge = [&](NodeId id) { return leader.can_acknowledge(id); };
+  return is_probed || can_acknowledge(membership.suspension->voter_id)
+             ? membership.find_sole_required_voter(can_acknowledge)
+             : NodeId{};
 }
 
 }  // namespace slotkv

@@ -9,18 +9,21 @@
 
 namespace slotkv {
 
-// Returns the voter that is down while the other two of three serve, unless the membership has a
+// Returns the voter that has failed while the other two of three serve, unless the membership has a
 // suspension or cannot change. Otherwise returns zero.
 NodeId find_suspendable_voter(const RaftLeader& leader, const LocalLog& log);
 // Does nothing if find_suspendable_voter returns zero.
 void request_suspension(RaftLeader& leader, const LocalLog& log,
                         std::vector<SuspensionWitness> witnesses);
-// Lifts the suspension if both voters that it requires serve, so that another can follow.
-void renew_suspension(RaftLeader& leader, const LocalLog& log);
-// Lifts the suspension once its voter answers, and renews one that has a survivor.
+// If both required voters serve, replaces the suspension with one that has `witnesses`. Without any
+// it lifts the suspension, so that another can follow.
+void renew_suspension(RaftLeader& leader, const LocalLog& log,
+                      std::vector<SuspensionWitness> witnesses);
+// Lifts the suspension once its voter can acknowledge, and renews one that has a survivor.
 void advance_suspension(RaftLeader& leader, const LocalLog& log);
-// Whether the other required voter has failed, and the leader could continue as the survivor.
-// `is_probed`: a member is recovering. Requires a suspension.
-bool should_leader_survive(const RaftLeader& leader, const LocalLog& log, bool is_probed);
+// Returns the required voter of `membership` with which the shard could continue after the other
+// one has failed, or zero. `is_probed`: a member is recovering. Requires a suspension.
+NodeId select_leaders_survivor(const RaftLeader& leader, const Membership& membership,
+                               bool is_probed);
 
 }  // namespace slotkv

@@ -6,6 +6,7 @@
 #include "simulation/scenario.h"
 #include "unit/node/host_fixture.h"
 #include "unit/node/shard_fixture.h"
+#include "unit/node/write_probe.h"
 
 namespace slotkv::simulation {
 namespace {
@@ -14,22 +15,6 @@ constexpr Duration kMaxOutage = 2s;
 // An outage of this duration ends only through an operator.
 constexpr Duration kPermanentOutage = 20s;
 
-// Returns whether `shard` acknowledges a write within `timeout`.
-bool wait_for_write(Cluster& cluster, const Shard& shard, Duration timeout) {
-  World& world = cluster.get_world();
-  const Duration deadline = world.get_elapsed() + timeout;
-  while (world.get_elapsed() < deadline) {
-    Machine* primary = Cluster::find_primary(shard);
-    if (primary != nullptr && !primary->is_stalled() &&
-        cluster.connect_to(*primary).run_command({"SET", get_hash_tag(shard.pinned_slot), "1"}) ==
-            "OK") {
-      return world.get_elapsed() <= deadline;
-    }
-    world.run_for(10ms);
-  }
-  return false;
-}
-
 // Returns whether a member has a state for which `slotkv cluster check` fails.
 bool has_reported_problem(const Shard& shard) {
   return std::ranges::any_of(std::span(shard.machines).first(Cluster::kFounderCount),
@@ -37,57 +22,6 @@ bool has_reported_problem(const Shard& shard) {
                                return !machine->is_serving() ||
                                       !machine->get_services().shard.list_health_problems().empty();
                              });
-}
-
-using OutageTest = ShardTest;
-
-TEST_F(OutageTest, MemberResetsBesideAStalledDisk) {
-  other_replica.stall_disk(3600s);
-  ASSERT_TRUE(wait_for_write(cluster, shard, kMaxOutage));
-  world.run_for(5s);
-  ASSERT_TRUE(wait_for_write(cluster, shard, kMaxOutage));
-
-  replica.lose_power();
-  world.run_for(1s);
-  replica.start_process();
-
-  const bool has_resumed = wait_for_write(cluster, shard, kPermanentOutage);
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(has_resumed), "has_resumed");
-}
-
-TEST_F(OutageTest, PrimaryResetsDuringAReplacementBesideADeadVoter) {
-  Machine& new_machine = *shard.machines[3];
-  new_machine.start_process();
-  other_replica.lose_power();
-  world.run_for(2500ms);
-  ASSERT_NE(primary.get_services().log.find_suspension(), nullptr);
-  client.send_command(
-      append_identity({"CLUSTER", "REPLACEMEMBER", format_node_id(replica)}, new_machine));
-  ASSERT_TRUE(world.run_until(
-      [&] {
-        return get_membership(primary).has_voter(new_machine.get_services().log.get_node_id());
-      },
-      10s, 100us));
-
-  primary.lose_power();
-  primary.start_process();
-
-  const bool has_resumed = wait_for_write(cluster, shard, kPermanentOutage);
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(has_resumed), "has_resumed");
-}
-
-TEST_F(OutageTest, EmptyVoterReturnsBesideAStalledPrimary) {
-  other_replica.lose_power();
-  other_replica.get_disk() = MemoryFileSystem(/*random_seed=*/1);
-  world.run_for(3s);
-
-  primary.stall_disk(3600s);
-  client.send_command({"SET", key, "sold"});
-  other_replica.start_process();
-
-  const bool has_resumed = wait_for_write(cluster, shard, kMaxOutage);
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(has_resumed), "has_resumed");
-  EXPECT_TRUE(wait_for_write(cluster, shard, 5s));
 }
 
 // A shard that reports no problem must survive the loss of any one member.
@@ -161,16 +95,6 @@ TEST(ClusterSecretTest, KeyHashesDoNotConfirmAGuess) {
 
   const uint64_t predicted_hash = KeyHasher(derive_hash_seed(guess, shard.id)).hash_bytes("seat");
   EXPECT_NONFATAL_FAILURE(EXPECT_NE(key_hash, predicted_hash), "predicted_hash");
-}
-
-// Any change of the simulation can make this seed miss the bug, so a run without it also passes.
-TEST(SingleFaultTest, StalledDiskStopsWritesForAtMostTwoSeconds) {
-  const std::vector<std::string> violations = run_scenario(/*seed=*/730010880).violations;
-  ASSERT_THAT(violations, testing::Each(testing::ContainsRegex(
-                              "liveness: slot [0-9]+ acknowledged no write for 20[0-9][0-9] ms")));
-  if (!violations.empty()) {
-    GTEST_SKIP() << "expected failure: " << violations.front();
-  }
 }
 
 TEST(SingleFaultTest, ProxySubscriberStaysConnected) {

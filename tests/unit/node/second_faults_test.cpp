@@ -130,6 +130,22 @@ TEST_F(SecondFaultsTest, PrimaryReplacesAWitnessThatRestartsOrDies) {
   reset_and_expect_service(replica);
 }
 
+TEST_F(SecondFaultsTest, PrimaryReplacesAWitnessOnTheHostOfANewVoter) {
+  other_replica.lose_power();
+  world.run_for(1s);
+  Machine* witness = find_witness();
+  ASSERT_NE(witness, nullptr);
+  Machine& new_machine = *shard.machines[3];
+  new_machine.get_settings().profile.host_id = witness->get_name();
+  new_machine.start_process();
+  ASSERT_EQ(client.run_command(append_identity(
+                {"CLUSTER", "REPLACEMEMBER", format_node_id(replica)}, new_machine)),
+            "OK");
+
+  EXPECT_FALSE(world.run_until([&] { return find_witness() == nullptr; }, 2s, 100us));
+  EXPECT_NE(find_witness(), witness);
+}
+
 TEST_F(SecondFaultsTest, RestartedWitnessNamesNoSurvivor) {
   other_replica.lose_power();
   world.run_for(1s);

@@ -154,6 +154,46 @@ TEST_F(SuspensionTest, ReplacementOfTheSuspendedVoterEndsTheSuspension) {
   EXPECT_FALSE(is_suspension_committed(replica));
 }
 
+class CommittedSwapTest : public ShardFixture {
+ protected:
+  static const Membership& get_membership(const TestNode& node) {
+    return node.get_log().get_committed_membership();
+  }
+};
+
+// `other_replica` has the vote of `spare` when it learns that the swap is committed. During a
+// suspension, `spare` could have lost that vote in a restart that only a former voter has seen.
+TEST_F(CommittedSwapTest, CandidateRequestsTheVotesAgain) {
+  shard.set_message_filter(
+      [&](const auto& sender, const auto& recipient, const auto& message, auto) {
+        if (const auto* request = std::get_if<VoteRequest>(&message.body)) {
+          return &sender == &other_replica && &recipient != &primary &&
+                 (request->is_pre_vote || &recipient == &spare);
+        }
+        return &sender != &primary || !get_membership(primary).has_voter(spare.get_id());
+      });
+  ASSERT_EQ(send_request(primary, &ReplicatedLog::replace_member, primary.get_id(), spare.get_id(),
+                         spare.get_address()),
+            "OK");
+  ASSERT_TRUE(shard.run_until([&] { return spare.get_log().get_term() > initial_term; }));
+  shard.run_for(20ms);
+  ASSERT_FALSE(get_membership(other_replica).has_voter(spare.get_id()));
+  const NodeId new_id = spare.get_id();
+  spare.lose_power();
+
+  bool has_led = false;
+  shard.set_message_filter([&](const auto& sender, const auto& recipient, const auto& message,
+                               auto) {
+    has_led = has_led || (&sender == &other_replica && has_message_body<AppendRequest>(message));
+    return &recipient != &replica &&
+           (has_message_body<VoteRequest>(message) || has_message_body<VoteReply>(message));
+  });
+  shard.run_for(200ms);
+
+  ASSERT_TRUE(get_membership(other_replica).has_voter(new_id));
+  EXPECT_FALSE(has_led);
+}
+
 // The nodes reach only the first witness, unless a test changes that.
 class TwoWitnessesTest : public SuspensionTest {
  protected:

@@ -20,13 +20,14 @@ class TestWitness {
     }
     node.run_iteration([&](ReplicatedLog& log) {
       log.suspend_voter(std::vector(witness_count_, SuspensionWitness{{"witness", 1}, {1}}));
-      const Suspension* suspension = log.find_suspension();
-      if (suspension != nullptr && witness_index < witness_count_) {
-        NodeId& survivor_id = survivor_ids_[{suspension->id, witness_index}];
-        survivor_id = survivor_id ? survivor_id : log.select_survivor();
-        SurvivorDecisions decisions{suspension->id, std::vector<NodeId>(witness_count_)};
-        decisions.survivor_ids[witness_index] = survivor_id;
-        log.merge_survivor_decisions(decisions);
+      for (const auto& [suspension, proposed_id] : log.list_survivor_proposals()) {
+        if (witness_index < witness_count_) {
+          NodeId& survivor_id = survivor_ids_[{suspension.id, witness_index}];
+          survivor_id = survivor_id ? survivor_id : proposed_id;
+          SurvivorDecisions decisions{suspension.id, std::vector<NodeId>(witness_count_)};
+          decisions.survivor_ids[witness_index] = survivor_id;
+          log.merge_survivor_decisions(suspension, decisions);
+        }
       }
     });
   }

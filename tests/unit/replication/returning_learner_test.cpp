@@ -1,6 +1,4 @@
-// Expected failures: see README.md#known-issues. Move a test to its topic's file with its fix.
-
-#include <gtest/gtest-spi.h>
+// A learner returns with an empty disk during a replacement.
 
 #include "unit/replication/shard_fixture.h"
 
@@ -9,8 +7,8 @@ namespace {
 
 using ReturningLearnerTest = ShardFixture;
 
-// The empty `spare` stores the term of a forced recovery, which `primary` loses in a crash. A shard
-// with a new recovery epoch answers CLUSTERDOWN until it has a slot plan.
+// The empty `spare` must not store the term of a forced recovery that `primary` loses in a crash. A
+// shard with a new recovery epoch answers CLUSTERDOWN until it has a slot plan.
 TEST_F(ReturningLearnerTest, TermOfALostRecoveryDoesNotSpread) {
   const NodeId learner_id = spare.get_id();
   spare.kill_process();
@@ -47,8 +45,7 @@ TEST_F(ReturningLearnerTest, TermOfALostRecoveryDoesNotSpread) {
   spare.start_process();
   shard.run_for(20s);
 
-  const RecoveryEpoch new_epoch = primary.get_log().get_recovery_epoch();
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(new_epoch, old_epoch), "new_epoch");
+  EXPECT_EQ(primary.get_log().get_recovery_epoch(), old_epoch);
 }
 
 // An operator reads the ID of the emptied `spare` just before it adopts its former one.
@@ -70,13 +67,13 @@ TEST_F(ReturningLearnerTest, RepeatedReplacementWithATransientIdKeepsTheLearner)
   ASSERT_TRUE(shard.run_until([&] { return spare.get_id() == learner_id; }));
   shard.run_for(1s);
 
-  // A fix may refuse this request.
-  send_request(primary, &ReplicatedLog::replace_member, old_id, transient_id, spare.get_address());
+  ASSERT_EQ(send_request(primary, &ReplicatedLog::replace_member, old_id, transient_id,
+                         spare.get_address()),
+            "OK");
   shard.set_message_filter({});
   shard.run_for(20s);
 
-  const bool is_voter = primary.get_log().get_committed_membership().has_voter(spare.get_id());
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_voter), "is_voter");
+  EXPECT_TRUE(primary.get_log().get_committed_membership().has_voter(spare.get_id()));
 }
 
 }  // namespace

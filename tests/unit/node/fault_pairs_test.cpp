@@ -1,0 +1,151 @@
+// Two voters of a shard fail two seconds apart, and one of them returns.
+
+#include "unit/node/shard_fixture.h"
+#include "unit/node/write_probe.h"
+
+namespace slotkv::simulation {
+namespace {
+
+constexpr Duration kMaxOutage = 2s;
+constexpr Duration kFaultInterval = 2s;
+
+enum class Fault : uint8_t { kPowerLoss, kLostDisk, kStalledDisk, kFailedDisk };
+constexpr std::array kFaultNames{"PowerLoss", "LostDisk", "StalledDisk", "FailedDisk"};
+enum class PrimaryFault : uint8_t { kNone, kFirst, kSecond };
+constexpr std::array kPrimaryFaultNames{"OnReplicas", "FirstOnPrimary", "SecondOnPrimary"};
+
+// The two faults, which of them hits the primary, whether the first voter returns, and after what
+// time since the second fault.
+using FaultPair = std::tuple<Fault, Fault, PrimaryFault, bool, Duration>;
+
+class FaultPairTest : public ShardTest, public testing::WithParamInterface<FaultPair> {
+ protected:
+  static void inject_fault(Machine& machine, Fault fault, Duration duration) {
+    if (fault == Fault::kStalledDisk) {
+      machine.stall_disk(duration);
+    } else if (fault == Fault::kFailedDisk) {
+      machine.get_disk().get_faults().error_probability = 1;
+    } else {
+      machine.lose_power();
+    }
+    if (fault == Fault::kLostDisk) {
+      machine.get_disk() = MemoryFileSystem(/*random_seed=*/1);
+    }
+  }
+  void run_writes(Duration duration) {
+    for (const Duration end = world.get_elapsed() + duration; world.get_elapsed() < end;) {
+      wait_for_write(cluster, shard, end - world.get_elapsed());
+      world.run_for(std::min<Duration>(20ms, end - world.get_elapsed()));
+    }
+  }
+};
+
+TEST_P(FaultPairTest, WritesResumeAfterEitherVoterReturns) {
+  const auto [first_fault, second_fault, primary_fault, is_first_returning, delay] = GetParam();
+  ASSERT_EQ(client.run_command({"SET", key, "sold"}), "OK");
+  Machine& first = primary_fault == PrimaryFault::kFirst ? primary : other_replica;
+  inject_fault(first, first_fault, is_first_returning ? kFaultInterval + delay : 3600s);
+  run_writes(kFaultInterval);
+
+  Machine* leader = Cluster::find_primary(shard);
+  ASSERT_NE(leader, nullptr);
+  Machine* second = leader;
+  for (Machine* machine : {&primary, &replica, &other_replica}) {
+    if (primary_fault != PrimaryFault::kSecond && machine != &first && machine != leader) {
+      second = machine;
+    }
+  }
+  inject_fault(*second, second_fault, is_first_returning ? 3600s : delay);
+  run_writes(delay);
+
+  Machine& returning = is_first_returning ? first : *second;
+  returning.get_disk().get_faults() = {};
+  returning.start_process();
+  ASSERT_TRUE(wait_for_write(cluster, shard, kMaxOutage));
+  world.run_for(1s);
+  ASSERT_NE(Cluster::find_primary(shard), nullptr);
+  EXPECT_EQ(cluster.connect_to(*Cluster::find_primary(shard)).run_command({"GET", key}), "sold");
+}
+
+std::string format_fault_pair(const testing::TestParamInfo<FaultPair>& info) {
+  const auto [first_fault, second_fault, primary_fault, is_first_returning, delay] = info.param;
+  return format_text("{}_{}_{}_{}ReturnsAfter{}ms", kFaultNames[static_cast<size_t>(first_fault)],
+                     kFaultNames[static_cast<size_t>(second_fault)],
+                     kPrimaryFaultNames[static_cast<size_t>(primary_fault)],
+                     is_first_returning ? "First" : "Second", delay / 1ms);
+}
+
+const auto kFaults =
+    testing::Values(Fault::kPowerLoss, Fault::kLostDisk, Fault::kStalledDisk, Fault::kFailedDisk);
+
+INSTANTIATE_TEST_SUITE_P(All, FaultPairTest,
+                         testing::Combine(kFaults, kFaults,
+                                          testing::Values(PrimaryFault::kNone, PrimaryFault::kFirst,
+                                                          PrimaryFault::kSecond),
+                                          testing::Bool(), testing::Values(1ms, 4s)),
+                         format_fault_pair);
+
+// The parameter is the index of the machine whose disk stalls.
+class SnapshotRecipientTest : public ShardTest, public testing::WithParamInterface<size_t> {
+ protected:
+  SnapshotRecipientTest() : ShardTest(make_settings()) {}
+
+  static NodeSettings make_settings() {
+    NodeSettings settings;
+    settings.replication.max_backlog_bytes = kKiB;
+    return settings;
+  }
+};
+
+// The snapshot includes a write that can commit only on its recipient.
+TEST_P(SnapshotRecipientTest, WritesResumeBesideAStalledDisk) {
+  other_replica.kill_process();
+  for (int count = 0; count < 100; ++count) {
+    ASSERT_EQ(client.run_command({"SET", key, std::string(100, 'x')}), "OK");
+  }
+  shard.machines[GetParam()]->stall_disk(3600s);
+  client.send_command({"SET", key, "sold"});
+  other_replica.start_process();
+  EXPECT_TRUE(wait_for_write(cluster, shard, kMaxOutage));
+}
+
+INSTANTIATE_TEST_SUITE_P(All, SnapshotRecipientTest, testing::Values(0, 1));
+
+// The indexes of the replaced voter and of the machine that resets, and the number of log entries
+// that the primary has appended for the replacement by then.
+using ResetPoint = std::tuple<size_t, size_t, uint64_t>;
+
+class ReplacementBesideDeadVoterTest : public ShardTest,
+                                       public testing::WithParamInterface<ResetPoint> {};
+
+TEST_P(ReplacementBesideDeadVoterTest, WritesResumeAfterAReset) {
+  const auto [old_index, reset_index, entry_count] = GetParam();
+  Machine& new_machine = *shard.machines[3];
+  new_machine.start_process();
+  other_replica.lose_power();
+  world.run_for(2500ms);
+  ASSERT_EQ(client.run_command({"SET", key, "sold"}), "OK");
+  const ReplicatedLog& log = primary.get_services().log;
+  ASSERT_NE(log.find_suspension(), nullptr);
+  const LogIndex reset_log_index = log.get_last_position().index + entry_count;
+  client.send_command(append_identity(
+      {"CLUSTER", "REPLACEMEMBER", format_node_id(*shard.machines[old_index])}, new_machine));
+  world.run_until([&] { return log.get_last_position().index >= reset_log_index; }, 2s, 100us);
+  world.run_for(world.draw_duration(0us, 2ms));
+
+  shard.machines[reset_index]->lose_power();
+  shard.machines[reset_index]->start_process();
+
+  ASSERT_TRUE(wait_for_write(cluster, shard, kMaxOutage));
+  world.run_for(3s);
+  Machine* leader = Cluster::find_primary(shard);
+  ASSERT_NE(leader, nullptr);
+  EXPECT_EQ(cluster.connect_to(*leader).run_command({"GET", key}), "sold");
+}
+
+INSTANTIATE_TEST_SUITE_P(All, ReplacementBesideDeadVoterTest,
+                         testing::Combine(testing::Values(0, 1), testing::Values(0, 1, 3),
+                                          testing::Range<uint64_t>(1, 13)));
+
+}  // namespace
+}  // namespace slotkv::simulation
