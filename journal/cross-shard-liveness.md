@@ -25,8 +25,7 @@ cost remains linear. The wait-die check follows the whole pass, because a later 
 
 ## Waits that only a timeout ends
 
-- A decision behind a waiting request on its circuit is a [known issue](../README.md#known-issues). Refusing the waiting
-  request would break the cycle, but on a multiplexed connection nearly every lock wait has a younger decision behind it, and each would be retried.
+- A decision behind a waiting request on its circuit [waits for 60 ms](bugs/pipelined-decisions-deadlock.md).
 - A sharer that yields to an exclusive waiter ignores wait-die, and gives up after 50 ms. Refusing it at once would retry every checkout in
   flight at each plain write of a hot counter.
 

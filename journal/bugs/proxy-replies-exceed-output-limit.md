@@ -14,7 +14,7 @@ cannot be repeated is closed at the limit. A stream read has one piece for each 
 
 Charging a whole window when a circuit opens would have limited a proxy to 1,000 requests of any size, so the bytes count as they arrive.
 
-**Cost.** Under pressure, a node runs some reads twice, and a transaction whose reply is given up loses its watches. A cross-shard read that names one
+**Cost.** Under pressure, a node runs some reads twice. A cross-shard read that names one
 stream twice copies its streams to one shard, within the limit for such copies.
 
 **Tests.** `ProxyMemoryTest` (three tests of large replies) and `TransactionPlanTest.StreamReadHasItsOptionsOnceForEachShard`.

@@ -8,8 +8,9 @@ replies never committed beside large reads.
 unread reply kept its reservation. A first attempt was given up whenever another waited, which ends a watch.
 
 **Fix.** The input stays until the next flush. A decision releases its reservation after 100 ms, and its bytes remain charged to
-its connection. An attempt with a watch may always keep one window per part. **Open:** clients that read promptly are still closed
-at the limit, and a larger watched reply can still starve.
+its connection. A part on a circuit with watches discards a reply that does not fit, instead of closing the circuit, so the attempt
+waits in turn like any other. The first fix, one free window per part, still starved replies of over 256 KiB.
+[Clients that read](proxy-closes-reading-clients.md) were closed at the limit too.
 
-**Tests.** `RepliesForAnEvictedClientLeaveTheProxyRunning` and `WatchedTransactionCommitsWhileLargeReadsWaitInTurn`. The paused
+**Tests.** `RepliesForAnEvictedClientLeaveTheProxyRunning` and both `WatchedTransactionCommitsWhileLargeReadsWaitInTurn` tests. The paused
 client was checked with the tester's script only.

@@ -60,6 +60,7 @@ struct Attempt {
   // A larger reply waits for kOutput if this is below Executor::get_max_reply_bytes, else it fails.
   size_t max_reply_bytes = 0;
   size_t request_bytes = 0;
+  const ByteBuffer* input = nullptr;  // Of the connection. It starts with the request.
 };
 
 // Tells the proxy to route the request, and those behind it, again.
@@ -197,6 +198,7 @@ class Executor {
   // Returns WaitReason::kLock, or a refusal once the unit's timeout has passed.
   Admission wait_for_lock(const LockObstacle& obstacle, const Unit& unit, Attempt& attempt);
   bool has_admin_command(const Unit& unit) const;
+  bool blocks_decision(const Attempt& attempt) const;
   Duration compute_lock_timeout(const LockObstacle& obstacle, const Unit& unit,
                                 const LockWait& wait) const;
   bool is_primary_unresponsive() const;

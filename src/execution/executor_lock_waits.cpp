@@ -3,6 +3,7 @@
 
 #include "execution/executor.h"
 #include "execution/transaction_part.h"
+#include "protocol/request_parser.h"
 #include "storage/transaction_table.h"
 #include "util/features.h"
 
@@ -14,6 +15,8 @@ constexpr Duration kPollInterval = 1ms;
 constexpr Duration kSlowPollInterval = 20ms;
 // A part that yields to other requests may hold locks that they wait for.
 constexpr Duration kMaxYieldDuration = 50ms;
+// For as long, a request may block a decision behind it, whose locks its own holder may await.
+constexpr Duration kMaxDecisionDelay = 60ms;
 // The delay before a replica first repeats a request for a drain. It then doubles.
 constexpr Duration kDrainRequestTimeout = 100ms;
 // After this many waits for single keys, a part claims all of its keys, and a drain that has had to
@@ -51,12 +54,25 @@ Admission Executor::wait_for_lock(const LockObstacle& obstacle, const Unit& unit
   if (now >= deadline && !is_blocked) {
     return {.refusal = make_lock_timeout_error(obstacle, unit, timeout)};
   }
+  // The refusal closes the circuit, and the proxy repeats the request before it prepares again.
+  const bool may_block_decision =
+      session.is_proxied && writer_ && obstacle.key != nullptr && unit.key_wait == nullptr &&
+      (unit.part == nullptr || unit.part->header.kind == PartKind::kDecide) &&
+      session.transaction.count_watches() == 0;
+  const Duration wait_duration = now - wait.start_time;
+  if (may_block_decision && wait_duration >= kMaxDecisionDelay && blocks_decision(attempt)) {
+    return {.refusal = Error{make_conflict_error(obstacle.slot).message, ErrorCode::kUnavailable}};
+  }
 
   wait.has_turn = false;
   wait.request = obstacle.request;
   wait.retry_time = obstacle.key != nullptr ? deadline
                     : obstacle.is_drained   ? std::min(deadline, now + kSlowPollInterval)
                                             : now + kPollInterval;
+  if (may_block_decision) {
+    wait.retry_time =
+        std::min(wait.retry_time, now + kMaxDecisionDelay - wait_duration % kMaxDecisionDelay);
+  }
   if (obstacle.is_drained) {
     transactions_.get_drains().add_delayed_prepare(wait.delay, session.id);
   } else if (obstacle.key != nullptr) {
@@ -80,6 +96,23 @@ Admission Executor::wait_for_lock(const LockObstacle& obstacle, const Unit& unit
   }
   wait.has_admin_command = has_admin_command(unit);
   return {WaitReason::kLock};
+}
+
+// A proxy sends no other part behind an unanswered request.
+bool Executor::blocks_decision(const Attempt& attempt) const {
+  RequestParser parser;
+  std::vector<std::string_view> arguments;
+  for (std::string_view input = attempt.input->get_view().substr(attempt.request_bytes);;
+       arguments.clear()) {
+    const ParseResult result = parser.parse_request(input, node_.settings.requests, arguments);
+    if (result.status != ParseStatus::kComplete) {
+      return false;
+    }
+    if (!arguments.empty() && arguments.front() == "TXN") {
+      return true;
+    }
+    input.remove_prefix(result.request_bytes);
+  }
 }
 
 bool Executor::has_admin_command(const Unit& unit) const {

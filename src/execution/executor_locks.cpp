@@ -31,6 +31,13 @@ LockRequest make_lock_request(const TransactionPart* part, LockMode mode) {
   return {mode, header.decider_id, std::pair(header.start_time_us, header.id)};
 }
 
+bool uses_undeclared_keys(const Request& request, std::span<const SlotKey> declared_keys) {
+  return (reads_unnamed_keys(*request.command) && !has_listing_scope(*request.command)) ||
+         has_key_pattern(request) || std::ranges::any_of(request.keys, [&](const SlotKey& key) {
+           return !std::ranges::any_of(declared_keys, std::bind_front(SlotKeyEqual{}, key));
+         });
+}
+
 Admission refuse_cross_shard(std::string_view reason, const CommandSpec& command) {
   return {.refusal = make_error("CROSSSLOT '{}' {}", command.name, reason)};
 }
@@ -45,6 +52,10 @@ Admission Executor::admit_command_locks(const Request& request, const Unit& unit
   // its slot stays, and the later messages of a proxy's client follow that one.
   if (command.flags.is_pubsub && !(command.is_publication() && attempt.session.is_proxied)) {
     return {};
+  }
+  if (part != nullptr && part->header.forbids_undeclared_keys &&
+      uses_undeclared_keys(request, transaction_requests_.get_all_keys())) [[unlikely]] {
+    return {.refusal = Error{std::string(kOvertakenError)}};
   }
   if (part != nullptr && part->collects_keys() && has_key_pattern(request)) [[unlikely]] {
     Admission admission;

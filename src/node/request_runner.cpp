@@ -344,7 +344,8 @@ ExecutionResult RequestRunner::attempt_request(ClientConnection& connection, con
       // TLS would need a record and a send for each part.
       .shared_values = node_.settings.tls.certificate_file.empty() ? &shared_values_ : nullptr,
       .max_reply_bytes = clients_.get_memory_limiter().get_reply_allowance(connection),
-      .request_bytes = end_offset - connection.input_offset};
+      .request_bytes = end_offset - connection.input_offset,
+      .input = &connection.input};
   if (attempt.max_reply_bytes == 0) [[unlikely]] {
     return {WaitReason::kOutput};
   }

@@ -257,6 +257,7 @@ void RequestPipeline::handle_reply(PendingRequest& request, std::string_view las
     joined_parts = take_reply(request);
     reply = joined_parts;
   }
+  record_reply_size(request.has_partial_reply ? kCircuitWindowBytes : reply.size());
   ShardCircuit& circuit = *request.circuit;
   if (request.route.may_have_messages()) {
     record_position(circuit.shard, position);

@@ -193,6 +193,14 @@ class RequestPipeline {
   void limit_stored_replies();
   // Returns the bytes of the stored replies that remain.
   size_t discard_later_reads();
+  // Whether too many bytes are expected before `request`, which would prevent their repetition.
+  bool must_await_large_reads(const PendingRequest& request) const;
+  void record_reply_size(size_t byte_count) {
+    constexpr size_t kSampleCount = 64;
+    byte_count = std::min(byte_count, kCircuitWindowBytes);
+    mean_reply_bytes_ =
+        (mean_reply_bytes_.value_or(byte_count) * (kSampleCount - 1) + byte_count) / kSampleCount;
+  }
   bool is_in_dispatch_window(const PendingRequest& request);
   void widen_dispatch_window(size_t answered_count);
 
@@ -376,7 +384,9 @@ class RequestPipeline {
   uint32_t shared_read_count_ = 0;
   // From a discard of replies on: how many requests may be sent, counted from the first unanswered.
   std::optional<uint32_t> dispatch_window_;
-  size_t retained_reply_bytes_ = 0;  // That limit_stored_replies could not discard.
+  size_t retained_reply_bytes_ = 0;         // That limit_stored_replies could not discard.
+  std::optional<size_t> mean_reply_bytes_;  // Moving average.
+  uint64_t last_read_number_ = 0;           // Of those sent on a ShardCircuit.
   bool may_have_watch_circuit_ = false;
   uint32_t message_shard_count_ = 0;  // Of the shards with a `message_position`.
   uint64_t last_request_number_ = 0;

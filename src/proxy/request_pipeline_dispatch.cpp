@@ -11,8 +11,6 @@ constexpr Duration kStickyDuration = 100ms;
 constexpr Duration kPrimaryPreferenceDuration = 1s;
 constexpr std::string_view kGroupingAdvice =
     "Give them one hash tag, or keep their slots together with 'slotkv cluster group add'";
-constexpr std::string_view kOvertakenReply =
-    "-TRYAGAIN The request was not applied, and a later one of this connection may have been\r\n";
 
 }  // namespace
 
@@ -34,6 +32,10 @@ bool RequestPipeline::dispatch_request(PendingRequest& request) {
     return false;
   }
   if (dispatch_window_ && !is_in_dispatch_window(request)) [[unlikely]] {
+    return false;
+  }
+  if ((request.route.may_write || request.cross_shard) && must_await_large_reads(request))
+      [[unlikely]] {
     return false;
   }
   if (request.cross_shard_pop && !request.cross_shard_pop->has_attempt()) [[unlikely]] {
@@ -115,12 +117,15 @@ bool RequestPipeline::dispatch_to_shard(PendingRequest& request, ShardLinks& sha
       repeat_later_reads(request);
       return dispatch_to_shard(request, shard);
     }
+    if (request.cross_shard && request.cross_shard->forbid_undeclared_keys()) {
+      return dispatch_to_shard(request, shard);
+    }
     if (later->circuit != nullptr) {  // The node may yet refuse it.
       later->circuit->is_awaited = true;
       return false;
     }
     ++proxy_.statistics.overtaken_request_count;
-    fail_request(request, kOvertakenReply);
+    fail_request(request, encode_error(kOvertakenError));
     return true;
   }
   if (awaits_parts) [[unlikely]] {
@@ -329,6 +334,8 @@ void RequestPipeline::send_request(PendingRequest& request, ShardCircuit& circui
     // The effects of the others need not be in the entry that has their reply.
     const bool has_logged_reply = !request.route.changes_catalog && request.capture == nullptr;
     request.ticket = has_logged_reply ? circuit.make_write_ticket() : WriteTicket{};
+  } else {
+    last_read_number_ = std::max(last_read_number_, request.number);
   }
   if (request.route.is_keyless_message()) [[unlikely]] {
     message_shard_ = &circuit.shard;

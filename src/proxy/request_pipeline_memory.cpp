@@ -2,7 +2,8 @@
 //
 // Each circuit delivers up to kCircuitWindowBytes without credit, so pausing alone would let a
 // client take that much for each shard. Under output pressure, the pipeline discards the replies of
-// its later reads, and repeats those within a *dispatch window* that starts at one request.
+// its later reads, and repeats those within a *dispatch window* that starts at one request. No read
+// can be repeated after a later write on its shard, so writes await reads that may be large.
 
 #include "proxy/request_pipeline.h"
 
@@ -11,17 +12,24 @@ namespace {
 
 using State = PendingRequest::State;
 
-// Whether no earlier read may run again, because `request` has an effect or cannot follow it again.
+bool has_started(const PendingRequest& request) {
+  return request.state != State::kWaiting ||
+         (request.cross_shard &&
+          request.cross_shard->get_phase() != CrossShardRequest::Phase::kIdle);
+}
+
+// Whether no earlier read of any shard may run again, because `request` cannot follow it again.
 bool prevents_repetition(const PendingRequest& request) {
-  if (request.cross_shard || request.cross_shard_pop || request.capture != nullptr) {
+  if (request.cross_shard_pop || request.capture != nullptr) {
     return true;
   }
-  if (request.state == State::kWaiting) {
+  if (!has_started(request)) {
     return false;
   }
-  return request.shard == nullptr || request.route.may_write || request.watch ||
-         request.may_block || request.is_refused || request.tracking.is_allocated() ||
-         (request.circuit != nullptr && request.circuit->watch);
+  return request.shard == nullptr || request.cross_shard ||
+         request.cross_shard_trace.is_allocated() || request.route.may_publish ||
+         request.is_exclusive || request.watch || request.may_block || request.is_refused ||
+         request.tracking.is_allocated() || (request.circuit != nullptr && request.circuit->watch);
 }
 
 }  // namespace
@@ -51,20 +59,33 @@ void RequestPipeline::limit_stored_replies() {
 }
 
 size_t RequestPipeline::discard_later_reads() {
-  const PendingRequest* last_kept = first_request_.get();
-  for (const PendingRequest* later = last_kept->next.get(); later != nullptr;
+  uint64_t last_kept_number = first_request_->number;
+  uint64_t last_write_number = 0;
+  std::vector<uint64_t> write_numbers(shards_.size());  // The last of each shard.
+  for (const PendingRequest* later = first_request_->next.get(); later != nullptr;
        later = later->next.get()) {
-    last_kept = prevents_repetition(*later) ? later : last_kept;
+    if (prevents_repetition(*later)) {
+      last_kept_number = later->number;
+    } else if (later->shard != nullptr && later->route.may_write) {
+      last_write_number = write_numbers[later->shard->index] = later->number;
+    }
   }
+  const auto is_kept = [&](const PendingRequest& request) {
+    // A write on another shard can have the key of a read whose slot has moved.
+    const bool has_moved_slot = request.shard->slot_version > request.first_map_version;
+    return request.number <= std::max(last_kept_number, has_moved_slot
+                                                            ? last_write_number
+                                                            : write_numbers[request.shard->index]);
+  };
   // Closing a circuit ends all of its requests, so a shard with an earlier one keeps its reads.
   std::vector<bool> is_shard_kept(shards_.size());
   size_t remaining_bytes = 0;
   for (PendingRequest* request = first_request_.get(); request != nullptr;
        request = request->next.get()) {
-    if (request->shard != nullptr && request->number <= last_kept->number) {
+    if (request->shard != nullptr && (is_kept(*request) || is_shard_kept[request->shard->index])) {
       is_shard_kept[request->shard->index] =
           is_shard_kept[request->shard->index] || request->state != State::kAnswered;
-    } else if (request->shard != nullptr && !is_shard_kept[request->shard->index]) {
+    } else if (request->shard != nullptr) {
       repeat_read(*request);
       dispatch_window_ = 1;
       is_blocked_ = true;
@@ -72,6 +93,20 @@ size_t RequestPipeline::discard_later_reads() {
     remaining_bytes += request != first_request_.get() ? request->reply.size() : 0;
   }
   return remaining_bytes;
+}
+
+// Each client has an equal share of half of the limit.
+bool RequestPipeline::must_await_large_reads(const PendingRequest& request) const {
+  const uint64_t first_number = dispatch_cache_.get_first_unanswered_number();
+  if (last_read_number_ < first_number) {
+    return false;
+  }
+  const size_t expected_bytes =
+      (request.number - first_number) * mean_reply_bytes_.value_or(kSmallBufferBytes);
+  return expected_bytes > kSmallBufferBytes &&
+         expected_bytes * proxy_.clients.get_totals().client_count >
+             proxy_.settings.common.clients.max_output_bytes / 2 &&
+         request.circuit_number == 0 && !has_started(request);
 }
 
 bool RequestPipeline::is_in_dispatch_window(const PendingRequest& request) {

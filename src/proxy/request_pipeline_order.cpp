@@ -233,6 +233,10 @@ void RequestPipeline::reserve_shards(PendingRequest& request) {
   const uint32_t old_part_count = running_part_count_;
   if (request.cross_shard) [[unlikely]] {
     reserve_for_cross_shard(request);
+  } else if (request.retry.is_allocated() && owner != nullptr &&
+             CrossShardRequest::is_retryable(request.retry->last_error)) [[unlikely]] {
+    get_state(*owner).delay_reservation_number = reservation_number_;  // It waits for a lock.
+    is_cacheable = false;
   }
   if (request.route.may_write) {
     record_unanswered_write(request.shard);

@@ -59,6 +59,8 @@ inline constexpr std::string_view kTimeSpreadRefusal = "TXSTALE the parts have t
 inline constexpr std::string_view kMalformedPartError = "ERR the arguments of TXN are malformed";
 // The exported values exceed kMaxExportBytes. Retry with this shard as the decider.
 inline constexpr std::string_view kExportLimitCode = "TXEXPORT";
+inline constexpr std::string_view kOvertakenError =
+    "TRYAGAIN The request was not applied, and a later one of this connection may have been";
 
 inline constexpr size_t kMaxExportBytes = kMiB;  // Of one part.
 inline constexpr std::chrono::milliseconds kDefaultPrepareTimeout{250};
@@ -96,6 +98,9 @@ struct PartHeader {
   // Zero if the part sets no relative deadline. Otherwise, how far apart the times of such parts
   // may be.
   std::chrono::milliseconds max_time_spread{};
+  // A later request of the client has run on this shard, so any undeclared key gets
+  // kOvertakenError.
+  bool forbids_undeclared_keys = false;
 
   bool is_valid() const {
     return kind <= PartKind::kValidate && timeout.count() > 0 && timeout <= kMaxPrepareTimeout;

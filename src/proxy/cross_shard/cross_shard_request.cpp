@@ -156,6 +156,9 @@ void CrossShardRequest::start_attempt(bool is_heavy) {
     proxy_.cross_shard.running_requests.push_back(*this);
   }
   tolerances_.begin_attempt(plan_, proxy_.cross_shard.tolerances, proxy_.now);
+  if (forbids_undeclared_keys_ && !tolerances_.uses_owner_rules()) [[unlikely]] {
+    return fail_request(encode_error(kOvertakenError));
+  }
   if (is_heavy && request_.route.may_write) [[unlikely]] {
     tolerances_.mark_as_heavy();
   }
@@ -220,7 +223,8 @@ PartHeader CrossShardRequest::make_header(PartKind kind) const {
       .is_guarded = !is_transaction_ || !watches_.empty() || layout_.has_assertion,
       .observes_watches = !watches_.empty(),
       .decider_has_first_key = layout_.keys.empty() ||
-                               layout_.keys.front().placement.shard_index == layout_.decider_index};
+                               layout_.keys.front().placement.shard_index == layout_.decider_index,
+      .forbids_undeclared_keys = forbids_undeclared_keys_};
 }
 
 void CrossShardRequest::add_votes(PartHeader& header) const {
@@ -275,10 +279,13 @@ void CrossShardRequest::send_part(size_t part_index, PartHeader header) {
 }
 
 bool CrossShardRequest::admit_reply_bytes(size_t byte_count) {
+  if (has_dropped_reply_) [[unlikely]] {
+    return false;
+  }
   reply_bytes_ += byte_count;
-  has_dropped_reply_ |= !pipeline_.charge_part_reply(request_, byte_count, reply_bytes_);
+  has_dropped_reply_ = !pipeline_.charge_part_reply(request_, byte_count, reply_bytes_);
   if (reply_bytes_ >= kSmallBufferBytes && !has_dropped_reply_) [[unlikely]] {
-    has_dropped_reply_ = !reservation_.extend_to(reply_bytes_, parts_.size(), !watches_.empty());
+    has_dropped_reply_ = !reservation_.extend_to(reply_bytes_, parts_.size());
   }
   return !has_dropped_reply_;
 }
@@ -391,6 +398,16 @@ void CrossShardRequest::finish_with_reply(std::string_view reply) {
   } else if (phase_ != Phase::kFinished) {
     fail_request(is_decided ? translate_error(kDeciderIndex, reply) : reply);
   }
+}
+
+bool CrossShardRequest::forbid_undeclared_keys() {
+  if (!request_.route.may_use_undeclared_keys || layout_.has_remote_pattern ||
+      !tolerances_.uses_owner_rules()) {
+    return false;
+  }
+  request_.route.may_use_undeclared_keys = false;
+  forbids_undeclared_keys_ = true;
+  return true;
 }
 
 void CrossShardRequest::suspend_attempt() {

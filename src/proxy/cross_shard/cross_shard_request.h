@@ -77,7 +77,10 @@ class CrossShardRequest final : public AutoUnlinkHook, private PartObserver {
   void start_attempt(bool is_heavy);
   // Returns about how many bytes the attempt in kDeciding makes its participants log.
   size_t estimate_participant_bytes() const;
-  // Gives up the locks of an attempt in kVoted, whose decision has to wait.
+  // Makes the decider refuse the request if that uses an undeclared key. Returns false if it cannot
+  // use one already.
+  bool forbid_undeclared_keys();
+  // Gives up the locks of an attempt whose decision is not sent, and has to wait.
   void suspend_attempt();
   // Changes kVoted to kDeciding. The result is valid until the next part of any request is sent.
   std::string_view encode_decision();
@@ -144,6 +147,7 @@ class CrossShardRequest final : public AutoUnlinkHook, private PartObserver {
   bool is_plan_outdated_ = false;
   bool is_contended_ = false;
   bool has_moved_decider_ = false;  // Because of kMaxExportBytes.
+  bool forbids_undeclared_keys_ = false;
   uint8_t failed_read_count_ = 0;
   uint32_t expired_vote_count_ = 0;
   std::optional<ShardIndex> contested_shard_index_;

@@ -12,7 +12,8 @@ DecisionOutcome classify_decision_reply(std::string_view reply) {
   constexpr auto kRefusalCodes =
       std::to_array<std::string_view>({kFailedCommandCode, kConflictCode, kStaleVoteCode,
                                        "CROSSSLOT", "NOPERM", "NOREPLICAS", "OOM", "READONLY"});
-  if (reply.starts_with("*-") || reply.starts_with('_')) {
+  if (reply.starts_with("*-") || reply.starts_with('_') ||
+      (reply.starts_with('-') && reply.substr(1).starts_with(kOvertakenError))) {
     return DecisionOutcome::kAborted;
   }
   if (reply.starts_with('*')) {

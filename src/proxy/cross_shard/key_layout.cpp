@@ -109,13 +109,13 @@ std::optional<KeyLayout> KeyLayout::create_layout(const RequestList& requests,
   // those selects the decider.
   forbids_exports |= !pattern_slots.empty() || channel_slot;
   layout->reaches_whole_shard |= !pattern_slots.empty();
+  layout->is_decider_pinned = pinned_slot || !pattern_slots.empty();
   if (!pinned_slot) {
     pinned_slot = pattern_slots.empty() ? channel_slot : pattern_slots.front();
   }
   layout->has_remote_pattern = std::ranges::any_of(pattern_slots, [&](Slot slot) {
     return routes.find_owner(slot) != routes.find_owner(*pinned_slot);
   });
-  layout->is_decider_pinned = pinned_slot.has_value();
   const std::span keys(layout->keys.data(), layout->keys.size());
   layout->decider_slot =
       forbids_exports

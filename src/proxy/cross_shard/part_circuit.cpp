@@ -58,10 +58,13 @@ void PartCircuit::handle_circuit_data(LinkCircuit& /*circuit*/, std::string_view
     const std::string_view piece = bytes.substr(0, scanner_.scan_reply(bytes));
     bytes.remove_prefix(piece.size());
     if (missing_reply_count_ == 1) {
-      if (!observer_->admit_reply_bytes(piece.size())) {
+      if (observer_->admit_reply_bytes(piece.size())) {
+        reply_.append(piece);
+      } else if (watch_circuit_ != nullptr) {  // Closing it would end the watch.
+        release_reply();
+      } else {
         return fail_request();
       }
-      reply_.append(piece);
     }
     if (scanner_.is_between_replies() && --missing_reply_count_ == 0) {
       return observer_->handle_part_end();

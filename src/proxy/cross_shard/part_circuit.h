@@ -10,7 +10,8 @@ class ShardCircuit;
 
 class PartObserver {
  public:
-  // Returns false if the reply must be dropped instead of growing by `byte_count`.
+  // Returns false if the reply must be dropped instead of growing by `byte_count`. It then
+  // does so for the rest of that reply.
   virtual bool admit_reply_bytes(size_t byte_count) = 0;
   // The request has been answered, or its circuit is lost. It may destroy the PartCircuit.
   virtual void handle_part_end() = 0;

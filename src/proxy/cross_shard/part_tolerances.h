@@ -35,6 +35,7 @@ class PartTolerances {
  public:
   // Precedes each attempt.
   void begin_attempt(const TransactionPlan& plan, ToleranceHistory& history, MonotonicTime now);
+  bool uses_owner_rules() const { return uses_owner_rules_; }
   // Makes the participants delay the following attempts while a copier is behind.
   void mark_as_heavy() { is_heavy_ = true; }
   // The greatest allowance that a refusal has demanded, here or earlier in the pipeline, or zero.

@@ -25,21 +25,19 @@ bool ReplyBudget::Reservation::admit_attempt() {
   return false;
 }
 
-bool ReplyBudget::Reservation::extend_to(size_t total_bytes, size_t part_count, bool has_watch) {
+bool ReplyBudget::Reservation::extend_to(size_t total_bytes, size_t part_count) {
   if (total_bytes <= reserved_bytes_) {
     return true;
   }
   const bool is_holder = reserved_bytes_ > 0;
-  // Each part sends a whole window before the proxy can stop it.
-  const size_t window_bytes = part_count * kCircuitWindowBytes;
-  if ((has_watch && total_bytes <= window_bytes) ||
-      (is_holder ? &budget_.holders_.front() == this ||
-                       budget_.has_capacity(total_bytes - reserved_bytes_)
-                 : budget_.waiters_.empty() && budget_.has_capacity(total_bytes))) {
+  if (is_holder
+          ? &budget_.holders_.front() == this || budget_.has_capacity(total_bytes - reserved_bytes_)
+          : budget_.waiters_.empty() && budget_.has_capacity(total_bytes)) {
     reserve_bytes(total_bytes);
     return true;
   }
-  expected_bytes_ = std::max(2 * total_bytes, window_bytes);
+  // Each part sends a whole window before the proxy can stop it.
+  expected_bytes_ = std::max(2 * total_bytes, part_count * kCircuitWindowBytes);
   return false;
 }
 

@@ -29,8 +29,7 @@ class ReplyBudget {
     // Returns whether an attempt may start. Otherwise its pipeline advances when its turn comes.
     bool admit_attempt();
     // Returns whether the running attempt, which has `part_count` parts, may keep `total_bytes`.
-    // An attempt that `has_watch` cannot be repeated, so it may always keep one window per part.
-    bool extend_to(size_t total_bytes, size_t part_count, bool has_watch);
+    bool extend_to(size_t total_bytes, size_t part_count);
     void release_bytes();
 
    private:

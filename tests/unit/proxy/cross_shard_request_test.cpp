@@ -331,7 +331,6 @@ TEST_F(CrossShardRequestTest, ListingsOfAnotherShardOverlapWithCheckoutsOnAHotCo
   EXPECT_NONFATAL_FAILURE(EXPECT_LT(duration, 20 * single_duration), "single_duration");
 }
 
-// See README.md#known-issues.
 TEST_F(CrossShardRequestTest, DecisionsBehindWaitingRequestsDoNotDeadlock) {
   BlockingClient first_holder = proxy.connect();
   BlockingClient second_holder = proxy.connect();
@@ -357,7 +356,7 @@ TEST_F(CrossShardRequestTest, DecisionsBehindWaitingRequestsDoNotDeadlock) {
     EXPECT_EQ(other_application.receive_text(), "OK");
   }
   const Duration duration = world.get_elapsed() - start_time;
-  EXPECT_NONFATAL_FAILURE(EXPECT_LT(duration, kDefaultPrepareTimeout / 2), "duration");
+  EXPECT_LT(duration, kDefaultPrepareTimeout / 2);
 }
 
 TEST_F(CrossShardRequestTest, ConflictsAreRetriedInsideTheProxy) {

@@ -218,6 +218,86 @@ TEST_F(ProxyMemoryTest, WatchedTransactionCommitsWhileLargeReadsWaitInTurn) {
   EXPECT_TRUE(application.receive_text() == format_text("[{0}, {0}]", value));
 }
 
+TEST_F(ProxyMemoryTest, LargeWatchedTransactionCommitsWhileLargeReadsWaitInTurn) {
+  const std::string value(500 * kKiB, 'v');
+  ASSERT_EQ(application.run_command({"SET", key, value}), "OK");
+  ASSERT_EQ(application.run_command({"SET", foreign_key, value}), "OK");
+  for (const bool is_write : {false, true}) {
+    for (const bool is_changed : {false, true}) {
+      ASSERT_EQ(application.run_command({"WATCH", key, foreign_key}), "OK");
+      ASSERT_EQ(application.run_command({"MULTI"}), "OK");
+      ASSERT_EQ(application.run_command({is_write ? "GETEX" : "GET", key}), "QUEUED");
+      ASSERT_EQ(application.run_command({"GET", foreign_key}), "QUEUED");
+      for (int index = 0; index < 40; ++index) {
+        applications.emplace_back(proxy.connect()).send_command({"MGET", key, foreign_key});
+      }
+      ASSERT_TRUE(world.run_until([&] { return applications.front().has_reply(); }, 1s, 20us));
+      application.send_command({"EXEC"});
+      if (is_changed) {  // While the transaction waits for its turn.
+        world.run_for(2ms);
+        ASSERT_FALSE(application.has_reply());
+        cluster.connect_to(foreign_primary).run_command({"SETRANGE", foreign_key, "0", "v"});
+      }
+      EXPECT_TRUE(application.receive_text() ==
+                  (is_changed ? "nil" : format_text("[{0}, {0}]", value)));
+      for (BlockingClient& connection : std::exchange(applications, {})) {
+        connection.receive_reply();
+      }
+    }
+  }
+}
+
+// Each client pipelines a delayed read, large reads of the other shard, and `writes`.
+class ReadsBeforeWritesTest : public ProxyMemoryTest {
+ protected:
+  static constexpr int kReadCount = 8;
+
+  void SetUp() override {
+    ASSERT_EQ(application.run_command({"SET", foreign_key, value}), "OK");
+    for (int index = 0; index < 60; ++index) {
+      applications.push_back(proxy.connect());
+    }
+    world.run_for(10ms);
+  }
+  void expect_all_replies(const std::vector<std::string>& written_keys) {
+    hold_seed_links();
+    std::string requests = format_text("GET {}\r\n", key);
+    for (int index = 0; index < kReadCount; ++index) {
+      requests += format_text("GET {}\r\n", foreign_key);
+    }
+    for (const std::string& written_key : written_keys) {
+      requests += format_text("SET {} 1\r\n", written_key);
+    }
+    for (BlockingClient& connection : applications) {
+      connection.send_bytes(requests, 1 + kReadCount + written_keys.size());
+    }
+    EXPECT_LT(measure_peak_bytes(), 6 * kMiB);
+    proxy.release_links();
+    for (BlockingClient& connection : applications) {
+      ASSERT_EQ(connection.receive_text(), "nil");
+      for (int index = 0; index < kReadCount; ++index) {
+        ASSERT_TRUE(connection.receive_text() == value);
+      }
+      for (size_t index = 0; index < written_keys.size(); ++index) {
+        ASSERT_EQ(connection.receive_text(), "OK");
+      }
+    }
+  }
+
+  const std::string value = std::string(70 * kKiB, 'v');
+};
+
+TEST_F(ReadsBeforeWritesTest, WritesOfNewClientsAwaitTheirLargeReads) {
+  expect_all_replies({other_key, foreign_key + "other"});
+}
+
+TEST_F(ReadsBeforeWritesTest, UnexpectedlyLargeReadsAreRepeatedAfterAWriteOnAnotherShard) {
+  for (BlockingClient& connection : applications) {
+    ASSERT_EQ(connection.run_command({"GET", key}), "nil");
+  }
+  expect_all_replies({other_key});
+}
+
 TEST_F(ProxyTest, PipelineWithoutRepliesTakesTurnsWithOtherClients) {
   std::string requests = "CLIENT REPLY OFF\r\n";
   for (int index = 0; index < 500; ++index) {

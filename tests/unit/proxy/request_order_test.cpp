@@ -343,5 +343,41 @@ TEST_F(UndeclaredKeyOrderTest, AnnouncedMigrationFailsNoScriptBeforeCrossShardWr
   }
 }
 
+// A key of the second shard is too large for a copy, so that shard becomes the decider.
+class MovedDeciderTest : public RepeatedReadTest {
+ protected:
+  void SetUp() override {
+    RepeatedReadTest::SetUp();
+    ASSERT_EQ(application.run_command({"SETRANGE", large_key, "2000000", "x"}), "2000001");
+  }
+
+  const std::string large_key = counter_key + "large";
+};
+
+TEST_F(MovedDeciderTest, ScriptWithDeclaredKeysRunsAfterALaterWriteOfAnotherKey) {
+  application.send_command({"EVAL",
+                            "redis.call('INCR', KEYS[1]) return redis.call('APPEND', KEYS[2], 'x')",
+                            "2", third_key, large_key});
+  application.send_command({"INCR", counter_key});
+  EXPECT_EQ(application.receive_text(), "2000002");
+  EXPECT_EQ(application.receive_text(), "2");
+}
+
+TEST_F(MovedDeciderTest, ScriptUsesNoUndeclaredKeyAfterALaterWrite) {
+  application.send_command({"EVAL", "redis.call('INCR', KEYS[1]) redis.pcall('DEL', ARGV[1])", "2",
+                            third_key, large_key, counter_key});
+  application.send_command({"INCR", counter_key});
+  EXPECT_THAT(application.receive_text(), StartsWith("-TRYAGAIN"));
+  EXPECT_EQ(application.receive_text(), "2");
+  EXPECT_EQ(application.run_command({"MGET", third_key, counter_key}), "[1, 2]");
+}
+
+TEST_F(MovedDeciderTest, ShardChannelDoesNotPinTheDecider) {
+  EXPECT_EQ(application.run_transaction(
+                {{"EVAL", "return redis.call('APPEND', KEYS[2], 'x')", "2", third_key, large_key},
+                 {"SPUBLISH", get_hash_tag(make_slot(1)), "message"}}),
+            "[2000002, 0]");
+}
+
 }  // namespace
 }  // namespace slotkv::simulation
