@@ -10,6 +10,7 @@
 #include "runtime/core_binder.h"
 #include "runtime/network/client_transport.h"
 #include "runtime/process.h"
+#include "runtime/stderr_log.h"
 #include "runtime/termination_signals.h"
 #include "runtime/time_slice.h"
 #include "server/monitoring_endpoint.h"
@@ -183,6 +184,7 @@ Status run_proxy_server(const ProxyOptions& options) {
   reserve_descriptor_table(descriptor_limit);
   block_termination_signals();
   start_allocator_thread();
+  SLOTKV_RETURN_IF_ERROR(start_log_thread());
   SLOTKV_ASSIGN_OR_RETURN(Poller poller, Poller::create());
   SLOTKV_ASSIGN_OR_RETURN(const ProxyTlsContexts tls, load_proxy_tls(options));
   SLOTKV_ASSIGN_OR_RETURN(

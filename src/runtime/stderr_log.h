@@ -12,4 +12,10 @@ void install_stderr_log();
 // From now on, appends the messages within a LogScope of `port` to `path` instead.
 Status open_node_log(uint16_t port, const std::string& path);
 
+// From now on, another thread writes the messages, so that a stalled file blocks no caller. It
+// drops and counts those beyond a few MiB. Call it once, before any other thread logs.
+Status start_log_thread();
+// Waits for that thread's backlog, for a short time at most. std::exit calls it.
+void flush_log();
+
 }  // namespace slotkv

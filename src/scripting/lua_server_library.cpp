@@ -8,6 +8,7 @@
 #include "scripting/lua_replies.h"
 #include "util/log.h"
 #include "util/sha1.h"
+#include "util/warning_throttle.h"
 
 namespace slotkv {
 namespace {
@@ -169,6 +170,23 @@ int compute_digest(lua_State* lua) {
   return 1;
 }
 
+// Any user who may run scripts could otherwise fill the disk.
+void write_limited_log_line(MonotonicTime now, LogLevel level, std::string_view message) {
+  constexpr Duration kTimePerByte = Duration(1s) / 4000;
+  constexpr Duration kMaxBurstTime = kTimePerByte * 1'000'000;
+  constexpr int64_t kPrefixBytes = 40;
+  // These belong to the event loop, because a script can cause its Lua state to be discarded.
+  thread_local MonotonicTime credit_start_time = MonotonicTime::min();
+  thread_local WarningThrottle warnings;
+  credit_start_time = std::max(credit_start_time, now - kMaxBurstTime);
+  const Duration cost = kTimePerByte * (kPrefixBytes + std::ssize(message));
+  if (credit_start_time + cost > now) {
+    return warnings.write_warning(now, "dropping the lines of server.log beyond 4000 bytes/s");
+  }
+  credit_start_time += cost;
+  write_log_line(level, message);
+}
+
 int write_log(lua_State* lua) {
   constexpr size_t kMaxMessageBytes = 1024;
   if (lua_gettop(lua) < 2) {
@@ -188,7 +206,8 @@ int write_log(lua_State* lua) {
       message += ' ';
       message += get_string(lua, index).substr(0, kMaxMessageBytes - message.size());
     }
-    write_log_line(level == kLogWarning ? LogLevel::kWarning : LogLevel::kInfo, message);
+    write_limited_log_line(get_runtime(lua).read_time(),
+                           level == kLogWarning ? LogLevel::kWarning : LogLevel::kInfo, message);
   }
   return 0;
 }

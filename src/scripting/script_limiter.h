@@ -33,6 +33,7 @@ class ScriptLimiter {
   void begin_script(NodeControl& control, Duration deadline, size_t max_added_bytes);
   AbortReason end_script();
 
+  MonotonicTime read_time() const { return control_->read_profiling_time(); }  // During a script.
   size_t get_heap_bytes() const { return heap_bytes_; }
   // Rounded up to a power of two.
   size_t find_largest_block_bytes() const;

@@ -31,9 +31,11 @@ void run_server(Server& server, std::jthread reloader, const std::string& pid_fi
   reloader = {};
   bool is_failure = has_failed;
   if (!is_failure && server.is_restart_requested() && !restore_termination_signals()) {
+    flush_log();
     log_error("{}", execute_own_command().message);
     is_failure = true;
   }
+  flush_log();
   if (!pid_file.empty()) {
     retire_process_file(pid_file);
   }
@@ -85,6 +87,7 @@ Status run_dedicated_server(const ServerArguments& arguments, bool is_check) {
     return {};
   }
   start_allocator_thread();
+  SLOTKV_RETURN_IF_ERROR(start_log_thread());
   SLOTKV_ASSIGN_OR_RETURN(ServerResources resources, acquire_server_resources(settings, 1));
   SLOTKV_ASSIGN_OR_RETURN(NodeResources node_resources, acquire_node_resources(settings));
   Server server({settings, settings.pid_file, node_resources.file_system, node_resources.data_path},
@@ -103,6 +106,7 @@ Status run_dedicated_server(const ServerArguments& arguments, bool is_check) {
   run_server(server, std::move(reloader), /*pid_file=*/"", has_failed);
   node_thread = {};
   if (has_failed) {
+    flush_log();
     std::_Exit(EXIT_FAILURE);  // The node has logged the error.
   }
   return {};
@@ -116,6 +120,7 @@ Status run_shared_server(const LocalServer& files, bool is_check) {
     return {};
   }
   start_allocator_thread();
+  SLOTKV_RETURN_IF_ERROR(start_log_thread());
   SLOTKV_ASSIGN_OR_RETURN(ServerResources resources,
                           acquire_server_resources(shared.settings, shared.node_count));
   SLOTKV_ASSIGN_OR_RETURN(const std::shared_ptr<FileSystem> directory,

@@ -7,6 +7,7 @@
 // - While D/PORT/disk_slow exists, each of those writes takes 400 ms.
 // - While D/PORT/sync_stalled exists, only syncs block.
 // - While D/PORT/stderr_stalled exists, a thread that logs a message blocks.
+// - While D/PORT/accept_stalled exists, a new connection blocks the event loop.
 //
 // In a shared server, these files are in its --server-dir and apply to its write-ahead log, and
 // connections are direct. Other processes are not affected.
@@ -152,11 +153,18 @@ ssize_t pwritev2(int descriptor, const iovec* buffers, int count, off_t offset, 
   return result;
 }
 
-size_t fwrite(const void* data, size_t size, size_t count, FILE* file) {
-  if (file == stderr) {
+int accept4(int descriptor, sockaddr* address, socklen_t* size, int flags) {
+  if (gettid() == getpid()) {
     // Frequent polls would use so much CPU time that the server's watchdog sees a computing thread.
     constexpr useconds_t kBlockedPollIntervalMicroseconds = 50'000;
-    wait_until_cleared("stderr_stalled", kBlockedPollIntervalMicroseconds);
+    wait_until_cleared("accept_stalled", kBlockedPollIntervalMicroseconds);
+  }
+  return find_original<accept4>("accept4")(descriptor, address, size, flags);
+}
+
+size_t fwrite(const void* data, size_t size, size_t count, FILE* file) {
+  if (file == stderr) {
+    wait_until_cleared("stderr_stalled");
   }
   return find_original<fwrite>("fwrite")(data, size, count, file);
 }

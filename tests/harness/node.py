@@ -18,7 +18,13 @@ if TYPE_CHECKING:
 
 # The names of the control files that fault_injection.cpp looks for.
 DiskFault = Literal[
-    "disk_full", "disk_low", "disk_slow", "disk_stalled", "sync_stalled", "stderr_stalled"
+    "disk_full",
+    "disk_low",
+    "disk_slow",
+    "disk_stalled",
+    "sync_stalled",
+    "stderr_stalled",
+    "accept_stalled",
 ]
 
 

@@ -25,6 +25,16 @@ def find_process_ids(directory: Path) -> list[int]:
     return process_ids
 
 
+def is_log_thread_running(process_id: int) -> bool:
+    """Returns whether the process has queued log lines that it is about to write."""
+    with contextlib.suppress(OSError):
+        for thread_id in os.listdir(f"/proc/{process_id}/task"):
+            status = Path(f"/proc/{process_id}/task/{thread_id}/stat").read_text()
+            if "(slotkv-logger)" in status:
+                return status.split()[2] in "RD"
+    return False
+
+
 class ServerProcess:
     """A process with the files `file_stem`.log and `file_stem`.pid in `directory`."""
 
@@ -42,6 +52,9 @@ class ServerProcess:
         self._child: subprocess.Popen[bytes] | None = None
 
     def read_log(self) -> str:
+        with contextlib.suppress(OSError, ValueError):
+            process_id = self.pid or int(self.pid_path.read_text())
+            wait_until(lambda: not is_log_thread_running(process_id), "the log is written")
         return self.log_path.read_text(errors="replace") if self.log_path.exists() else ""
 
     def is_running(self) -> bool:

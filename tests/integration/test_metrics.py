@@ -111,16 +111,15 @@ def test_full_disk_is_reported(start_monitored):
 
 def test_blocked_event_loop_is_unhealthy_until_it_continues(start_monitored):
     replica = start_monitored(fault_injection=True).shards[0].get_replicas()[0]
-    replica.set_disk_fault("stderr_stalled")
-    with replica.connect() as client:
-        client.send_commands([["EVAL", "redis.log(redis.LOG_WARNING, 'text')", 0]])
+    replica.set_disk_fault("accept_stalled")
+    with replica.connect():
         try:
             wait_until(lambda: fetch_path(replica, "/healthz")[0] == 503, "the node is unhealthy")
             with ThreadPoolExecutor() as executor:
                 paths = ["/healthz", "/readyz", "/metrics"]
                 responses = list(executor.map(lambda path: fetch_path(replica, path), paths))
         finally:
-            replica.clear_disk_fault("stderr_stalled")
+            replica.clear_disk_fault("accept_stalled")
 
     assert responses == [(503, "the event loop has not answered for 5 s\n")] * 3
     assert fetch_path(replica, "/healthz") == (200, "ok\n")

@@ -8,6 +8,7 @@ import time
 import pytest
 
 from checker.resp import encode_command
+from harness import wait_until
 
 pytestmark = pytest.mark.sanitize
 
@@ -73,26 +74,34 @@ def test_write_that_is_slow_on_every_member_keeps_the_primary(primary):
 def test_primary_whose_event_loop_stays_blocked_is_replaced(start_cluster):
     [shard] = start_cluster(1, fault_injection=True).shards
     primary = shard.wait_for_primary()
-    client = primary.connect()
-    primary.set_disk_fault("stderr_stalled")
+    primary.set_disk_fault("accept_stalled")
     try:
-        client.send_commands([["EVAL", "redis.log(redis.LOG_WARNING, 'text')", 0]])
-
-        assert shard.wait_for_primary(excluded=primary).execute("SET", "seat", "held") == "OK"
+        with primary.connect():
+            assert shard.wait_for_primary(excluded=primary).execute("SET", "seat", "held") == "OK"
     finally:
-        primary.clear_disk_fault("stderr_stalled")
+        primary.clear_disk_fault("accept_stalled")
 
 
-@pytest.mark.xfail(strict=True, raises=TimeoutError, reason="see README.md#known-issues")
 def test_stalled_log_file_does_not_block_the_event_loop(start_cluster):
     [shard] = start_cluster(1, fault_injection=True).shards
     primary = shard.wait_for_primary()
-    client = primary.connect(timeout=2)
+    client = primary.connect()
     primary.set_disk_fault("stderr_stalled")
     try:
         client.execute("EVAL", "redis.log(redis.LOG_WARNING, 'text')", 0)
     finally:
         primary.clear_disk_fault("stderr_stalled")
+    wait_until(lambda: "Script: text" in primary.read_log(), "the line is written")
+
+
+def test_script_cannot_fill_the_disk_with_log_lines(start_cluster):
+    primary = start_cluster(1).shards[0].wait_for_primary()
+    script = "for _ = 1, 10000 do redis.log(redis.LOG_WARNING, ARGV[1]) end"
+
+    primary.execute("EVAL_RO", script, 0, "x" * 1000)
+
+    wait_until(lambda: "dropping the lines" in primary.read_log(), "the limit is reported")
+    assert len(primary.read_log()) < 2_000_000
 
 
 @pytest.mark.xfail(strict=True, reason="see README.md#known-issues")
