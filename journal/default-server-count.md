@@ -27,7 +27,7 @@ The layouts of 12 shards on nine cores, and of 36 and 120 shards on 18, do not c
 Three shards on nine cores get two servers on each host. In single closed-loop runs with 384 operations in flight, one, two and three servers served 684, 801 and 585 thousand operations/s.
 
 **The cost** falls on hosts with at least three cores and up to eight nodes. The six shards use 1.8 times the CPU time of the saturated server, and a lighter load pays the fixed cost of up to four loops.
-Closed loops on three shards use a third more for each operation, and a saturated proxy serves a tenth to a fifth less. `--servers 1` restores the former layout. The count follows the agent's CPU affinity, and ignores a cgroup's quota.
+Closed loops on three shards use a third more for each operation, and a saturated proxy serves a tenth to a fifth less. `--servers 1` restores the former layout. The count follows the agent's CPU affinity and [its cgroup's quota](bugs/server-count-ignores-cpu-quota.md).
 
 ## The split
 

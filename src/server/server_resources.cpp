@@ -20,6 +20,13 @@ Result<FileDescriptor> bind_endpoint(const Endpoint& endpoint) {
 
 }  // namespace
 
+size_t count_fitting_nodes(const NodeSettings& settings, uint64_t descriptor_limit) {
+  const Result<DescriptorBudget> budget = divide_descriptors(descriptor_limit);
+  const size_t node_descriptor_count =
+      settings.clients.max_client_count + kNodeDescriptorCount + kMonitoringDescriptorCount;
+  return std::max<size_t>(budget ? budget->max_client_count / node_descriptor_count : 0, 1);
+}
+
 Result<ServerResources> acquire_server_resources(const NodeSettings& settings, size_t node_count) {
   const uint64_t descriptor_limit = raise_descriptor_limit();
   SLOTKV_ASSIGN_OR_RETURN(const DescriptorBudget budget, divide_descriptors(descriptor_limit));

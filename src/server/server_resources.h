@@ -34,4 +34,7 @@ struct NodeResources {
 Result<ServerResources> acquire_server_resources(const NodeSettings& settings, size_t node_count);
 Result<NodeResources> acquire_node_resources(const NodeSettings& settings);
 
+// The number of nodes, at least one, to which one server can give `maxclients` connections each.
+size_t count_fitting_nodes(const NodeSettings& settings, uint64_t descriptor_limit);
+
 }  // namespace slotkv

@@ -2,6 +2,7 @@
 
 #include "config/settings_table.h"
 #include "launch/local_node.h"
+#include "runtime/cgroup_limits.h"
 #include "runtime/socket/tcp_socket.h"
 #include "server/credential_files.h"
 #include "server/memory_defaults.h"

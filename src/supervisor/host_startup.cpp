@@ -10,9 +10,11 @@
 
 #include "launch/agent_socket.h"
 #include "placement/shard_planner.h"
+#include "runtime/cgroup_limits.h"
 #include "runtime/cpu_control.h"
 #include "runtime/process.h"
 #include "runtime/socket/tcp_socket.h"
+#include "server/server_resources.h"
 #include "server/server_tls.h"
 #include "supervisor/node_config.h"
 #include "supervisor/server_planner.h"
@@ -225,6 +227,27 @@ class HostLauncher {
            (*config)["agent-dir"] != node.settings.agent_directory;
   }
 
+  // The running nodes of release 0.3.0 have one descriptor limit each, and its agent passes that
+  // limit on to the servers that they will share.
+  size_t choose_default_server_count(bool has_unassigned_servers) const {
+    const size_t core_count =
+        std::min<size_t>(count_permitted_cores(), read_cgroup_core_limit().value_or(SIZE_MAX));
+    const size_t count = choose_server_count(nodes_.size(), core_count / host_count_);
+    if (!has_unassigned_servers) {
+      return count;
+    }
+    const uint64_t descriptor_limit = raise_descriptor_limit();
+    const size_t nodes_per_server = count_fitting_nodes(nodes_.front().settings, descriptor_limit);
+    const size_t min_count = (nodes_.size() + nodes_per_server - 1) / nodes_per_server;
+    if (min_count > count) {
+      log_warning(
+          "using {} servers instead of {}, because the descriptor limit of {} allows maxclients "
+          "for only {} nodes; for fewer servers, raise the limit and delete the assignment",
+          min_count, count, descriptor_limit, nodes_per_server);
+    }
+    return std::max(count, min_count);
+  }
+
   // The stored assignment includes the moves so far. It is replaced only if the nodes or --servers
   // have changed, and no node would have to stop for that. After a crash, a node finds its log in a
   // renamed agent-dir only through its server, so a rename keeps the assignment too.
@@ -241,8 +264,8 @@ class HostLauncher {
     for (const PlannedNode& node : nodes_) {
       ports.push_back(node.files.port);
     }
-    const size_t default_count =
-        choose_server_count(ports.size(), count_permitted_cores() / host_count_);
+    const size_t default_count = choose_default_server_count(
+        requested_count == 0 && has_running_servers && stored.servers_by_port.empty());
     Assignment planned{requested_count,
                        divide_ports(ports, requested_count > 0 ? requested_count : default_count)};
     const bool has_same_count = requested_count == stored.requested_server_count;

@@ -112,8 +112,8 @@ void HostSupervisor::move_nodes() {
   }
   const bool may_split = !reports.empty() && assignment_.requested_server_count == 0;
   Assignment assignment = assignment_;
-  const std::vector<NodeMove> moves =
-      plan_moves(assignment, reports, may_split ? idle_cores_.count_idle_cores() : 0);
+  const std::vector<NodeMove> moves = plan_moves(
+      assignment, reports, may_split ? idle_cores_.count_idle_cores(servers_.size()) : 0);
   // The servers write their reports at different times, so a plan must outlast a few of them.
   const MonotonicTime now = read_monotonic_clock();
   if (std::exchange(planned_assignment_, assignment) != assignment) {

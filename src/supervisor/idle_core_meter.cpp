@@ -8,6 +8,7 @@
 #include <sstream>
 #include <utility>
 
+#include "runtime/cgroup_limits.h"
 #include "runtime/cpu_control.h"
 #include "util/text.h"
 
@@ -35,15 +36,16 @@ Duration read_idle_time() {
 
 }  // namespace
 
-size_t IdleCoreMeter::count_idle_cores() {
+size_t IdleCoreMeter::count_idle_cores(size_t server_count) {
   if (const MonotonicTime now = read_monotonic_clock(); now >= sample_time_ + kSampleInterval) {
     const Duration previous_idle_time = std::exchange(idle_time_, read_idle_time());
     const MonotonicTime previous_time = std::exchange(sample_time_, now);
     idle_core_count_ = previous_time == MonotonicTime()
                            ? 0
                            : std::max(idle_time_ - previous_idle_time, {}) / (now - previous_time);
+    max_core_count_ = read_cgroup_core_limit().value_or(SIZE_MAX);
   }
-  return idle_core_count_;
+  return std::min(idle_core_count_, max_core_count_ - std::min(max_core_count_, server_count));
 }
 
 }  // namespace slotkv

@@ -115,7 +115,8 @@ def test_cluster_restart_upgrades_agents_and_nodes_behind_proxies(
     if core_count > max(6, len(os.sched_getaffinity(0))):
         pytest.skip(f"needs {core_count} cores")
     directory = shutil.copytree(old_programs, tmp_path / "bin")
-    cluster = start_cluster(2, LOG_SETTINGS, program_directory=directory, host_count=3)
+    settings = {**LOG_SETTINGS, "maxclients": 1000}  # Two nodes then fit one descriptor limit.
+    cluster = start_cluster(2, settings, program_directory=directory, host_count=3)
     proxies = [start_proxy(cluster, program=directory / "slotkv-proxy") for _ in range(2)]
     load = start_load(cluster, proxies=proxies)
     seed = cluster.get_seed().address

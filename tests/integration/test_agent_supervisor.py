@@ -578,7 +578,9 @@ def test_cluster_restart_moves_the_nodes_of_the_previous_agent_into_shared_serve
     cleanup.callback(host.kill_processes)
     link = tmp_path / "current"
     link.symlink_to(find_previous_release())
-    host.spawn_on_cores(2, link / "slotkv-agent", *host.flags, "--agent-port", reserve_ports(1)[0])
+    # The connections of all nodes then fit one descriptor limit.
+    flags = [*host.flags, "--maxclients", 100]
+    host.spawn_on_cores(2, link / "slotkv-agent", *flags, "--agent-port", reserve_ports(1)[0])
     run_program(link / "slotkv", "cluster", "create", *(node.address for node in host.nodes))
     host.nodes[0].execute("SET", "{b}seat", "sold")
     link.unlink()
@@ -596,7 +598,8 @@ def test_disabled_node_of_the_previous_release_stops(tmp_path, reserve_ports, cl
     cleanup.callback(host.kill_processes)
     link = tmp_path / "current"
     link.symlink_to(find_previous_release())
-    host.spawn_on_cores(2, link / "slotkv-agent", *host.flags, "--agent-port", reserve_ports(1)[0])
+    flags = [*host.flags, "--maxclients", 100]
+    host.spawn_on_cores(2, link / "slotkv-agent", *flags, "--agent-port", reserve_ports(1)[0])
     run_program(link / "slotkv", "cluster", "create", *(node.address for node in host.nodes[:3]))
     link.unlink()
     link.symlink_to(get_program("slotkv-agent").parent)

@@ -3,6 +3,7 @@
 #include "config/settings_table.h"
 #include "health/saturation_detector.h"
 #include "launch/local_node.h"
+#include "runtime/cgroup_limits.h"
 #include "server/memory_defaults.h"
 #include "server/usage_divider.h"
 
@@ -37,6 +38,24 @@ TEST_F(CgroupTest, ReadsVersionOneInAContainer) {
   EXPECT_EQ(read_cgroup_memory_limit(root), std::nullopt);
   write_file("sys/fs/cgroup/memory/memory.limit_in_bytes", "3000\n");
   EXPECT_EQ(read_cgroup_memory_limit(root), 3000);
+}
+
+TEST_F(CgroupTest, RoundsTheLowestCpuQuotaUpToCores) {
+  write_file("proc/self/cgroup", "0::/pods/slotkv\n");
+  write_file("sys/fs/cgroup/pods/slotkv/cpu.max", "max 100000\n");
+  EXPECT_EQ(read_cgroup_core_limit(root), std::nullopt);
+  write_file("sys/fs/cgroup/pods/cpu.max", "150000 100000\n");
+  write_file("sys/fs/cgroup/cpu.max", "800000 100000\n");
+  EXPECT_EQ(read_cgroup_core_limit(root), 2);
+}
+
+TEST_F(CgroupTest, ReadsTheCpuQuotaOfVersionOne) {
+  write_file("proc/self/cgroup", "5:cpuset:/other\n4:cpu,cpuacct:/docker/abc\n");
+  write_file("sys/fs/cgroup/cpu/cpu.cfs_period_us", "100000\n");
+  write_file("sys/fs/cgroup/cpu/cpu.cfs_quota_us", "-1\n");
+  EXPECT_EQ(read_cgroup_core_limit(root), std::nullopt);
+  write_file("sys/fs/cgroup/cpu/cpu.cfs_quota_us", "300000\n");
+  EXPECT_EQ(read_cgroup_core_limit(root), 3);
 }
 
 TEST(MemoryDefaultsTest, LimitsSumToLessThanTheAvailableMemory) {
