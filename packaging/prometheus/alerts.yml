@@ -135,6 +135,12 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "A clock of {{ $labels.instance }} disagrees with its shard. Repair it."
+      - alert: SlotkvMemberUnreachable
+        expr: slotkv_health_problems{kind="link"} > 0
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} cannot reach a running member. Run slotkv cluster check."
       - alert: SlotkvReplicaLogStale
         expr: slotkv_health_problems{kind="replica_lag"} > 0
         for: 1m

@@ -322,6 +322,20 @@ tests:
 
   - interval: 1m
     input_series:
+      - series: 'slotkv_health_problems{instance="a",kind="link"}'
+        values: "1x20"
+      - series: 'slotkv_health_problems{instance="b",kind="link"}'
+        values: "0x19 1"
+    alert_rule_test:
+      - alertname: SlotkvMemberUnreachable
+        eval_time: 20m
+        exp_alerts:
+          - exp_labels: {severity: warning, instance: a, kind: link}
+            exp_annotations:
+              summary: a cannot reach a running member. Run slotkv cluster check.
+
+  - interval: 1m
+    input_series:
       - series: 'slotkv_health_problems{instance="a",kind="replica_lag"}'
         values: "1x20"
       - series: 'slotkv_health_problems{instance="b",kind="replica_lag"}'

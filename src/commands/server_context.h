@@ -81,6 +81,8 @@ class ShardControl {
   virtual bool is_new_substitute() const = 0;
   // Says why this node serves no data. Empty if it does.
   virtual std::string describe_unavailability() const = 0;
+  // Whether this primary's move for balance waits, because its target may become slow again.
+  virtual bool is_balance_postponed() const = 0;
   virtual MoveAdvice get_move_advice() const { return {}; }
 };
 

@@ -96,7 +96,10 @@ class LoadProfile {
   // Divides `cost` equally among `keys`.
   void record_request(const RequestCost& cost, std::span<const SampledKey> keys, bool is_sample,
                       MonotonicTime now);
-  void record_multi_slot_access(Slot slot) { multi_slot_accesses_[slot.value] = true; }
+  void record_multi_slot_access(Slot slot) {
+    multi_slot_access_count_ += multi_slot_accesses_[slot.value] ? 0 : 1;
+    multi_slot_accesses_[slot.value] = true;
+  }
   void finish_period(const LoopLoad& load);
 
   const RequestCost& get_total_cost() const { return total_cost_; }
@@ -104,6 +107,7 @@ class LoadProfile {
   void clear_slot_costs() { slot_costs_.clear(); }
   // Whether a request has needed `slot` and another one on the same shard.
   bool has_multi_slot_access(Slot slot) const { return multi_slot_accesses_[slot.value]; }
+  size_t count_multi_slot_accesses() const { return multi_slot_access_count_; }  // Of slots.
 
   // These describe the last finished period. The slot costs are empty unless it was saturated.
   const LoopLoad& get_loop_load() const { return loop_load_; }
@@ -132,6 +136,7 @@ class LoadProfile {
   RequestCost total_cost_;
   SlotCosts slot_costs_;
   std::bitset<kSlotCount> multi_slot_accesses_;
+  size_t multi_slot_access_count_ = 0;
 
   MonotonicTime period_start_time_;
   double period_start_loop_us_ = 0;

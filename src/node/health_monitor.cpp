@@ -54,7 +54,7 @@ void HealthMonitor::collect_clock_problems(std::vector<HealthProblem>& problems)
                                                 health.wall_offset > 0ms ? "ahead of" : "behind")});
   }
   if (health.is_monotonic_faulty) {
-    problems.push_back({HealthProblemKind::kClock, "the monotonic clock runs at a wrong rate"});
+    problems.emplace_back(HealthProblemKind::kClock, "the monotonic clock runs at a wrong rate");
   }
 }
 
@@ -67,7 +67,8 @@ void HealthMonitor::collect_lagging_replicas(std::vector<HealthProblem>& problem
           {HealthProblemKind::kReplicaLag,
            format_text("the log of member {} lags by over {} s",
                        format_endpoint(progress.member.address.get_client_endpoint()),
-                       kMaxReplicaLag / 1s)});
+                       kMaxReplicaLag / 1s),
+           {progress.member.id}});
     }
   }
 }
@@ -76,6 +77,11 @@ std::vector<HealthProblem> HealthMonitor::list_problems() const {
   std::vector<HealthProblem> problems;
   log_.collect_disk_problems(problems);
   collect_clock_problems(problems);
+  for (HealthProblem& problem : problems) {
+    if (problem.kind != HealthProblemKind::kCheckpoints) {
+      problem.impaired_ids = {log_.get_node_id()};
+    }
+  }
   if (log_.get_serving_role() == ServingRole::kPrimary) {
     collect_lagging_replicas(problems);
     for (std::string& description : transfers_.describe_stalled_jobs()) {

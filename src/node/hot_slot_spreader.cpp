@@ -10,6 +10,7 @@
 #include "util/features.h"
 #include "util/log.h"
 #include "util/serialization.h"
+#include "util/slot_filter.h"
 
 namespace slotkv {
 namespace {
@@ -23,6 +24,9 @@ constexpr Duration kHotLifetime = 5s;
 constexpr Duration kSurveyTimeout = 200ms;
 // Longer than the gaps between the jobs of an import, or the steps of a backup.
 constexpr Duration kJobHoldOff = 5s;
+// The value is a slot list as text. It outlasts the primary that has run the requests.
+constexpr std::string_view kSpannedSlotsRecordName = "placement/spanned-slots";
+constexpr Duration kStorageInterval = 1s;
 
 uint64_t convert_to_rate(double loop_us, const LoopLoad& load) {
   return static_cast<uint64_t>(loop_us * (1.0s / std::max<Duration>(load.duration, 1ms)));
@@ -37,6 +41,41 @@ void HotSlotSpreader::send_body(const Endpoint& recipient, GossipMessage::Body b
                    kHotSlotsFeature.min_version));
 }
 
+SlotSet HotSlotSpreader::list_spanned_slots() const {
+  SlotSet stored_slots;
+  const RecordMap& records = node_.keyspace.get_records();
+  if (const auto record = records.find(kSpannedSlotsRecordName); record != records.end()) {
+    const Result<SlotSet> slots = parse_slot_set(record->second);
+    stored_slots = slots ? *slots : SlotSet{};
+  }
+  return filter_all_slots([&](Slot slot) {
+    return node_.keyspace.get_slot_state(slot) != SlotState::kAbsent &&
+           (node_.load_profile->has_multi_slot_access(slot) || stored_slots.contains(slot));
+  });
+}
+
+// The first such request of a burst shares its entry with the record. A new term may follow a
+// rollback, or reads as a replica.
+void HotSlotSpreader::store_spanned_slots() {
+  const size_t access_count = node_.load_profile->count_multi_slot_accesses();
+  if (access_count == 0 ||
+      (access_count == stored_access_count_ && storage_term_ == node_.log.get_term()) ||
+      node_.now.monotonic - kStorageInterval < storage_time_ ||
+      node_.cluster_map.get_shards().size() < 2 || !node_.settings.health.spreads_hot_slots)
+      [[likely]] {
+    return;
+  }
+  stored_access_count_ = access_count;
+  storage_term_ = node_.log.get_term();
+  storage_time_ = node_.now.monotonic;
+  const std::string text = format_slot_set(list_spanned_slots());
+  const RecordMap& records = node_.keyspace.get_records();
+  if (const auto record = records.find(kSpannedSlotsRecordName);
+      record == records.end() || record->second != text) {
+    keyspace_.set_record(kSpannedSlotsRecordName, text);
+  }
+}
+
 void HotSlotSpreader::add_hot_slot(Slot slot, uint64_t load) {
   auto unit = std::ranges::find_if(
       hot_units_, [&](const HotUnit& other) { return other.slots.contains(slot); });
@@ -44,8 +83,8 @@ void HotSlotSpreader::add_hot_slot(Slot slot, uint64_t load) {
     const SlotSet own_slot{{{slot, slot}}};
     const std::vector<SlotGroup> groups = read_slot_groups(node_.keyspace, own_slot);
     // Without a group, a move would break the requests that span this slot and its neighbors.
-    const bool is_pinned = groups.empty() && node_.load_profile->has_multi_slot_access(slot) &&
-                           !node_.settings.health.spreads_spanned_slots;
+    const bool is_pinned = groups.empty() && !node_.settings.health.spreads_spanned_slots &&
+                           list_spanned_slots().contains(slot);
     unit = hot_units_.insert(
         unit, {.slots = groups.empty() ? own_slot : groups.front().slots, .is_pinned = is_pinned});
     for (const Slot member : unit->slots.list_slots()) {
@@ -193,6 +232,9 @@ void HotSlotSpreader::run_timers(bool can_propose) {
     if (hot_units_.size() > 1 && is_shard_idle()) {
       start_survey();
     }
+  }
+  if (can_propose) {
+    store_spanned_slots();
   }
   if (survey_ && can_propose &&
       (survey_->replies.size() >= survey_->query_count || node_.now.monotonic >= survey_->deadline))

@@ -218,14 +218,26 @@ void add_connection_metrics(const NodeServices& node, PrometheusText& text) {
   text.add_sample(R"(direction="output")", statistics.output_bytes);
 }
 
+// A rollout stops the next node once this one is ready, so it must be a usable voter.
+Status check_readiness(const NodeServices& node) {
+  if (std::string reason = node.shard.describe_unavailability(); !reason.empty()) {
+    return Error{std::move(reason)};
+  }
+  for (HealthProblem& problem : node.shard.list_health_problems()) {
+    if (std::ranges::count(problem.impaired_ids, node.log.get_node_id()) > 0) {
+      return Error{std::move(problem.description)};
+    }
+  }
+  return {};
+}
+
 }  // namespace
 
 MonitoringReport build_monitoring_report(const NodeServices& node) {
   const ServingRole role = node.log.get_serving_role();
-  const std::string unavailable_reason = node.shard.describe_unavailability();
-  const bool is_ready = unavailable_reason.empty();
   PrometheusText text;
-  text.add_gauge("ready", "1 on a serving primary or replica.", is_ready);
+  text.add_gauge("ready", "1 on a serving primary or replica.",
+                 node.shard.describe_unavailability().empty());
   text.add_gauge("configured", "1 on a member of a shard.", role != ServingRole::kUnconfigured);
   add_process_metrics(node, text);
   add_command_metrics(node.statistics, text);
@@ -237,7 +249,7 @@ MonitoringReport build_monitoring_report(const NodeServices& node) {
   add_transfer_metrics(node, text);
   add_memory_metrics(node, text);
   add_connection_metrics(node, text);
-  return {is_ready ? Status() : Error{unavailable_reason}, text.take_text()};
+  return {check_readiness(node), text.take_text()};
 }
 
 }  // namespace slotkv

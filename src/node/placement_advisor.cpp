@@ -63,11 +63,21 @@ void PlacementAdvisor::update_plan(const ShardRecord& shard, MonotonicTime now) 
   }
 }
 
+bool PlacementAdvisor::is_balance_postponed() const {
+  const ShardRecord* shard = cluster_map_.find_shard(log_.get_shard_id());
+  const NodeRecord* target =
+      shard != nullptr ? shard->find_node(term_.planned_primary_id) : nullptr;
+  return target != nullptr &&
+         slow_host_history_.is_relapse_likely(target->get_host(), log_.get_running_time(),
+                                              policy_.balance_delay);
+}
+
 bool PlacementAdvisor::is_balance_move_due(MonotonicTime now) const {
   const auto outages = outages_.find(term_.planned_primary_id);
   return is_primary_movable() && now - term_.start_time >= policy_.balance_delay &&
          now - term_.plan_change_time >= kMinPlanAge && outages != outages_.end() &&
-         !outages->second.hold_off.is_active(now) && !log_.get_committed_membership().replacement;
+         !outages->second.hold_off.is_active(now) && !log_.get_committed_membership().replacement &&
+         !is_balance_postponed();
 }
 
 void PlacementAdvisor::update_advice(bool has_running_job) {
@@ -85,9 +95,11 @@ void PlacementAdvisor::update_advice(bool has_running_job) {
   if (!policy_.evicts_slow_hosts) {
     shard_version_ = 0;
     slow_hosts_.clear();
+    slow_host_history_ = {};
   } else if (std::exchange(shard_version_, cluster_map_.get_shard_version()) !=
              cluster_map_.get_shard_version()) {
     slow_hosts_ = list_slow_hosts(cluster_map_);
+    slow_host_history_.record_map(cluster_map_, now);
   }
   if (log_.get_serving_role() == ServingRole::kPrimary && shard->primary_id == log_.get_node_id()) {
     update_plan(*shard, now);

@@ -6,6 +6,7 @@
 
 #include "health/health_policy.h"
 #include "health/hold_off.h"
+#include "placement/slow_host_history.h"
 #include "replication/replicated_log.h"
 #include "topology/cluster_map.h"
 
@@ -30,6 +31,7 @@ class PlacementAdvisor {
   bool should_withdraw(const NodeRecord& replica) const;
   // See ShardRecord::is_primary_movable.
   bool is_primary_movable() const;
+  bool is_balance_postponed() const;  // See SlowHostHistory.
 
  private:
   struct TermState {
@@ -60,6 +62,7 @@ class PlacementAdvisor {
   TermState term_;
   uint64_t shard_version_ = 0;  // From which slow_hosts_ was computed.
   std::set<std::string> slow_hosts_;
+  SlowHostHistory slow_host_history_;
   std::map<NodeId, MemberOutages> outages_;
 };
 

@@ -15,8 +15,12 @@ constexpr std::string_view kDeletedDirectoryProblem =
 }  // namespace
 
 ShardManager::ShardManager(NodeServices& node, Keyspace& keyspace, CommitPipeline& pipeline,
-                           PeerSender& peers)
-    : node_(node), keyspace_(keyspace), pipeline_(pipeline), peers_(peers) {
+                           PeerSender& peers, DiskQueue& disk)
+    : node_(node),
+      keyspace_(keyspace),
+      pipeline_(pipeline),
+      peers_(peers),
+      directory_prober_(disk, node.settings.replication.disk_stall_timeout) {
   node_.cluster_settings = &cluster_settings_;
 }
 
@@ -30,6 +34,7 @@ void ShardManager::handle_gossip(const Endpoint& sender, const GossipMessage::Bo
   catalog_.handle_message(sender, body);
   spreader_.handle_message(sender, body);
   move_arbiter_.handle_message(sender, body);
+  member_prober_.handle_message(sender, body);
 }
 
 void ShardManager::run_before_log_timers() {
@@ -67,6 +72,8 @@ void ShardManager::run_before_requests() {
   arbiter_.run_timers();
   locator_.run_timers();
   health_.sample_write_capacity(now);
+  member_prober_.run_timers();
+  directory_prober_.run_timers(now, is_serving_state(node_.serving_state));
 }
 
 void ShardManager::sample_disk_space() {
@@ -145,14 +152,22 @@ std::vector<HealthProblem> ShardManager::list_health_problems() const {
                           "a recovery has skipped shards, so no slot can migrate; run `slotkv "
                           "cluster recover` once every shard has a primary");
   }
+  member_prober_.collect_problems(problems);
+  const NodeId local_id = log_.get_node_id();
   if (log_.is_disk_space_low()) {
     problems.emplace_back(
         HealthProblemKind::kCheckpoints,
         format_text("the disk has less free space than min-free-disk-space={} plus a checkpoint",
-                    node_.settings.min_free_disk_bytes));
+                    node_.settings.min_free_disk_bytes),
+        std::vector{local_id});
   }
   if (node_.process != nullptr && node_.process->is_data_directory_deleted()) {
-    problems.emplace_back(HealthProblemKind::kLogWrites, std::string(kDeletedDirectoryProblem));
+    problems.emplace_back(HealthProblemKind::kLogWrites, std::string(kDeletedDirectoryProblem),
+                          std::vector{local_id});
+  } else if (std::string description = directory_prober_.describe_problem();
+             !description.empty() && log_.is_disk_healthy()) {
+    problems.emplace_back(HealthProblemKind::kLogWrites, std::move(description),
+                          std::vector{local_id});
   }
   return problems;
 }

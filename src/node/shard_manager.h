@@ -3,9 +3,11 @@
 #include "commands/server_context.h"
 #include "node/catalog_replicator.h"
 #include "node/commit_pipeline.h"
+#include "node/directory_prober.h"
 #include "node/health_monitor.h"
 #include "node/hot_slot_spreader.h"
 #include "node/member_locator.h"
+#include "node/member_prober.h"
 #include "node/membership_check.h"
 #include "node/move_arbiter.h"
 #include "node/placement_advisor.h"
@@ -24,7 +26,8 @@ namespace slotkv {
 // A batch calls the four phases in the order of their declarations.
 class ShardManager final : public ShardControl {
  public:
-  ShardManager(NodeServices& node, Keyspace& keyspace, CommitPipeline& pipeline, PeerSender& peers);
+  ShardManager(NodeServices& node, Keyspace& keyspace, CommitPipeline& pipeline, PeerSender& peers,
+               DiskQueue& disk);
 
   // Takes each gossip message after Gossip has merged it into the cluster map.
   void handle_gossip(const Endpoint& sender, const GossipMessage::Body& body);
@@ -78,6 +81,7 @@ class ShardManager final : public ShardControl {
   bool is_new_substitute() const override { return membership_check_.is_new_substitute(); }
   Status force_recovery(std::vector<NodeId> running_ids, bool is_fenced) override;
   std::string describe_unavailability() const override;
+  bool is_balance_postponed() const override { return advisor_.is_balance_postponed(); }
   MoveAdvice get_move_advice() const override;
 
  private:
@@ -109,8 +113,10 @@ class ShardManager final : public ShardControl {
   ClusterSettings cluster_settings_{node_.settings};
   CatalogReplicator catalog_{node_, keyspace_, peers_, cluster_settings_};
   MemberLocator locator_{node_.settings, log_, map_, peers_};
-  HotSlotSpreader spreader_{node_, peers_};
+  HotSlotSpreader spreader_{node_, keyspace_, peers_};
   MoveArbiter move_arbiter_{node_, peers_};
+  MemberProber member_prober_{node_, peers_};
+  DirectoryProber directory_prober_;
 };
 
 }  // namespace slotkv

@@ -133,7 +133,7 @@ class ShardReplica final : public ClientReceiver, private NodeControl {
       KeyHasher(statistics_.run_id).hash_bytes(stretch_secret(settings_.cluster_secret))};
   EventDemand event_demand_{shared_.cluster_map, pubsub_sender_};
   NodeServices services_;
-  ShardManager manager_{services_, keyspace_, pipeline_, shared_.io.peers};
+  ShardManager manager_{services_, keyspace_, pipeline_, shared_.io.peers, shared_.io.disk};
   Executor executor_;
   WaitQueue wait_queue_{services_, clients_};
   WorkScheduler scheduler_{*this};

@@ -173,6 +173,12 @@ void ServedNode::publish_monitoring_report() {
   }
 }
 
+Status ServedNode::store_drain_reason(DrainReason reason) {
+  SLOTKV_RETURN_IF_ERROR(requests_.store_drain_reason(reason));
+  disk_.request_directory_sync();
+  return {};
+}
+
 Status ServedNode::request_restart(bool should_erase_data) {
   return io_.host.restart_node(
       get_port(), [&] { return should_erase_data ? requests_.store_erase_request() : Status(); });
@@ -196,15 +202,25 @@ Result<pid_t> ServedNode::find_agent_process() const {
   return query_agent_process_id({.directory = settings_.agent_directory});
 }
 
-std::string ServedNode::read_agent_run_id() const {
-  const Result<pid_t> process_id = find_agent_process();
+std::optional<std::filesystem::file_time_type> ServedNode::read_agent_start_time() const {
   std::error_code error;
   const std::filesystem::file_time_type start_time = std::filesystem::last_write_time(
       LocalAgent{.directory = settings_.agent_directory}.get_pid_path(), error);
-  return process_id && !error
+  return settings_.agent_directory.empty() || error ? std::nullopt : std::optional(start_time);
+}
+
+std::string ServedNode::read_agent_run_id() const {
+  const Result<pid_t> process_id = find_agent_process();
+  const auto start_time = read_agent_start_time();
+  return process_id && start_time
              ? format_text("{}-{:x}", *process_id,
-                           static_cast<uint64_t>(start_time.time_since_epoch().count()))
+                           static_cast<uint64_t>(start_time->time_since_epoch().count()))
              : "";
+}
+
+Duration ServedNode::read_agent_uptime() const {
+  const auto now = std::filesystem::file_time_type::clock::now();
+  return std::chrono::ceil<Duration>(now - read_agent_start_time().value_or(now));
 }
 
 Status ServedNode::restart_agent() {

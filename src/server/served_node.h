@@ -1,5 +1,6 @@
 #pragma once
 
+#include <filesystem>
 #include <future>
 #include <optional>
 
@@ -90,19 +91,20 @@ class ServedNode final : private ProcessMonitor, private ProcessControl {
 
   bool is_data_directory_deleted() const override { return requests_.is_data_directory_deleted(); }
   DrainReason get_drain_reason() const override { return requests_.get_drain_reason(); }
-  Status store_drain_reason(DrainReason reason) override {
-    return requests_.store_drain_reason(reason);
-  }
+  Status store_drain_reason(DrainReason reason) override;
+  bool is_drain_reason_synced() const override { return disk_.is_directory_synced(); }
   Status request_restart(bool should_erase_data) override;
   Status request_server_restart(const NodeCheck& check_node) override {
     return io_.host.restart_server(check_node);
   }
   std::string read_agent_run_id() const override;
+  Duration read_agent_uptime() const override;
   Status restart_agent() override;
   Status reload_credentials() override;
 
   uint16_t get_port() const { return settings_.address.client_port; }
   Result<pid_t> find_agent_process() const;
+  std::optional<std::filesystem::file_time_type> read_agent_start_time() const;
   uint64_t read_free_disk_bytes() const;
 
   NodeSettings settings_;  // As of the start. The node has the current ones.

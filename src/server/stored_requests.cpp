@@ -75,7 +75,7 @@ bool StoredRequests::is_data_directory_deleted() const {
   return is_absent(get_file_path(format_file_name(kStateFile, 0)));
 }
 
-// The file is not synced, which would stall the event loop. A power loss can thus end a new drain.
+// The caller syncs the directory on another thread, because that would stall the event loop.
 Status StoredRequests::store_drain_reason(DrainReason reason) {
   if (reason != DrainReason::kNone) {
     SLOTKV_RETURN_IF_ERROR(replace_text_file(get_file_path(format_drain_file_name(reason)), {},

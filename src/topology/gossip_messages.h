@@ -137,11 +137,27 @@ struct GossipMessage {
     MoveRequest request;
     uint64_t term = 0;
   };
-  using Body = std::variant<MapDelta, RootDigest, BucketDigests, BucketContents, ClockReport,
-                            MembershipQuery, MembershipReply, SpareClaim, SpareReply, LocationQuery,
-                            MemberLocation, OwnershipQuery, OwnershipReply, AssignmentQuery,
-                            AssignmentReply, SurvivorQuery, SurvivorReply, CatalogPayload,
-                            LoadQuery, LoadReply, MoveRequest, MoveGrant>;
+  // Between the voters of a shard (node/member_prober.h).
+  struct MemberProbe {
+    NodeId recipient_id;
+    UnixTime wall_time;
+    bool is_clock_suspected = false;  // The recipient should compare its clock with the others.
+
+    bool is_valid() const { return is_in_time_range(wall_time.time_since_epoch()); }
+  };
+  struct MemberProbeReply {
+    MemberProbe probe;
+    UnixTime wall_time;
+    bool is_clock_outlier = false;  // The sender's wall clock disagrees with all other voters'.
+
+    bool is_valid() const { return is_in_time_range(wall_time.time_since_epoch()); }
+  };
+  using Body =
+      std::variant<MapDelta, RootDigest, BucketDigests, BucketContents, ClockReport,
+                   MembershipQuery, MembershipReply, SpareClaim, SpareReply, LocationQuery,
+                   MemberLocation, OwnershipQuery, OwnershipReply, AssignmentQuery, AssignmentReply,
+                   SurvivorQuery, SurvivorReply, CatalogPayload, LoadQuery, LoadReply, MoveRequest,
+                   MoveGrant, MemberProbe, MemberProbeReply>;
 
   ClusterId cluster_id;
   Body body;

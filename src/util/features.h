@@ -53,6 +53,7 @@ inline constexpr Feature kStreamsFeature{"streams", kFormatVersion4};
 inline constexpr Feature kContinuousBackupFeature{"continuous backups", kFormatVersion4};
 inline constexpr Feature kReplicaDrainsFeature{"drains of locks for replicas", kFormatVersion5};
 inline constexpr Feature kResumableBackupFeature{"resumable continuous backups", kFormatVersion5};
+inline constexpr Feature kMemberProbesFeature{"probes between members", kFormatVersion5};
 inline constexpr Feature kMirrorOwnersFeature{"owned fences of mirrors", kFormatVersion5};
 
 // This one depends on the version of a link.

@@ -6,6 +6,7 @@
 #include <string>
 #include <string_view>
 
+#include "util/clock.h"
 #include "util/result.h"
 
 namespace slotkv {
@@ -32,8 +33,9 @@ class ProcessControl {
   // Whether the next run would find no data, although this one keeps writing to its open files.
   virtual bool is_data_directory_deleted() const = 0;
   virtual DrainReason get_drain_reason() const = 0;
-  // Later runs of this node start with `reason`.
+  // Later runs of this node start with `reason`, and after a power loss once it is synced.
   virtual Status store_drain_reason(DrainReason reason) = 0;
+  virtual bool is_drain_reason_synced() const = 0;
   // Stops the node after this iteration, and starts it again. In a dedicated server, that is
   // request_server_restart. Fails if the node's settings are invalid.
   virtual Status request_restart(bool should_erase_data) = 0;
@@ -42,6 +44,7 @@ class ProcessControl {
   virtual Status request_server_restart(const NodeCheck& check_node) = 0;
   // Changes once a new agent has written its nodes' configuration. Empty if no agent runs.
   virtual std::string read_agent_run_id() const = 0;
+  virtual Duration read_agent_uptime() const = 0;  // Since that change. Zero if no agent has run.
   virtual Status restart_agent() = 0;
   // Reads the passwords, users and cluster secrets again. A failure changes none of them.
   virtual Status reload_credentials() = 0;

@@ -403,6 +403,14 @@ Status DataDirectory::activate_export(const LogExport& log_export) {
   return update_marker();
 }
 
+// The file is overwritten in place, so it needs no space after the first time.
+Status DataDirectory::write_probe() {
+  SLOTKV_ASSIGN_OR_RETURN(const std::unique_ptr<File> file,
+                          file_system_.open_file("probe", {.should_create = true}));
+  SLOTKV_RETURN_IF_ERROR(file->write_at(0, "\n"));
+  return file->sync_data();
+}
+
 Status DataDirectory::remove_unused_entry_files() {
   std::unique_lock lock(entry_file_mutex_);
   const std::vector<uint64_t> numbers = std::exchange(unused_entry_file_numbers_, {});

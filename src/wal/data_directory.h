@@ -65,6 +65,9 @@ class DataDirectory {
   Status activate_export(const LogExport& log_export);
   // Belongs to no lane.
   Status remove_unused_entry_files();
+  // These two belong to no lane. See DirectoryProbeState.
+  Status write_probe();
+  Status sync_file_names() { return file_system_.sync_directory(); }
   // Makes the directory complete by itself, if it `has_space`. No other call may be running or
   // follow.
   Status leave_log(bool has_space = true);

@@ -121,6 +121,13 @@ struct DiskCompletion {
   bool is_hard_state_stored = false;
 };
 
+// A *probe* writes and syncs a small file in a node's data directory, and belongs to no lane.
+struct DirectoryProbeState {
+  bool is_pending = false;
+  Status status;                    // Of the last one that has completed.
+  uint64_t server_probe_count = 0;  // The completed probes of all nodes of the server.
+};
+
 class DiskQueue {
  public:
   virtual ~DiskQueue() = default;
@@ -144,6 +151,9 @@ class DiskQueue {
   virtual bool is_checkpoint_required() const { return false; }
   // The running total of the entries that the other nodes of this server have written.
   virtual uint64_t count_other_log_bytes() const { return 0; }
+  // The nodes of a server probe one at a time. A probe gets no DiskCompletion.
+  virtual void request_probe() {}
+  virtual DirectoryProbeState get_probe_state() const { return {}; }
 };
 
 }  // namespace slotkv

@@ -81,6 +81,22 @@ uint64_t NodeDiskQueue::count_other_log_bytes() const {
   return scheduler_ != nullptr ? scheduler_->log_bytes_ - log_bytes_ : 0;
 }
 
+void NodeDiskQueue::request_probe() {
+  if (scheduler_ != nullptr && !is_leaving_ && !std::exchange(is_probe_pending_, true)) {
+    scheduler_->probe_waiters_.push_back(this);
+    scheduler_->start_next_probe();
+  }
+}
+
+DirectoryProbeState NodeDiskQueue::get_probe_state() const {
+  return {is_probe_pending_, probe_status_, scheduler_ != nullptr ? scheduler_->probe_count_ : 0};
+}
+
+void NodeDiskQueue::request_directory_sync() {
+  ++requested_sync_count_;
+  request_probe();
+}
+
 void DiskScheduler::add_node(NodeDiskQueue& queue,
                              std::function<void(const DiskCompletion&)> handle_completion) {
   queue.scheduler_ = this;
@@ -95,6 +111,7 @@ void DiskScheduler::remove_node(NodeDiskQueue& queue, std::function<void(Status)
   queue.handle_removal_ = std::move(handle_removal);
   std::erase(queues_, &queue);
   std::erase(checkpoint_waiters_, &queue);
+  std::erase(probe_waiters_, &queue);
   if (std::erase(pending_writers_, &queue) > 0) {
     queue.get_queue(DiskLane::kLog).is_busy = false;
   }
@@ -110,7 +127,7 @@ void DiskScheduler::advance_node(NodeDiskQueue& queue) {
   }
   if (queue.is_leaving_) {
     if (!log_lane.is_busy && !queue.get_queue(DiskLane::kBulk).is_busy &&
-        queue.export_phase_ != kRunning) {
+        queue.export_phase_ != kRunning && probing_queue_ != &queue) {
       start_removal(queue);
     }
     return;
@@ -227,6 +244,40 @@ void DiskScheduler::start_due_prewrite() {
                           }
                         },
                         [this] { is_prewriting_ = false; }});
+}
+
+// One at a time, so that stalled probes cannot take the threads that store votes.
+void DiskScheduler::start_next_probe() {
+  if (probing_queue_ != nullptr || probe_waiters_.empty()) {
+    return;
+  }
+  NodeDiskQueue& queue = *probe_waiters_.front();
+  probe_waiters_.pop_front();
+  probing_queue_ = &queue;
+  executor_.start_task(
+      {DiskTaskKind::kState,
+       [this, &queue, is_synced = queue.is_directory_synced()] {
+         running_probe_status_ =
+             is_synced ? queue.directory_.write_probe() : queue.directory_.sync_file_names();
+       },
+       [this, &queue, count = queue.requested_sync_count_] { finish_probe(queue, count); }});
+}
+
+void DiskScheduler::finish_probe(NodeDiskQueue& queue, uint64_t sync_count) {
+  ++probe_count_;
+  probing_queue_ = nullptr;
+  queue.is_probe_pending_ = false;
+  queue.probe_status_ = running_probe_status_;
+  if (queue.probe_status_) {
+    queue.completed_sync_count_ = sync_count;
+  }
+  if (queue.requested_sync_count_ != sync_count) {
+    queue.request_probe();
+  }
+  start_next_probe();
+  if (queue.is_leaving_) {
+    advance_node(queue);
+  }
 }
 
 DiskDemand DiskScheduler::compute_total_demand() {

@@ -31,6 +31,13 @@ class NodeDiskQueue final : public DiskQueue {
   void set_export_advice(const ExportAdvice& advice) override { export_advice_ = advice; }
   bool is_checkpoint_required() const override { return is_checkpoint_required_; }
   uint64_t count_other_log_bytes() const override;
+  void request_probe() override;
+  DirectoryProbeState get_probe_state() const override;
+
+  // Makes the present names of the directory's files durable. That replaces the next probes, until
+  // it succeeds.
+  void request_directory_sync();
+  bool is_directory_synced() const { return completed_sync_count_ == requested_sync_count_; }
 
  private:
   friend class DiskScheduler;
@@ -61,6 +68,10 @@ class NodeDiskQueue final : public DiskQueue {
   bool is_checkpoint_required_ = false;
   uint64_t next_export_log_bytes_ = 0;  // The scheduler's `log_bytes_` at which it may be retried.
   Status removal_status_;
+  bool is_probe_pending_ = false;
+  Status probe_status_;
+  uint64_t requested_sync_count_ = 0;
+  uint64_t completed_sync_count_ = 0;
 };
 
 // Turns the disk requests of a server's nodes into tasks, with one group commit for all of them. It
@@ -98,6 +109,8 @@ class DiskScheduler {
   void complete_request(NodeDiskQueue& queue, DiskLane lane);
   void finish_group_commit();
   void start_due_prewrite();
+  void start_next_probe();
+  void finish_probe(NodeDiskQueue& queue, uint64_t sync_count);
 
   DiskDemand compute_total_demand();
   uint64_t count_exporting_bytes() const;
@@ -114,6 +127,10 @@ class DiskScheduler {
   std::vector<NodeDiskQueue*> pending_writers_;
   // The log is released only once every node has had a turn, so none may be overtaken.
   std::vector<NodeDiskQueue*> checkpoint_waiters_;
+  std::deque<NodeDiskQueue*> probe_waiters_;
+  NodeDiskQueue* probing_queue_ = nullptr;
+  Status running_probe_status_;  // Belongs to the task of `probing_queue_`.
+  uint64_t probe_count_ = 0;
   // The group commit in progress, and the node of each of its writes.
   std::vector<GroupWrite> group_;
   std::vector<NodeDiskQueue*> group_writers_;

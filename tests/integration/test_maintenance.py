@@ -105,6 +105,39 @@ def test_drain_is_stored_on_a_full_disk(start_cluster):
         assert get_process_state(node)["drain_reason"] == expected_reason
 
 
+def test_drain_succeeds_only_once_it_is_synced(start_cluster):
+    cluster = start_cluster(1, SETTINGS, fault_injection=True)
+    replica = cluster.nodes[1]
+    replica.set_disk_fault("sync_stalled")
+    replica.execute("CLUSTER", "DRAIN")
+    try:
+        result = run_operation(
+            cluster, "drain", "--host", replica.address, "--timeout", 2, check=False
+        )
+        assert get_process_state(replica)["is_drain_unsynced"]
+    finally:
+        replica.clear_disk_fault("sync_stalled")
+
+    assert result.returncode == 1
+    run_operation(cluster, "drain", "--host", replica.address)
+    assert not get_process_state(replica)["is_drain_unsynced"]
+
+
+def test_only_the_member_with_a_full_disk_can_be_drained(start_cluster):
+    cluster = start_cluster(1, SETTINGS, fault_injection=True)
+    _, full_replica, other_replica = cluster.nodes
+    full_replica.set_disk_fault("disk_low")
+    wait_until(
+        lambda: "DISK FULL" in run_operation(cluster, "check", check=False).stdout,
+        "cluster check reports the disk",
+    )
+
+    result = run_operation(cluster, "drain", "--host", other_replica.address, check=False)
+
+    assert (result.returncode, full_replica.address in result.stderr) == (1, True)
+    run_operation(cluster, "drain", "--host", full_replica.address)
+
+
 def test_nothing_stops_beside_a_dead_member(start_cluster):
     cluster = start_cluster(1, SETTINGS)
     primary, replica, dead_replica = cluster.nodes
@@ -176,6 +209,25 @@ def test_restart_after_an_interrupted_restart_of_one_host_covers_the_others(star
     run_restart(cluster)
 
     assert set(list_run_ids(other_nodes)).isdisjoint(old_run_ids)
+
+
+@pytest.mark.parametrize("is_last_host", [False, True])
+def test_repeated_restart_covers_a_host_whose_server_has_crashed(start_cluster, is_last_host):
+    cluster = start_cluster(1, SETTINGS, host_count=3)
+    crashed_node = cluster.nodes[2]
+    old_run_id = get_process_state(crashed_node)["agent_run_id"]
+    # These are the states after the command was killed before its first or its last host.
+    for node in [crashed_node] if is_last_host else cluster.nodes:
+        node.execute("CLUSTER", "MARKRESTART")
+    if is_last_host:
+        crashed_node.execute("CLUSTER", "DRAIN", "RESTART")
+    crashed_node.restart()
+    assert_healthy(cluster)
+
+    run_restart(cluster)
+
+    # Only a new agent reads its configuration file again.
+    assert get_process_state(crashed_node)["agent_run_id"] != old_run_id
 
 
 def test_restart_stops_no_node_whose_settings_are_invalid(start_cluster):

@@ -173,6 +173,10 @@ class Machine final : public SocketServer, PeerSender, DiskQueue, ProcessMonitor
   uint64_t count_other_log_bytes() const override {
     return run_->disk_queue->count_other_log_bytes();
   }
+  void request_probe() override { run_->disk_queue->request_probe(); }
+  DirectoryProbeState get_probe_state() const override {
+    return run_->disk_queue->get_probe_state();
+  }
   ProcessUsage read_process_usage() override { return {}; }
   MonotonicTime read_time() override;
 

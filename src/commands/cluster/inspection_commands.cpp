@@ -73,7 +73,7 @@ void execute_nodestate(ServerContext& context, ReplyWriter& reply) {
   const KeyCounters counters = node.keyspace.get_served_counters();
   const ImportGauges gauges = node.transfers.get_import_gauges();
   const ProcessUsage usage = node.control.read_process_usage();
-  reply.write_map_header(38);
+  reply.write_map_header(39);
   write_field(reply, "id", format_identifier(node.log.get_node_id()));
   write_field(reply, "shard_id", format_identifier(node.log.get_shard_id()));
   write_field(reply, "cluster_id", format_identifier(node.cluster_map.get_cluster_id()));
@@ -103,6 +103,7 @@ void execute_nodestate(ServerContext& context, ReplyWriter& reply) {
   write_field(reply, "importing_slot_count", gauges.importing_slots);
   write_field(reply, "has_running_job",
               node.transfers.has_unfinished_jobs() || !node.backup.expired());
+  write_field(reply, "is_balance_postponed", node.shard.is_balance_postponed());
   write_field(reply, "key_count", counters.key_count);
   write_field(reply, "memory_bytes", counters.memory_bytes);
   write_field(reply, "import_budget_bytes", gauges.import_budget_bytes);

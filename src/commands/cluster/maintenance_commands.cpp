@@ -136,14 +136,24 @@ void execute_process_operation(ServerContext& context, ReplyWriter& reply) {
 }
 
 // Returns why commits would stall if they depended on this node, or else an empty string.
-std::string describe_commit_problem(const NodeServices& node) {
-  for (const HealthProblem& problem : node.shard.list_health_problems()) {
-    if (problem.kind == HealthProblemKind::kLogWrites ||
-        problem.kind == HealthProblemKind::kReplicaLag) {
-      return problem.description;
+std::string describe_commit_problem(const NodeServices& node,
+                                    const std::vector<HealthProblem>& problems) {
+  const auto problem = std::ranges::find(problems, std::vector{node.log.get_node_id()},
+                                         &HealthProblem::impaired_ids);
+  return problem != problems.end() ? problem->description : node.shard.describe_unavailability();
+}
+
+void write_voter_problems(const std::vector<HealthProblem>& problems, ReplyWriter& reply) {
+  reply.write_array_header(problems.size());
+  for (const HealthProblem& problem : problems) {
+    reply.write_map_header(2);
+    write_field(reply, "description", problem.description);
+    reply.write_bulk_string("impaired_ids");
+    reply.write_array_header(problem.impaired_ids.size());
+    for (const NodeId id : problem.impaired_ids) {
+      reply.write_bulk_string(format_identifier(id));
     }
   }
-  return node.shard.describe_unavailability();
 }
 
 // CLUSTER PROCESSSTATE
@@ -153,7 +163,10 @@ void execute_processstate(ServerContext& context, ReplyWriter& reply) {
     return reply.write_error(kNoProcessError);
   }
   const MonotonicTime now = node.now.monotonic;
-  reply.write_map_header(10);
+  std::vector<HealthProblem> problems = node.shard.list_health_problems();
+  std::erase_if(problems,
+                [](const HealthProblem& problem) { return problem.impaired_ids.empty(); });
+  reply.write_map_header(13);
   write_field(reply, "run_id", format_identifier(node.statistics.run_id));
   write_field(reply, "agent_run_id", node.process->read_agent_run_id());
   write_field(reply, "uptime_ms", (now - node.statistics.start_time) / 1ms);
@@ -161,9 +174,13 @@ void execute_processstate(ServerContext& context, ReplyWriter& reply) {
   write_field(reply, "has_restart_mark", node.restart_mark_time.has_value());
   write_field(reply, "restart_mark_age_ms", (now - node.restart_mark_time.value_or(now)) / 1ms);
   write_field(reply, "redirect_count", node.statistics.redirect_count);
-  write_field(reply, "commit_problem", describe_commit_problem(node));
+  write_field(reply, "commit_problem", describe_commit_problem(node, problems));
   write_field(reply, "server_id", format_identifier(node.control.read_process_usage().server_id));
   write_field(reply, "requires_two_zones", requires_two_zones(node));
+  write_field(reply, "agent_uptime_ms", node.process->read_agent_uptime() / 1ms);
+  write_field(reply, "is_drain_unsynced", !node.process->is_drain_reason_synced());
+  reply.write_bulk_string("voter_problems");
+  write_voter_problems(problems, reply);
 }
 
 // clang-format off

@@ -1,7 +1,6 @@
 // Hot slots that saturate an event loop, and the leases with which hot nodes move.
 
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include <set>
@@ -132,7 +131,6 @@ TEST_F(HotSlotsTest, StayIfARequestHasSpannedThem) {
   EXPECT_EQ(count_owners(), 3);
 }
 
-// An expected failure: see README.md#known-issues.
 TEST_F(HotSlotsTest, StayIfARequestHasSpannedThemOnAFormerPrimary) {
   ASSERT_EQ(run_on_primary(0, {"MSET", make_key(0) + "a", "1", make_key(2) + "b", "1"}), "OK");
   Machine& successor = *cluster.get_shards()[0].machines[1];
@@ -140,7 +138,7 @@ TEST_F(HotSlotsTest, StayIfARequestHasSpannedThemOnAFormerPrimary) {
   ASSERT_TRUE(world.run_until([&] { return successor.has_role(ServingRole::kPrimary); }, 5s));
   run_load(6s);
   ASSERT_GE(count_owners(), 2);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(list_owners()[0], list_owners()[2]), "list_owners");
+  EXPECT_EQ(list_owners()[0], list_owners()[2]);
 }
 
 TEST_F(HotSlotsTest, StayIfATransactionHasWatchedAnotherSlot) {

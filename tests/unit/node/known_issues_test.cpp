@@ -12,57 +12,6 @@ namespace slotkv::simulation {
 namespace {
 
 constexpr Duration kMaxOutage = 2s;
-// An outage of this duration ends only through an operator.
-constexpr Duration kPermanentOutage = 20s;
-
-// Returns whether a member has a state for which `slotkv cluster check` fails.
-bool has_reported_problem(const Shard& shard) {
-  return std::ranges::any_of(std::span(shard.machines).first(Cluster::kFounderCount),
-                             [](const Machine* machine) {
-                               return !machine->is_serving() ||
-                                      !machine->get_services().shard.list_health_problems().empty();
-                             });
-}
-
-// A shard that reports no problem must survive the loss of any one member.
-void expect_unreported_exposure(Cluster& cluster, const Shard& shard, Machine& lost_machine) {
-  for (int second = 0; second < 30; ++second) {
-    ASSERT_TRUE(wait_for_write(cluster, shard, kMaxOutage));
-    cluster.get_world().run_for(1s);
-  }
-  const bool is_reported = has_reported_problem(shard);
-  lost_machine.kill_process();
-
-  const bool has_resumed = wait_for_write(cluster, shard, kPermanentOutage);
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_reported || has_resumed), "is_reported");
-}
-
-using HealthReportTest = ShardTest;
-
-TEST_F(HealthReportTest, ClockOffsetIsReportedOrTolerated) {
-  replica.lose_power();
-  replica.set_wall_clock_error(200ms);
-  replica.start_process();
-  expect_unreported_exposure(cluster, shard, primary);
-}
-
-TEST_F(HealthReportTest, BrokenLinkBetweenReplicasIsReportedOrTolerated) {
-  network.cut_link(replica, other_replica);
-  network.cut_link(other_replica, replica);
-  expect_unreported_exposure(cluster, shard, primary);
-}
-
-TEST(SharedServerHealthReportTest, StalledDataDirectoryIsReportedOrTolerated) {
-  Cluster cluster({.shard_count = 2, .shared_host_count = 3});
-  cluster.get_world().run_for(1s);
-  const Shard& shard = cluster.get_shards()[0];
-  // The server's log, which has its own directory, still works.
-  for (const DiskTaskKind kind :
-       {DiskTaskKind::kState, DiskTaskKind::kCheckpoint, DiskTaskKind::kExport}) {
-    shard.machines[2]->get_host().stall_disk_tasks(kind, 3600s);
-  }
-  expect_unreported_exposure(cluster, shard, *Cluster::find_primary(shard));
-}
 
 using PacketLossTest = HostFixture;
 

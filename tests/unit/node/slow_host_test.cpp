@@ -148,6 +148,27 @@ TEST_F(SlowHostTest, HostThatFlapsWithinItsHoldOffCausesOneElection) {
   EXPECT_EQ(count_elections(), 1);
 }
 
+// No host relapses before its hold-off has ended, so that alone returns its primary each time.
+TEST_F(SlowHostTest, BalanceDoesNotUndoTheEvictionsOfHostsThatAreSlowInTurn) {
+  const auto count_moves = [&](PrimaryMoveReason reason) {
+    uint64_t count = 0;
+    for (const Machine& node : cluster.get_machines()) {
+      count += node.is_running()
+                   ? node.get_services().log.get_primary_move_counts()[static_cast<size_t>(reason)]
+                   : 0;
+    }
+    return count;
+  };
+  for (size_t period = 0; period < 9; ++period) {
+    slow_down_host(period % 2, Slowness::kOutputDelay, 3s);
+    world.run_for(40s);
+  }
+  EXPECT_LE(count_moves(PrimaryMoveReason::kBalance), 3);
+
+  world.run_for(600s);
+  EXPECT_THAT(count_primaries(), ElementsAre(1, 1, 1));
+}
+
 TEST_F(SlowHostTest, IdleShardLeavesAHostThatTheOtherShardsFindSlow) {
   slow_down_host(2, Slowness::kSyncs, 5s);
   run_writes(2s, /*shard_count=*/2);

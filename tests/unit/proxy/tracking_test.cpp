@@ -212,6 +212,11 @@ TEST_F(OwnWriteTest, ScriptInvalidatesWhatWasReadBehindAnEarlierScript) {
                                     read, key, write, foreign_key));
     std::vector<std::string> texts = reader.take_texts();
     texts.erase(texts.begin(), std::ranges::find(texts, "0"));
+    // If the reading script shares an entry with the write, it may have caused the invalidation
+    // too.
+    if (read.starts_with("EVAL ") && texts.size() > 1 && texts[1] == format_invalidation(key)) {
+      texts.erase(texts.begin() + 1);
+    }
     EXPECT_THAT(texts, ElementsAre("0", "OK", format_invalidation(key))) << read;
     world.run_for(200ms);
   }

@@ -45,6 +45,17 @@ std::vector<Result<client::Reply>> broadcast_with_retry(ClusterClient& cluster,
   return replies;
 }
 
+std::vector<HealthProblem> parse_voter_problems(const client::Reply& reply) {
+  std::vector<HealthProblem> problems;
+  for (const client::Reply& element : reply.elements) {
+    problems.push_back({.description = element.get_field("description").text});
+    for (const client::Reply& id : element.get_field("impaired_ids").elements) {
+      problems.back().impaired_ids.push_back({parse_identifier(id.text).value_or(0)});
+    }
+  }
+  return problems;
+}
+
 ProcessState parse_process_state(const Endpoint& endpoint, const client::Reply& reply) {
   const Duration mark_age = reply.get_field("restart_mark_age_ms").integer * 1ms;
   return {.endpoint = endpoint,
@@ -52,14 +63,15 @@ ProcessState parse_process_state(const Endpoint& endpoint, const client::Reply& 
           .agent_run_id = reply.get_field("agent_run_id").text,
           .server_id = reply.get_field("server_id").text,
           .uptime = reply.get_field("uptime_ms").integer * 1ms,
-          .is_drained_for_restart =
-              reply.get_field("drain_reason").text == get_drain_reason_name(DrainReason::kRestart),
+          .agent_uptime = reply.get_field("agent_uptime_ms").integer * 1ms,
           .restart_mark_age = reply.get_field("has_restart_mark").integer != 0
                                   ? std::optional(mark_age)
                                   : std::nullopt,
           .redirect_count = static_cast<uint64_t>(reply.get_field("redirect_count").integer),
           .commit_problem = reply.get_field("commit_problem").text,
-          .requires_two_zones = reply.get_field("requires_two_zones").integer != 0};
+          .requires_two_zones = reply.get_field("requires_two_zones").integer != 0,
+          .is_drain_unsynced = reply.get_field("is_drain_unsynced").integer != 0,
+          .voter_problems = parse_voter_problems(reply.get_field("voter_problems"))};
 }
 
 client::Command make_drain_command(std::string name, DrainReason reason) {
@@ -180,26 +192,44 @@ Status wait_for_precondition(const ClusterClient& cluster, const std::function<S
 }
 
 Status check_nodes_can_stop(ClusterClient& cluster, std::span<const NodeRecord> nodes) {
-  std::vector<NodeRecord> peers;
-  std::vector<Status> zone_statuses;  // Parallel to `peers`.
+  std::vector<NodeRecord> members;
+  std::vector<std::pair<NodeId, Status>> stops;  // Parallel to `members`.
   SLOTKV_RETURN_IF_ERROR(
       check_each_member(cluster, nodes, [&](const ShardRecord& shard, const NodeRecord& node) {
-        std::ranges::remove_copy(shard.nodes, std::back_inserter(peers), node.id, &NodeRecord::id);
-        zone_statuses.resize(peers.size(), check_second_zone_remains(shard, node.id));
+        std::ranges::copy(shard.nodes, std::back_inserter(members));
+        stops.resize(members.size(), {node.id, check_second_zone_remains(shard, node.id)});
         return check_safe_to_stop(shard, node.id);
       }));
   SLOTKV_ASSIGN_OR_RETURN(const std::vector<ProcessState> states,
-                          fetch_process_states(cluster, peers));
+                          fetch_process_states(cluster, members));
   for (size_t index = 0; index < states.size(); ++index) {
     const ProcessState& state = states[index];
+    const auto& [stopped_id, zone_status] = stops[index];
     if (state.requires_two_zones) {
-      SLOTKV_RETURN_IF_ERROR(zone_statuses[index]);
+      SLOTKV_RETURN_IF_ERROR(zone_status);
     }
-    if (!state.commit_problem.empty()) {
+    if (members[index].id != stopped_id && !state.commit_problem.empty()) {
       return make_error("{}: {}", format_endpoint(state.endpoint), state.commit_problem);
+    }
+    for (const HealthProblem& problem : state.voter_problems) {
+      if (std::ranges::count(problem.impaired_ids, stopped_id) == 0) {
+        return make_error("{}: {}", format_endpoint(state.endpoint), problem.description);
+      }
     }
   }
   return {};
+}
+
+Status wait_until_drains_synced(ClusterClient& cluster, std::span<const NodeRecord> nodes) {
+  return retry_until_success(cluster.get_timeout(), [&]() -> Status {
+    SLOTKV_ASSIGN_OR_RETURN(const std::vector<ProcessState> states,
+                            fetch_process_states(cluster, nodes));
+    const auto state = std::ranges::find_if(states, &ProcessState::is_drain_unsynced);
+    return state == states.end()
+               ? Status()
+               : make_error("{} has not synced its data directory, so a power loss can undo that",
+                            format_endpoint(state->endpoint));
+  });
 }
 
 Status drain_nodes(ClusterClient& cluster, std::span<const NodeRecord> nodes, DrainReason reason,
@@ -270,14 +300,18 @@ Status wait_until_balanced(ClusterClient& cluster, std::span<const NodeRecord> n
       print_line("The primaries are even.");
       return {};
     }
-    // A primary postpones its move until its jobs have ended, which can take arbitrarily long.
+    // A primary can postpone its move arbitrarily long.
+    bool has_slow_target = false;
     for (const auto& [id, successor_id] : moves) {
-      if (const Result<NodeState> primary = cluster.fetch_primary_state(id);
-          !primary || !primary->has_running_job) {
+      const Result<NodeState> primary = cluster.fetch_primary_state(id);
+      if (!primary || (!primary->has_running_job && !primary->is_balance_postponed)) {
         return make_error("the primaries are not even yet; see primary-balance-delay-ms");
       }
+      has_slow_target |= primary->is_balance_postponed;
     }
-    print_line("The primaries even out once their shards' transfers and backups have ended.");
+    print_line("The primaries even out once {}.",
+               has_slow_target ? "the hosts have stopped being slow"
+                               : "their shards' transfers and backups have ended");
     return {};
   });
 }

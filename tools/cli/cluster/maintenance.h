@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "cli/cluster/cluster_client.h"
+#include "metrics/health_problem.h"
 #include "util/process_control.h"
 
 namespace slotkv::cli {
@@ -19,11 +20,13 @@ struct ProcessState {
   std::string agent_run_id;  // Empty if no agent runs.
   std::string server_id;     // Equal for the nodes of one process. Empty in release 0.3.0.
   Duration uptime{};
-  bool is_drained_for_restart = false;
+  Duration agent_uptime{};  // Zero in release 0.4.0.
   std::optional<Duration> restart_mark_age;
   uint64_t redirect_count = 0;
   std::string commit_problem;       // Empty if its shard's commits can depend on the node.
   bool requires_two_zones = false;  // Its shard has kSharedZoneRecordName.
+  bool is_drain_unsynced = false;   // A power loss could undo its last drain or undrain.
+  std::vector<HealthProblem> voter_problems;  // Without their kinds.
 };
 
 // The results are parallel to `nodes`.
@@ -51,6 +54,8 @@ Status check_nodes_can_stop(ClusterClient& cluster, std::span<const NodeRecord> 
 // requests, or for `client_timeout`. The nodes must be of different shards.
 Status drain_nodes(ClusterClient& cluster, std::span<const NodeRecord> nodes, DrainReason reason,
                    Duration client_timeout);
+// Waits until no power loss can undo the drains of `nodes`, or the ends of their drains.
+Status wait_until_drains_synced(ClusterClient& cluster, std::span<const NodeRecord> nodes);
 // Ends the drains for `reason` or a lesser one, without waiting.
 Status undrain_nodes(ClusterClient& cluster, std::span<const NodeRecord> nodes, DrainReason reason);
 

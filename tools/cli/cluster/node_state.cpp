@@ -83,6 +83,7 @@ NodeState parse_node_state(const Reply& reply) {
       .migrating_slot_count = read_count(reply, "migrating_slot_count"),
       .importing_slot_count = read_count(reply, "importing_slot_count"),
       .has_running_job = read_count(reply, "has_running_job") != 0,
+      .is_balance_postponed = read_count(reply, "is_balance_postponed") != 0,
       .key_count = read_count(reply, "key_count"),
       .memory_bytes = read_count(reply, "memory_bytes"),
       .import_budget_bytes = read_count(reply, "import_budget_bytes"),

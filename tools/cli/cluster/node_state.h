@@ -50,6 +50,7 @@ struct NodeState {
   uint64_t migrating_slot_count = 0;
   uint64_t importing_slot_count = 0;
   bool has_running_job = false;  // A transfer or a backup.
+  bool is_balance_postponed = false;
   uint64_t key_count = 0;
   uint64_t memory_bytes = 0;
   uint64_t import_budget_bytes = 0;

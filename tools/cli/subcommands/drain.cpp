@@ -41,6 +41,9 @@ Status run_drain(ClusterClient& cluster, const MaintenanceOptions& options) {
   if (const Status status = drain_host(cluster, nodes, options.get_client_timeout()); !status) {
     return make_error("cannot drain host {}: {}", options.host, status.get_error().message);
   }
+  if (const Status status = wait_until_drains_synced(cluster, nodes); !status) {
+    return make_error("host {} is drained, but {}", options.host, status.get_error().message);
+  }
   print_line("The {} nodes of host {} serve no clients, and can be stopped.", nodes.size(),
              options.host);
   return {};
@@ -51,6 +54,10 @@ Status run_undrain(ClusterClient& cluster, const MaintenanceOptions& options) {
                           select_host_nodes(cluster, options.host));
   SLOTKV_RETURN_IF_ERROR(wait_for_precondition(
       cluster, [&] { return undrain_nodes(cluster, nodes, DrainReason::kOperator); }));
+  if (const Status status = wait_until_drains_synced(cluster, nodes); !status) {
+    return make_error("the drain of host {} has ended, but {}", options.host,
+                      status.get_error().message);
+  }
   SLOTKV_RETURN_IF_ERROR(wait_until_balanced(cluster, nodes));
   print_line("The {} nodes of host {} serve clients again.", nodes.size(), options.host);
   return {};

@@ -17,19 +17,18 @@ using NodeList = std::vector<NodeRecord>;
 constexpr Duration kMaxRestartMarkAge = 3600s;
 
 // A process without a mark that is older than the oldest mark was missed by an interrupted marking.
-// Without marks, nothing shows whether the interrupted run covered more than the host that it
-// drained.
+// A younger one has only crashed unless its agent is younger too, because only a new agent rewrites
+// its configuration. Without marks, nothing shows which hosts an interrupted run has covered.
 NodeList select_remaining_nodes(const NodeList& nodes, std::span<const ProcessState> states) {
   const std::optional<Duration> restart_age =
       std::ranges::max(states, {}, &ProcessState::restart_mark_age).restart_mark_age;
-  if (restart_age > kMaxRestartMarkAge) {
+  if (!restart_age || restart_age > kMaxRestartMarkAge) {
     return nodes;
   }
   NodeList remaining_nodes;
   for (size_t index = 0; index < nodes.size(); ++index) {
     const ProcessState& state = states[index];
-    if (restart_age ? state.restart_mark_age || state.uptime >= *restart_age
-                    : !state.is_drained_for_restart) {
+    if (state.restart_mark_age || std::max(state.uptime, state.agent_uptime) >= *restart_age) {
       remaining_nodes.push_back(nodes[index]);
     }
   }

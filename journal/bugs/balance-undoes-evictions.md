@@ -1,0 +1,17 @@
+# Balancing undid the evictions of hosts that were slow in turn
+
+**Found by** a run on 30 noisy machines (by a model): 127 moves for a slow host, and 128 for balance.
+
+**Cause.** A member's hold-off grows only with its own relapses. Where each host is slow now and then, each got its primaries back after 10 s, in time for its next eviction.
+
+**Fix.** The slow periods of other hosts also count as evidence. A move for balance to a host that was slow waits `primary-balance-delay-ms`, doubled for each such period
+of the last ten minutes, up to 64 times. A single slow host is treated as before, and a host that has not been slow gets primaries at once. `undrain` and `restart` do not wait
+for such a move.
+
+**Rejected, by reasoning.** Suspending all balancing would leave a restarted host without primaries for as long as the noise lasts. A longer hold-off would also withdraw
+the replicas from their readers. Evicting only to hosts that were never slow would put all primaries on few hosts.
+
+**Cost.** On noisy machines the primaries can stay uneven for ten minutes. An evicted primary may still go to a host that is slow next, so evictions remain.
+The separate machines were not measured again.
+
+**Test.** `BalanceDoesNotUndoTheEvictionsOfHostsThatAreSlowInTurn`.
