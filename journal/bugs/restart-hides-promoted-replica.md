@@ -11,10 +11,19 @@ same writes, are in the same state. No further heuristic can separate them.
 **Partial fix.** The list of replicas must come from outside the server: from a cluster, a Sentinel, or the new flag `--source-replicas`. Each listed server must still replicate the
 source, and is fenced. The statistics remain as a reason to refuse.
 
+**Second fix.** That proof covers only the empty restart. The other cases leave two traces:
+
+- `aof_base_size` is nonzero only after a load or a rewrite, whatever was written since.
+- Client IDs survive `CONFIG RESETSTAT`, and from version 7.0 each loaded file of an AOF takes one. The ID of a new connection exceeds `total_connections_received` by 2 on a new
+  Redis 6.2 or Valkey 9.1, and by 3 on Redis 8.8 with its built-in module. A greater difference needs `--confirm-primary` on Redis 6.2, and on any server with an AOF.
+
+Redis 6.2 takes no ID for its AOF, and other modules take an unknown number. Such a server that has restarted and then rewritten its AOF shows neither trace.
+
 **Tried and undone.** We first required the flag, or `none`, for every standalone source without Sentinel. That refused every such cut-over that the manual of 0.4.0 describes, also from
 servers that never had a replica, and an operator who does not know of the promotion would still answer `none`. So without the flag the loss stays open, by the argument above.
 
-**Cost.** None without the flag.
+**Cost.** A failed TLS handshake also takes an ID, and so does `FUNCTION FLUSH` on Redis 8.8. After either, those servers need `--confirm-primary` without having restarted.
 
-**Tests.** `test_former_primary_is_refused_if_its_promoted_replica_is_listed` and `test_listed_replicas_may_be_chained_and_include_the_primary`.
+**Tests.** `test_writes_do_not_hide_a_restart_from_an_append_only_file`, `test_rehearsal_does_not_hide_a_reset_of_redis_6`,
+`test_former_primary_is_refused_if_its_promoted_replica_is_listed` and `test_listed_replicas_may_be_chained_and_include_the_primary`.
 `test_cutover_refuses_a_former_primary_that_restarted_empty` is the expected failure.

@@ -8,7 +8,7 @@ import time
 import pytest
 
 from faults.conftest import LOG_SETTINGS
-from harness import Node, ReplyError, Shard, make_key, run_program, wait_until
+from harness import Node, ReplyError, Shard, convert_to_dict, make_key, run_program, wait_until
 from harness.imports import KnownIssueError, mark_known_issue, run_import
 from harness.operations import assert_healthy, get_node_state, run_restart
 from harness.programs import get_program
@@ -533,6 +533,22 @@ def test_first_import_needs_no_flag_after_a_migration_of_the_previous_release(
     if "an import by an earlier release" in result.stderr:
         raise KnownIssueError(result.stderr)
     assert result.returncode == 0, result.stderr
+
+
+@pytest.mark.parametrize("old_version", [4])
+def test_consumer_groups_of_redis_8_are_followed_into_an_old_cluster(
+    old_cluster, start_reference, start_following, cutover_path
+):
+    source = start_reference("redis")
+    source.execute_script("XADD events 1-0 seat A1; XGROUP CREATE events workers 0")
+    run = start_following(old_cluster, source)
+    source.execute("XGROUP", "SETID", "events", "workers", "1-0", "ENTRIESREAD", 50)
+    cutover_path.touch()
+
+    run.wait_for_exit()
+
+    group = convert_to_dict(old_cluster.execute("XINFO", "GROUPS", "events")[0])
+    assert (group["last-delivered-id"], group["entries-read"]) == ("1-0", 1)
 
 
 def test_cluster_settings_are_refused_until_the_upgrade_has_ended(old_cluster):

@@ -60,6 +60,40 @@ def test_former_primary_without_statistics_needs_a_confirmation(
 
 
 @pytest.mark.parametrize(
+    ("name", "is_rewritten"),
+    [("valkey", False), ("valkey", True), ("redis", False), ("redis", True), ("redis6", False)],
+)
+@pytest.mark.parametrize("preamble", ["yes", "no"])
+def test_writes_do_not_hide_a_restart_from_an_append_only_file(
+    cluster, start_reference, name, preamble, is_rewritten
+):
+    flags = ["--appendonly", "yes", "--appendfsync", "always", "--aof-use-rdb-preamble", preamble]
+    primary, replica = start_pair(start_reference, name, *flags)
+    command = (cluster, primary.url, "--follow", VOLATILE_FLAG, "--dry-run")
+    run_import(*command)
+    promote_replica(primary, replica)
+    primary.restart()
+    primary.execute("SET", "seat", "held")
+    if is_rewritten:
+        primary.execute("BGREWRITEAOF")
+        wait_until(lambda: "aof_rewrite_in_progress:0" in primary.execute("INFO"), "it has ended")
+
+    assert "does not know its earlier replicas" in run_failing_import(*command)
+
+
+def test_rehearsal_does_not_hide_a_reset_of_redis_6(cluster, start_reference):
+    primary, replica = start_pair(start_reference, "redis6")
+    promote_replica(primary, replica)
+    primary.execute("CONFIG", "RESETSTAT")
+    run_import(cluster, primary.url, "--dry-run")
+    primary.execute("SET", "seat", "held")
+
+    error = run_failing_import(cluster, primary.url, "--follow", VOLATILE_FLAG)
+
+    assert "does not know its earlier replicas" in error
+
+
+@pytest.mark.parametrize(
     ("name", "event"),
     [("valkey", "empty_restart"), ("redis", "log_restart"), ("redis6", "resetstat")],
 )
@@ -216,6 +250,38 @@ def test_resumed_run_detects_a_deletion_between_two_fences(
     run_import(second, source.url, "--follow")
 
     assert "which was no expiry" in run_failing_import(first, source.url, "--follow", "--resume")
+
+
+def test_resumed_run_detects_a_deletion_before_a_reset_of_the_statistics(cluster, start_reference):
+    source = start_reference("valkey")
+    source.execute_script("SET sold 1; CONFIG RESETSTAT")
+    flags = ("--follow", "--confirm-primary")
+    run_import(cluster, source.url, *flags)
+    source.execute_script(
+        "CONFIG SET min-replicas-to-write 0; DEL sold; CONFIG RESETSTAT; "
+        "CONFIG SET min-replicas-to-write 1000000000"
+    )
+
+    assert "which was no expiry" in run_failing_import(cluster, source.url, *flags, "--resume")
+
+
+@pytest.mark.parametrize("cause", ["eviction", "expiry"])
+def test_resumed_run_accepts_the_own_deletions_of_a_fenced_source(cluster, start_reference, cause):
+    source = start_reference("valkey", "--enable-debug-command", "yes")
+    source.execute("CONFIG", "SET", "maxmemory-policy", "allkeys-lru")
+    source.execute("DEBUG", "SET-ACTIVE-EXPIRE", 0)
+    source.execute("SET", "hold", "ann", *(("PX", 1) if cause == "expiry" else ()))
+    run_import(cluster, source.url, "--follow")
+    cluster.execute("SET", "hold", "bo")
+    if cause == "eviction":
+        source.execute("CONFIG", "SET", "maxmemory", 1)
+    assert source.execute("DBSIZE") == (cause == "expiry")
+    wait_until(lambda: not source.execute("GET", "hold"), "the source deletes the key")
+    source.execute("CONFIG", "SET", "maxmemory", 0)
+
+    run_import(cluster, source.url, "--follow", "--resume")
+
+    assert cluster.execute("GET", "hold") == "bo"
 
 
 def test_older_file_of_a_replica_is_refused_after_a_restart(cluster, start_reference):

@@ -505,3 +505,22 @@ def test_large_copy_of_a_snapshot_key_is_followed(
 
     run.wait_for_exit()
     assert cluster.execute("SCARD", key) == 5000
+
+
+def test_following_fetches_up_to_64_mib_of_key_names(
+    start_cluster, start_reference, start_following, cutover_path
+):
+    name_bytes = 2000
+    key_count = (63 << 20) // name_bytes
+    cluster = start_cluster(1)
+    source = start_reference("redis6")
+    run = start_following(cluster, source, "--allow-volatile-fence")
+    # Redis 6.2 replicates a relative deadline, so the import must fetch each of these keys.
+    with source.connect() as client:
+        for index in range(key_count):
+            client.execute("SET", f"{index:0{name_bytes}}", "fan", "EX", 600)
+    cutover_path.touch()
+
+    run.wait_for_exit()
+
+    assert cluster.execute("DBSIZE") == key_count

@@ -53,6 +53,18 @@ def test_fence_and_unfence_hold_across_a_sentinel_failover(cluster, monitored_so
     assert primary.execute("CONFIG", "GET", "min-replicas-to-write")[1] == "0"
 
 
+def test_link_of_an_import_is_no_replica_of_a_sentinel(
+    cluster, monitored_source, start_following, cutover_path
+):
+    primary, replica, sentinel = monitored_source
+    run = start_following(cluster, primary)
+    sentinel.execute("SENTINEL", "RESET", "shop")  # It reads the primary's replicas again at once.
+    wait_until(lambda: len(sentinel.execute("SENTINEL", "REPLICAS", "shop")) > 1, "it has the link")
+    cutover_path.touch()
+
+    assert replica.address in run.wait_for_exit()
+
+
 def test_replica_that_only_sentinel_knows_is_verified(cluster, monitored_source):
     primary, replica, sentinel = monitored_source
     # Sentinel would make the promoted replica replicate the primary again.

@@ -60,6 +60,7 @@ struct ImportContext {
   ConflictReport conflicts;
   SourceLibraries libraries;
   bool is_backup = false;  // The sources are files that slotkv has written. Set once they are read.
+  bool target_clamps_read_counts = false;  // See has_clamped_read_count. Set with --follow.
   // Held exclusively while the source has counted a synchronization, but not yet its marker.
   std::shared_mutex synchronization_mutex;
   TaskGroup tasks;

@@ -12,7 +12,6 @@ constexpr size_t kMaxDirtyKeyBytes = 64 * kMiB;
 // A command that copies a collection also needs free memory on the target for all of its changes.
 constexpr size_t kMaxCopiedBytes = 8 * kMiB;
 constexpr size_t kEffectOverheadBytes = 32;
-constexpr size_t kDirtyKeyOverheadBytes = 80;
 
 // Whether the command stays within the target's default limits, with the prefix of IMPORT APPLY.
 bool fits_in_request(Arguments arguments) {
@@ -215,7 +214,7 @@ Status ReplicationSpooler::spool_overwrite(std::string_view key,
                                            std::initializer_list<std::string_view> command) {
   SLOTKV_ASSIGN_OR_RETURN(const bool is_imported, register_write(key));
   if (const auto position = dirty_keys_.find(key); position != dirty_keys_.end()) {
-    dirty_key_bytes_ -= key.size() + kDirtyKeyOverheadBytes;
+    dirty_key_bytes_ -= key.size();
     dirty_keys_.erase(position);
   }
   return is_imported ? context_.spool.append_command(compute_slot(key), command) : Status{};
@@ -270,6 +269,9 @@ bool ReplicationSpooler::can_replay_arguments(const std::string& name, Arguments
   if (clamps_read_count_ && name == "xsetid" && arguments.size() > 3) {
     return false;
   }
+  if (!context_.target_clamps_read_counts && has_clamped_read_count(name, arguments)) {
+    return false;
+  }
   if (is_one_of(name, {"setbit", "bitfield", "setrange"})) {
     return can_replay_offsets(arguments);
   }
@@ -308,7 +310,7 @@ Result<bool> ReplicationSpooler::register_write(std::string_view key) {
 Status ReplicationSpooler::mark_dirty(std::string_view key) {
   SLOTKV_ASSIGN_OR_RETURN(const bool is_imported, register_write(key));
   if (is_imported && dirty_keys_.emplace(key).second) {
-    dirty_key_bytes_ += key.size() + kDirtyKeyOverheadBytes;
+    dirty_key_bytes_ += key.size();
   }
   if (dirty_key_bytes_ > kMaxDirtyKeyBytes) {
     return make_error(

@@ -187,8 +187,10 @@ client::Command RunClaims::make_commit_arguments(const std::vector<FinishedSlots
     RunDescription description = request_.description;
     description.content_digest = content_digest_;
     if (!part.drained_offsets.empty()) {
-      std::tie(description.replication_id, description.drained_offset) =
-          *part.drained_offsets.begin();
+      const auto& [replication_id, drained] = *part.drained_offsets.begin();
+      description.replication_id = replication_id;
+      description.drained_offset = drained.offset;
+      description.write_call_count = drained.write_call_count;
     }
     arguments.insert(arguments.end(), {format_slot_set(part.slots), encode_value(description)});
   }

@@ -366,8 +366,8 @@ std::vector<FinishedSlots> list_finished_slots(const RunPlan& plan) {
   std::map<ReplicationOffsets, SlotSet> slots_by_offset;
   for (const SlotRun& run : plan.skipped_runs) {
     const RunDescription description = *decode_run(run).description;
-    slots_by_offset[{{description.replication_id, description.drained_offset}}].insert_set(
-        run.slots);
+    const DrainedOffset drained{description.drained_offset, description.write_call_count};
+    slots_by_offset[{{description.replication_id, drained}}].insert_set(run.slots);
   }
   std::vector<FinishedSlots> finished;
   finished.reserve(slots_by_offset.size());

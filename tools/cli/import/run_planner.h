@@ -16,6 +16,8 @@ namespace slotkv::cli {
 
 // The value of a run in an import record. Part of the disk format.
 struct RunDescription {
+  static constexpr size_t kVersion4FieldCount = 10;
+
   uint64_t sequence = 0;  // Exceeds that of each run that the records showed at its start.
   UnixTime start_time;
   std::string source_label;
@@ -28,6 +30,7 @@ struct RunDescription {
   uint64_t content_digest = 0;  // Without --follow.
   std::string replication_id;   // With --follow, the position up to which the source was drained.
   int64_t drained_offset = 0;
+  std::optional<int64_t> write_call_count;  // See DrainedOffset.
 };
 
 struct RunRequest {

@@ -30,6 +30,13 @@ bool has_started_another_save(const std::string& previous_info, const std::strin
           compute_field_change(previous_info, info, "rdb_current_bgsave_time_sec") < 0);
 }
 
+// Redis 6.2 does not count subcommands.
+bool shows_no_statistics_reset(const std::string& info) {
+  return parse_source_version(client::find_info_field(info, "redis_version").value_or("")) >=
+             SourceVersion{7, 0} &&
+         !client::find_info_field(info, "cmdstat_config|resetstat");
+}
+
 }  // namespace
 
 Status ShardReader::add_endpoint(Status status) const {
@@ -242,7 +249,7 @@ Status ShardReader::verify_no_writes_since(const FinishedSlots& finished, Target
   // PING also advances the offset, so the commands in between decide.
   const bool is_fenced = is_source_fenced();
   ReplicationLink link(context_, shard_.endpoint, connection_options_);
-  SLOTKV_RETURN_IF_ERROR(link.request_backlog(replication_id, drained->second));
+  SLOTKV_RETURN_IF_ERROR(link.request_backlog(replication_id, drained->second.offset));
   FencedDeletions deletions;
   while (link.get_offset() < end_offset) {
     SLOTKV_RETURN_IF_ERROR(link.poll_commands([&](Arguments arguments) -> Status {
@@ -251,10 +258,16 @@ Status ShardReader::verify_no_writes_since(const FinishedSlots& finished, Target
         deletions.add_command(arguments, finished.slots, context_.options.keys);
       } else if (is_replicated_write(name)) {
         return make_error("the source accepted {} after the drained offset {}",
-                          sanitize_text(to_upper_case(arguments[0])), drained->second);
+                          sanitize_text(to_upper_case(arguments[0])), drained->second.offset);
       }
       return {};
     }));
+  }
+  SLOTKV_ASSIGN_OR_RETURN(const client::Reply info, run_command({"INFO", "all"}));
+  // After a reset of the statistics, an equal count is no evidence.
+  if (count_write_calls(info.text) == drained->second.write_call_count &&
+      shows_no_statistics_reset(info.text)) {
+    return {};
   }
   const std::scoped_lock lock(node_mutex_);
   return deletions.verify_expired(context_, node_, target);

@@ -47,7 +47,7 @@ class ShardReader {
   Status verify_late_deletions(TargetCluster& target);
   // The replication ID and offset that spool_final_state has reached.
   ReplicationOffsets::value_type get_final_offset() const {
-    return {link_.get_replication_id(), final_offset_};
+    return {link_.get_replication_id(), {final_offset_, final_write_call_count_}};
   }
 
  private:

@@ -9,6 +9,8 @@
 namespace slotkv::cli {
 namespace {
 
+constexpr std::string_view kClampedReadCountOption = "CLAMPEDENTRIESREAD";
+
 bool has_keyword(Arguments options, std::string_view keyword) {
   return std::ranges::any_of(
       options, [&](std::string_view option) { return equals_ignoring_case(option, keyword); });
@@ -102,8 +104,12 @@ Arguments translate_read_count(Arguments arguments, std::vector<std::string_view
   std::ranges::replace_if(
       std::span(storage).subspan(kOptionIndex),
       [](std::string_view option) { return equals_ignoring_case(option, "entriesread"); },
-      "CLAMPEDENTRIESREAD");
+      kClampedReadCountOption);
   return storage;
+}
+
+bool has_clamped_read_count(std::string_view name, Arguments arguments) {
+  return name == "xgroup" && std::ranges::count(arguments, kClampedReadCountOption) > 0;
 }
 
 // XCLAIM key group consumer 0 id TIME time RETRYCOUNT count FORCE JUSTID [LASTID id]

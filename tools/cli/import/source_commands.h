@@ -31,6 +31,8 @@ Arguments translate_bitmap_command(Arguments arguments, std::vector<std::string_
 bool clamps_read_count(std::string_view redis_version, std::string_view valkey_version);
 // Returns `arguments`, or the equivalent in `storage` of an XGROUP command of such a server.
 Arguments translate_read_count(Arguments arguments, std::vector<std::string_view>& storage);
+// Whether translate_read_count may have changed the command. A node of release 0.4.0 refuses it.
+bool has_clamped_read_count(std::string_view name, Arguments arguments);
 // Before version 7.0, a claim of a deleted entry keeps its pending entry. Later versions remove it,
 // as slotkv does, and log the same XCLAIM. Returns the XACK that must precede an XCLAIM of an
 // earlier version, whose FORCE option then creates the pending entry again.

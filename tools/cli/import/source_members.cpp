@@ -100,7 +100,9 @@ int64_t SourceMembers::count_known_replicas(std::string_view run_id) const {
   return std::ssize(replica_ids);
 }
 
-Status SourceMembers::check_no_former_replica(const Endpoint& endpoint, std::string_view info) {
+Status SourceMembers::check_no_former_replica(const Endpoint& endpoint,
+                                              const Inspection& inspection) {
+  const std::string_view info = inspection.topology.info;
   Member& member = members_[endpoint];
   const int64_t synchronization_count = count_replica_synchronizations(info);
   const int64_t replica_count = count_known_replicas(member.run_id);
@@ -109,7 +111,7 @@ Status SourceMembers::check_no_former_replica(const Endpoint& endpoint, std::str
   if (member.is_followed && has_sentinel_) {
     explained_synchronization_count_ = explained_synchronization_count_.value_or(excess_count);
     excess_count -= *explained_synchronization_count_;
-  } else if (const std::string_view gap = find_statistics_gap(info);
+  } else if (const std::string_view gap = find_statistics_gap(info, inspection.client_id);
              member.is_followed && !gap.empty()) {
     cause = format_text("{}, and does not know its earlier replicas", gap);
   }
@@ -140,8 +142,8 @@ std::vector<Endpoint> SourceMembers::list_next_members(
 }
 
 Status SourceMembers::verify_topology() {
-  // The first endpoint and the reply to INFO of each standalone server, by its run ID.
-  std::map<std::string, std::pair<Endpoint, std::string>> servers;
+  // The first endpoint and the inspection of each standalone server, by its run ID.
+  std::map<std::string, std::pair<Endpoint, Inspection>> servers;
   for (std::set<Endpoint> visited_endpoints;;) {
     const std::vector<Endpoint> endpoints = list_next_members(visited_endpoints);
     if (endpoints.empty()) {
@@ -155,14 +157,13 @@ Status SourceMembers::verify_topology() {
       if (Member& member = members_.at(endpoints[index]); !is_cluster_ && !member.is_ignored) {
         // A server with several addresses is fenced through one.
         member.needs_fence &=
-            servers.try_emplace(member.run_id, endpoints[index], inspections[index]->topology.info)
-                .second;
+            servers.try_emplace(member.run_id, endpoints[index], *inspections[index]).second;
       }
     }
   }
   // Only now is it known which members are aliases.
-  for (const auto& [endpoint, info] : std::views::values(servers)) {
-    SLOTKV_RETURN_IF_ERROR(check_no_former_replica(endpoint, info));
+  for (const auto& [endpoint, inspection] : std::views::values(servers)) {
+    SLOTKV_RETURN_IF_ERROR(check_no_former_replica(endpoint, inspection));
   }
   return {};
 }
@@ -171,10 +172,11 @@ Result<SourceMembers::Inspection> SourceMembers::inspect_member(const Endpoint& 
   SourceNode node(endpoint, options_);
   SLOTKV_ASSIGN_OR_RETURN(SourceTopology topology, node.fetch_unchecked_topology());
   if (topology.nodes.empty()) {
+    SLOTKV_ASSIGN_OR_RETURN(const client::Reply client_id, node.run_command({"CLIENT", "ID"}));
     const std::shared_lock lock(context_.synchronization_mutex);
     SLOTKV_ASSIGN_OR_RETURN(client::Reply info, node.run_checked_command({"INFO", "ALL"}));
     topology.info = std::move(info.text);
-    return Inspection{std::move(topology), false, {}};
+    return Inspection{std::move(topology), false, {}, client_id.integer};
   }
   const Endpoint ip_endpoint = topology.nodes.front().ip_endpoint;
   return Inspection{std::move(topology), node.detect_atomic_migration(),

@@ -57,6 +57,7 @@ class SourceMembers {
     SourceTopology topology;
     Result<bool> has_atomic_migration;
     std::vector<Endpoint> listening_endpoints;  // Of a cluster node.
+    int64_t client_id = 0;  // Of the connection to a standalone server, if it permits CLIENT ID.
   };
 
   // Returns the members that verify_topology inspects concurrently in its next round.
@@ -68,8 +69,8 @@ class SourceMembers {
   // Fails if the server at the member's address may be an unrelated one.
   Status check_membership(const Member& member, const SourceTopology& topology) const;
   Status check_reported_topology(const Member& member, const Inspection& inspection) const;
-  // `info` is the reply of a standalone member to INFO ALL.
-  Status check_no_former_replica(const Endpoint& endpoint, std::string_view info);
+  // For a standalone member, whose `inspection` has the reply to INFO ALL.
+  Status check_no_former_replica(const Endpoint& endpoint, const Inspection& inspection);
   bool has_left_primary(std::string_view info) const;
   bool is_followed_primary(std::string_view id) const;
   void add_cluster_nodes(const std::vector<SourceClusterNode>& nodes);

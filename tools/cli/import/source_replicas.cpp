@@ -109,7 +109,10 @@ bool has_loaded_keys(std::string_view info) {
   using client::find_info_field;
   const int64_t key_count =
       sum_info_counters(info, "db", "keys", [](std::string_view) { return true; });
-  if (parse_info_integer(info, "rdb_last_load_keys_loaded") > 0) {
+  // Only a start or a rewrite sets the base size, and a first start leaves it at zero.
+  if (parse_info_integer(info, "rdb_last_load_keys_loaded") > 0 ||
+      (parse_info_integer(info, "aof_base_size") > 0 &&
+       parse_info_integer(info, "aof_last_rewrite_time_sec") < 0)) {
     return true;
   }
   if (find_info_field(info, "rdb_last_load_keys_loaded") ||
@@ -117,9 +120,28 @@ bool has_loaded_keys(std::string_view info) {
       find_info_field(info, "cmdstat_debug")) {
     return key_count > 0 && count_write_calls(info) == 0;
   }
-  return key_count > parse_info_integer(info, "rdb_changes_since_last_save") ||
-         (parse_info_integer(info, "aof_base_size") > 0 &&
-          parse_info_integer(info, "aof_last_rewrite_time_sec") < 0);
+  return key_count > parse_info_integer(info, "rdb_changes_since_last_save");
+}
+
+// Client IDs survive CONFIG RESETSTAT, unlike the count of connections. From version 7.0, each
+// loaded file of an AOF also takes one. So do a link to a primary, and the clients of a module.
+bool has_unexplained_client_ids(std::string_view info, int64_t client_id) {
+  using client::find_info_field;
+  std::istringstream lines{std::string(info)};
+  int64_t internal_count = 2;
+  for (std::string line; std::getline(lines, line);) {
+    if (line.starts_with("module:name=vectorset,")) {
+      ++internal_count;
+    } else if (line.starts_with("module:") && !line.starts_with("module:name=lua,")) {
+      return false;
+    }
+  }
+  // Other servers report both events in INFO, and a failed TLS handshake also takes an ID.
+  const bool needs_evidence = find_info_field(info, "aof_enabled") == "1" ||
+                              !find_info_field(info, "rdb_last_load_keys_loaded");
+  return needs_evidence && parse_info_integer(info, "second_repl_offset") < 0 &&
+         client_id > internal_count + parse_info_integer(info, "total_connections_received") +
+                         parse_info_integer(info, "rejected_connections");
 }
 
 }  // namespace
@@ -203,7 +225,7 @@ int64_t count_write_calls(std::string_view info) {
   });
 }
 
-std::string_view find_statistics_gap(std::string_view info) {
+std::string_view find_statistics_gap(std::string_view info, int64_t client_id) {
   // Redis 6.2 does not count subcommands. Only a synchronization creates a backlog, whether the
   // server serves it or, as the second replication ID then shows, has requested it.
   const bool has_unexplained_backlog =
@@ -217,8 +239,11 @@ std::string_view find_statistics_gap(std::string_view info) {
   const bool has_inherited_history = parse_info_integer(info, "second_repl_offset") >= 0 &&
                                      !client::find_info_field(info, "cmdstat_replicaof") &&
                                      !client::find_info_field(info, "cmdstat_slaveof");
-  return has_loaded_keys(info) || has_inherited_history
-             ? "has loaded its keys at a restart, or from another server"
+  if (has_loaded_keys(info) || has_inherited_history) {
+    return "has loaded its keys at a restart, or from another server";
+  }
+  return has_unexplained_client_ids(info, client_id)
+             ? "may have loaded an append-only file or run CONFIG RESETSTAT"
              : "";
 }
 
@@ -246,9 +271,12 @@ Result<std::set<Endpoint>> fetch_sentinel_servers(SourceNode& node) {
   const Result<client::Reply> replicas = query_sentinel("REPLICAS");
   SLOTKV_RETURN_IF_ERROR(replicas);
   std::set<Endpoint> servers{announcement.primary};
+  int64_t import_count = 0;  // Sentinel registers an import's link as a replica, and keeps it.
   for (const client::Reply& replica : replicas->elements) {
     if (auto server = make_endpoint(replica.get_field("ip").text, replica.get_field("port").text)) {
       servers.insert(*std::move(server));
+    } else {
+      ++import_count;
     }
   }
   // Sentinel can promote a replica with `replica-announced no`, but does not list it.
@@ -257,9 +285,9 @@ Result<std::set<Endpoint>> fetch_sentinel_servers(SourceNode& node) {
     SLOTKV_ASSIGN_OR_RETURN(const SourceTopology topology, node.fetch_unchecked_topology());
     servers.merge(list_unlisted_replicas(topology));
   }
-  if (std::cmp_less(servers.size() - 1, replica_count)) {
+  if (std::cmp_less(servers.size() - 1, replica_count - import_count)) {
     return make_error("it has {} replicas, of which only {} are announced or connected",
-                      replica_count, servers.size() - 1);
+                      replica_count - import_count, servers.size() - 1);
   }
   return servers;
 }

@@ -36,8 +36,8 @@ int64_t count_replica_synchronizations(std::string_view info);
 // Of clients. Expiries, evictions and refused commands do not count.
 int64_t count_write_calls(std::string_view info);
 // Returns why the count of synchronizations may not cover the whole history of the server's data,
-// or an empty text.
-std::string_view find_statistics_gap(std::string_view info);
+// or an empty text. `client_id` is that of a new connection that has preceded `info`, or zero.
+std::string_view find_statistics_gap(std::string_view info, int64_t client_id);
 
 // Returns the primary and the replicas, even disconnected ones, that a Sentinel of `node` knows.
 // Returns none if no Sentinel monitors `node`. Otherwise it waits about 2 s for an announcement.

@@ -22,6 +22,8 @@
 namespace slotkv::cli {
 namespace {
 
+constexpr Feature kClampedReadCountsFeature{"clamped read counts of imports", kFormatVersion5};
+
 class Importer {
  public:
   Importer(ClusterClient& cluster, const ImportOptions& options)
@@ -106,6 +108,8 @@ class Importer {
     create_readers();
     if (options_.follows_source) {
       context_.slots = plan.pending_slots;
+      context_.target_clamps_read_counts =
+          static_cast<bool>(check_feature_enabled(cluster_, kClampedReadCountsFeature));
       cutover_.emplace(options_, target_, readers_,
                        SourceMembers(context_, topology_, source_options_),
                        list_finished_slots(plan));
