@@ -10,3 +10,18 @@ entries were clamped to one commit time, at which the cut then ended.
 time.
 
 **Tests.** `test_restore_covers_the_downtime_of_a_follower_whose_clock_was_ahead`.
+
+## The shards still ended seconds apart
+
+**Found by** another tester (a model). For times in a window of 300 ms of such a downtime, one shard ended at the chosen time and the others 4.9 s earlier.
+
+**Cause.** Entries that were clamped by less than the margin kept the stream's old commit time. The cut took that as the common instant, and ended
+the other shards before the downtime. A wall clock that is set forward between two runs displaces commit times in the same way.
+
+**Fix.** The archive's clock no longer omits the downtime. A starting follower asks one primary how much shard time has passed since its stream ended,
+and uses its own wall clock only if that agrees within the margin. Ignoring the instant beside unordered entries would have missed shards
+that were idle during the downtime.
+
+**Cost.** One request at the start. A restarted follower waits until any followed shard has a primary.
+
+**Test.** `test_shards_end_together_in_the_downtime_of_a_follower_whose_clock_was_ahead`.

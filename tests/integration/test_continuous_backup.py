@@ -1,5 +1,6 @@
 """`slotkv backup --follow` records all writes, and `slotkv import` restores any recorded time."""
 
+import bisect
 import itertools
 import json
 import signal
@@ -404,21 +405,62 @@ def test_malformed_restore_time_is_refused(text: str) -> None:
     assert "--until" in result.stderr
 
 
+@pytest.fixture
+def start_follower_ahead(
+    start_follower: StartFollower, tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> StartFollower:
+    """Starts a follower whose wall clock is ahead until it is started again."""
+
+    def start(cluster: Cluster, offset_seconds: int) -> Follower:
+        clock_path, now_ns = tmp_path / "clocks", time.monotonic_ns()
+        # Of the wall and the monotonic clock.
+        start_values = (time.time_ns() + offset_seconds * 10**9, now_ns)
+        clock_path.write_bytes(b"".join(struct.pack("qqd", now_ns, ns, 1) for ns in start_values))
+        with monkeypatch.context() as patch:
+            patch.setenv("LD_PRELOAD", str(BUILD_DIRECTORY / "tests/harness/libclock_faults.so"))
+            patch.setenv("SLOTKV_CLOCK_FILE", str(clock_path))
+            follower = start_follower(cluster)
+        follower.wait_until_current()
+        return follower
+
+    return start
+
+
+def test_shards_end_together_in_the_downtime_of_a_follower_whose_clock_was_ahead(
+    start_cluster: StartCluster, start_follower_ahead: StartFollower
+) -> None:
+    cluster = start_cluster(2)
+    keys = [make_key(shard.get_slots()[0]) for shard in cluster.shards]
+    follower = start_follower_ahead(cluster, 2)
+    acknowledgement_times: list[Decimal] = []
+
+    def write_next_number() -> None:
+        number = len(acknowledgement_times)
+        cluster.execute("SET", keys[number % 2], number)
+        acknowledgement_times.append(read_wall_time())
+
+    with repeat_in_background(write_next_number):
+        wait_until(lambda: cluster.execute("EXISTS", keys[1]), "both keys exist")
+        follower.wait_until_current()
+        follower.kill()
+        # By the first run's clock, the backup ends at about this time.
+        end_time = read_wall_time() + 2
+        wait_until(lambda: read_wall_time() > end_time + 1, "that time has passed")
+    follower.start()
+    follower.wait_until_current()
+
+    for offset_ms in (50, 150, 250, 350, 450):
+        restore_time = end_time - Decimal(offset_ms) / 1000
+        values = restore_values(start_cluster(1), follower, "--until", restore_time)
+        min_count = bisect.bisect(acknowledgement_times, restore_time - CLOCK_TOLERANCE)
+        assert min(int(values[key]) for key in keys) >= min_count - 2
+
+
 def test_restore_covers_the_downtime_of_a_follower_whose_clock_was_ahead(
-    start_cluster: StartCluster,
-    start_follower: StartFollower,
-    tmp_path: Path,
-    monkeypatch: pytest.MonkeyPatch,
+    start_cluster: StartCluster, start_follower_ahead: StartFollower
 ) -> None:
     cluster, target = start_cluster(2), start_cluster(1)
-    clock_path, now_ns = tmp_path / "clocks", time.monotonic_ns()
-    start_values = (time.time_ns() + 600 * 10**9, now_ns)  # Of the wall and the monotonic clock.
-    clock_path.write_bytes(b"".join(struct.pack("qqd", now_ns, ns, 1) for ns in start_values))
-    with monkeypatch.context() as patch:
-        patch.setenv("LD_PRELOAD", str(BUILD_DIRECTORY / "tests/harness/libclock_faults.so"))
-        patch.setenv("SLOTKV_CLOCK_FILE", str(clock_path))
-        follower = start_follower(cluster)
-    follower.wait_until_current()
+    follower = start_follower_ahead(cluster, 600)
     follower.terminate()
     cluster.execute("SET", "seat", "sold")
     restore_time = read_wall_time() + 2 * CLOCK_TOLERANCE

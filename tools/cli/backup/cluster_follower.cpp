@@ -6,6 +6,7 @@
 
 #include <list>
 
+#include "cli/backup/archive_clock.h"
 #include "cli/backup/archive_index.h"
 #include "cli/backup/map_poller.h"
 #include "cli/backup/restore_time.h"
@@ -26,16 +27,6 @@ constexpr Duration kStopTimeout = 2s;
 constexpr uint64_t kMaxStreamBytesPerCopyByte = 5;
 constexpr uint64_t kMinRenewedStreamBytes = 256 * kMiB;
 
-// The archive's clock approximates Unix time, but it never steps and never goes backward.
-Duration compute_clock_offset(const ArchiveIndex& index) {
-  const ClockReading now = read_clocks();
-  Duration start_time = now.wall.time_since_epoch();
-  for (const ArchivedStream& stream : index.streams) {
-    start_time = std::max(start_time, stream.end_commit_time.time_since_epoch());
-  }
-  return start_time - now.monotonic.time_since_epoch();
-}
-
 // Returns the streams of each shard that can continue, and that no later one has replaced yet.
 std::map<ShardId, std::vector<const ArchivedStream*>> list_open_streams(const ArchiveIndex& index) {
   std::map<ShardId, std::vector<const ArchivedStream*>> open_streams;
@@ -54,14 +45,15 @@ std::map<ShardId, std::vector<const ArchivedStream*>> list_open_streams(const Ar
 class ClusterFollower {
  public:
   ClusterFollower(FileSystem& directory, const BackupOptions& options,
-                  client::ConnectionOptions connection_options, ArchiveIndex index)
+                  client::ConnectionOptions connection_options, ArchiveIndex index,
+                  Duration clock_offset)
       : directory_(directory),
         options_(options),
         connection_options_(std::move(connection_options)),
         index_(std::move(index)),
         ranges_(list_restorable_ranges(index_)),
         reported_ranges_(ranges_),
-        clock_offset_(compute_clock_offset(index_)) {}
+        clock_offset_(clock_offset) {}
 
   Status follow_shards(const MapPoller& poller) {
     // A shard without slots may still have outcomes, unless it is added later.
@@ -390,10 +382,13 @@ Status follow_cluster(ClusterClient& cluster, FileSystem& directory, const Backu
   if (options.retention_seconds) {
     index.retention = *options.retention_seconds * 1s;
   }
+  SLOTKV_ASSIGN_OR_RETURN(const Duration clock_offset,
+                          measure_archive_clock_offset(cluster, index));
   client::install_stop_signal_handler();
   client::ConnectionOptions connection_options = cluster.get_connections().get_options();
   connection_options.reply_timeout = kStreamReplyTimeout;
-  ClusterFollower follower(directory, options, std::move(connection_options), std::move(index));
+  ClusterFollower follower(directory, options, std::move(connection_options), std::move(index),
+                           clock_offset);
   return follower.follow_shards(MapPoller(cluster));
 }
 

@@ -3,6 +3,7 @@
 #include <sstream>
 
 #include "cli/import/source_commands.h"
+#include "cli/time_reply.h"
 #include "util/slot_tags.h"
 
 namespace slotkv::cli {
@@ -11,13 +12,6 @@ namespace {
 constexpr size_t kPipelinedKeyCount = 128;
 constexpr SourceVersion kMinFunctionVersion{7, 0};
 
-// Returns the time of a reply to TIME, in milliseconds.
-int64_t parse_time_reply(const client::Reply& reply) {
-  return reply.elements.size() != 2 ? 0
-                                    : parse_int64(reply.elements[0].text).value_or(0) * 1000 +
-                                          parse_int64(reply.elements[1].text).value_or(0) / 1000;
-}
-
 // `replies` are those of PEXPIRETIME, or of TIME, PTTL and TIME. Returns nothing if the source's
 // clock has advanced between those, which leaves the base of PTTL unknown.
 std::optional<UnixTime> compute_deadline(std::span<const client::Reply> replies) {
@@ -25,11 +19,15 @@ std::optional<UnixTime> compute_deadline(std::span<const client::Reply> replies)
   if (time_ms == -1) {
     return kNoDeadline;
   }
-  const int64_t base_ms = parse_time_reply(replies.front());
-  if (base_ms != parse_time_reply(replies.back())) {
+  if (replies.size() == 1) {
+    return make_unix_time(time_ms);
+  }
+  const Result<Duration> start_time = parse_time_reply(replies.front());
+  const Result<Duration> end_time = parse_time_reply(replies.back());
+  if (!start_time || !end_time || *start_time / 1ms != *end_time / 1ms) {
     return std::nullopt;
   }
-  return make_unix_time(base_ms + time_ms);
+  return make_unix_time(*start_time / 1ms + time_ms);
 }
 
 void queue_transaction(client::Connection& connection, std::span<const char* const> names,

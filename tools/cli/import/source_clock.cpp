@@ -4,6 +4,7 @@
 
 #include "cli/import/source_replicas.h"
 #include "cli/retry.h"
+#include "cli/time_reply.h"
 #include "transfer/transfer_context.h"
 #include "util/text.h"
 
@@ -16,13 +17,8 @@ Result<microseconds> fetch_target_time(TargetCluster& target, Slot slot, Duratio
   microseconds time{};
   SLOTKV_RETURN_IF_ERROR(retry_until_success(timeout, [&]() -> Status {
     SLOTKV_ASSIGN_OR_RETURN(const auto owners, target.group_by_owner({{{slot, slot}}}));
-    SLOTKV_ASSIGN_OR_RETURN(const client::Reply reply,
-                            target.run_on_primary(owners.begin()->first, {"TIME"}));
-    if (reply.elements.size() != 2) {
-      return Error{"the target's reply to TIME is malformed"};
-    }
-    time = parse_int64(reply.elements[0].text).value_or(0) * 1s +
-           microseconds(parse_int64(reply.elements[1].text).value_or(0));
+    SLOTKV_ASSIGN_OR_RETURN(
+        time, parse_time_reply(target.run_on_primary(owners.begin()->first, {"TIME"})));
     return {};
   }));
   return time;
