@@ -6,6 +6,7 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 
 from harness import get_error_code, wait_until
+from harness.command_relay import run_relay
 from harness.imports import run_failing_import, run_import, unfence_source
 from harness.programs import run_program
 from harness.reference_servers import REFERENCE_NAMES, form_reference_cluster
@@ -261,6 +262,20 @@ def test_unfence_that_cannot_delete_the_marker_leaves_the_fence(replicated_targe
     assert get_write_error(primary) == "NOREPLICAS"
 
 
+def test_unfence_closes_a_mirror_that_has_reconnected_meanwhile(replicated_target):
+    _, primary, _, _ = replicated_target
+    with primary.connect() as client:
+
+        def reconnect_mirror():
+            client.execute("CLIENT", "SETNAME", "slotkv-mirror-reconnected")
+
+        # The deletion of the marker follows the first disconnection, and precedes the token's end.
+        with run_relay(primary.port, "UNBLOCK", reconnect_mirror) as url:
+            run_program("slotkv", "unfence", "--from", url)
+
+        assert "slotkv-mirror-reconnected" not in primary.execute("CLIENT", "LIST")
+
+
 def test_concurrent_unfence_commands_succeed(replicated_target):
     _, primary, replica, _ = replicated_target
     primary.execute("CLIENT", "PAUSE", 600_000, "WRITE")
@@ -308,6 +323,46 @@ def test_mirror_follows_the_replica_of_a_dead_primary(replicated_target):
 
     assert "No write is missing" in result.stdout
     assert f"{primary.address} stays fenced" in result.stderr
+
+
+def test_deposed_primary_is_not_promoted(replicated_target):
+    source, primary, replica, mirror = replicated_target
+    replica.execute("REPLICAOF", "NO", "ONE")
+    source.execute("SET", "order", 1)
+
+    result = mirror.run_promote(check=False)
+
+    assert result.returncode == 1 and f"{replica.address} has been promoted" in result.stderr
+    assert get_write_error(primary) == get_write_error(replica) == "NOREPLICAS"
+    wait_until(lambda: "has been promoted" in mirror.read_output(), "the mirror reports it")
+    primary.replicate_from(replica)
+    mirror.set_target_address(replica.address)
+    mirror.wait_until_current()
+    mirror.promote_planned()
+    assert replica.execute("GET", "order") == "1"
+
+
+def test_deposed_cluster_primary_is_not_promoted(one_shard_target):
+    _, primary, replica, mirror = one_shard_target
+    for server in (primary, replica):
+        server.execute("DEBUG", "DROP-CLUSTER-PACKET-FILTER", -2)  # All packets of the bus.
+    replica.execute("CLUSTER", "FAILOVER", "TAKEOVER")
+
+    result = mirror.run_promote(check=False)
+
+    assert result.returncode == 1 and f"{replica.address} has been promoted" in result.stderr
+
+
+def test_promotion_waits_for_a_connected_replica(replicated_target):
+    source, _, replica, mirror = replicated_target
+    replica.execute("CLIENT", "PAUSE", 600_000, "WRITE")
+    source.execute("SET", "order", 1)
+    mirror.wait_until_current()
+    mirror.terminate()
+
+    result = mirror.run_promote("--source-fenced", "--timeout", 1, check=False)
+
+    assert result.returncode == 1 and f"{replica.address} lacks writes" in result.stderr
 
 
 def test_used_directory_keeps_newer_writes_at_another_address(

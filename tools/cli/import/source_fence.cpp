@@ -106,6 +106,22 @@ Status disconnect_held_clients(SourceNode& node) {
   });
 }
 
+// `value` is that of the fence's first setting. A mirror checks the token before it sends a batch,
+// so its connections must be closed once the token is gone, and before other writers are admitted.
+Status end_mirror_ownership(SourceNode& node, int64_t value, bool may_have_mirror) {
+  if (const Status status = delete_fence_marker(node); !status) {
+    return make_error("cannot delete the function library {}, so the fence stays: {}",
+                      kFenceMarkerName, status.get_error().message);
+  }
+  if (may_have_mirror) {
+    SLOTKV_RETURN_IF_ERROR(
+        node.run_checked_command({"CONFIG", "SET", kFenceSettings.front(),
+                                  std::to_string(get_unfenced_value(value) + kFenceOffset)}));
+    SLOTKV_RETURN_IF_ERROR(disconnect_held_clients(node));
+  }
+  return {};
+}
+
 }  // namespace
 
 Result<std::string> predict_volatility_cause(SourceNode& node, bool may_rewrite) {
@@ -208,7 +224,7 @@ bool is_node_fenced(SourceNode& node) {
   return is_fenced && *is_fenced;
 }
 
-Status unfence_node(SourceNode& node) {
+Status unfence_node(SourceNode& node, bool may_have_mirror) {
   const std::string address = format_endpoint(node.get_endpoint());
   if (const Status status = disconnect_held_clients(node); !status) {
     print_warning("{} may run writes that its pause has held: {}", address,
@@ -230,11 +246,8 @@ Status unfence_node(SourceNode& node) {
       print_warning("the users of {} may still lack EVAL and EVALSHA: {}", address,
                     status.get_error().message);
     }
-    if (const Status status =
-            decode_fence_token(*readable_value) != 0 ? delete_fence_marker(node) : Status{};
-        !status) {
-      return make_error("cannot delete the function library {}, so the fence stays: {}",
-                        kFenceMarkerName, status.get_error().message);
+    if (decode_fence_token(*readable_value) != 0) {
+      SLOTKV_RETURN_IF_ERROR(end_mirror_ownership(node, *readable_value, may_have_mirror));
     }
     SLOTKV_RETURN_IF_ERROR(set_fence_offset(node, 0));
     if (const std::string cause = rewrite_configuration(node);

@@ -35,7 +35,9 @@ Result<int64_t> fetch_fence_token(SourceNode& node);
 bool is_node_fenced(SourceNode& node);
 // Deletes a mirror's marker, restores the settings that fence_node has changed, and ends any pause.
 // Idempotent. Only an operator may ask for this, since any run of an import may rely on the fence.
-Status unfence_node(SourceNode& node);
+// With `may_have_mirror`, the token ends before the fence. A promotion has ended its mirror, and
+// needs the token if it is interrupted.
+Status unfence_node(SourceNode& node, bool may_have_mirror);
 
 // Fails if a primary, whose reply to INFO is `info`, meets its min-replicas-to-write only because
 // it counts imports as replicas.

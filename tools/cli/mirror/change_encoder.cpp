@@ -13,6 +13,10 @@ constexpr size_t kEncoderThreadCount = 4;
 
 std::string format_unix_ms(UnixTime time) { return std::to_string(to_unix_ms(time)); }
 
+bool has_deadline(const Entry& entry) {
+  return entry.get_key_deadline() != kNoDeadline || entry.is_expiring_hash();
+}
+
 // For field deadlines, whose payload differs between Redis and Valkey, and for the largest values.
 std::vector<client::Command> encode_elements(const std::string& key, const Entry& entry,
                                              const TargetLimits& limits) {
@@ -44,6 +48,9 @@ std::vector<client::Command> encode_elements(const std::string& key, const Entry
 
 Result<std::vector<client::Command>> encode_entry(KeyReader& reader, const std::string& key,
                                                   const Entry& entry, const TargetLimits& limits) {
+  if (limits.is_clock_ahead && has_deadline(entry)) {
+    return Error{"the target's clock is ahead of the source's, so the key would expire early"};
+  }
   const UnixTime deadline = entry.get_key_deadline();
   std::vector<client::Command> commands;
   if (entry.get_type() == ValueType::kString) {
@@ -138,6 +145,7 @@ Result<std::vector<client::Command>> ChangeEncoder::encode_changes(
       }
     }
   });
+  repeats_expiring_keys_ = false;
   std::vector<client::Command> commands;
   for (auto& [owner, task] : tasks) {
     SLOTKV_RETURN_IF_ERROR(task.status);
@@ -199,7 +207,11 @@ void ChangeEncoder::encode_key(KeyReader& reader, const std::string& key, const 
     return;
   }
   const uint64_t digest = compute_command_digest(reader.get_keyspace().get_hasher(), *commands);
-  if (std::exchange(item->second, digest) != digest) {
+  const bool is_expiring = has_deadline(*entry);
+  if (is_expiring && !has_encoded_deadline_) {
+    has_encoded_deadline_ = true;
+  }
+  if (std::exchange(item->second, digest) != digest || (is_expiring && repeats_expiring_keys_)) {
     std::ranges::move(*commands, std::back_inserter(output));
   }
 }

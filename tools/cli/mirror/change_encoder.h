@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <boost/unordered/unordered_flat_map.hpp>
 #include <mutex>
 
@@ -22,6 +23,9 @@ class ChangeEncoder {
   // replaces it, and the encoder assumes that the target applies that.
   Result<std::vector<client::Command>> encode_changes(
       const FeedPosition& position, const std::vector<client::Command>& failed_commands);
+  // Makes the next result repeat the keys with deadlines in its changed slots. Returns false if no
+  // key has ever had one.
+  bool repeat_expiring_keys() { return repeats_expiring_keys_ = has_encoded_deadline_; }
   // Returns the keys whose present values exceed the limits. The target may have earlier values.
   std::vector<RefusedKey> list_refused_keys() const;
 
@@ -42,6 +46,8 @@ class ChangeEncoder {
   void set_refusal(const std::string& key, const Status& status);
 
   const TargetLimits limits_;
+  std::atomic<bool> has_encoded_deadline_ = false;
+  bool repeats_expiring_keys_ = false;
   std::mutex refusal_mutex_;
   std::map<std::string, std::string> refusal_causes_;  // By key. None of them has a digest.
   // For each slot, the digests of the commands by key.

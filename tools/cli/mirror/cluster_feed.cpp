@@ -64,6 +64,17 @@ ClusterFeed::ClusterFeed(ClusterClient& cluster)
   position_.owners.resize(kSlotCount);
 }
 
+std::optional<Duration> ClusterFeed::estimate_clock_offset() const {
+  std::optional<Duration> offset;
+  for (const auto& [shard_id, shard] : shards_) {
+    if (shard.catch_up_time > MonotonicTime{}) {
+      offset = std::max(offset, std::optional<Duration>(shard.end_time.time_since_epoch() -
+                                                        shard.catch_up_time.time_since_epoch()));
+    }
+  }
+  return offset;
+}
+
 void ClusterFeed::advance_shards() {
   update_streams();
   if (states_.empty()) {

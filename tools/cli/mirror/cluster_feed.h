@@ -41,6 +41,8 @@ class ClusterFeed {
   // All later positions include the writes that have run before this call.
   void require_current_writes() { barrier_time_ = read_monotonic_clock(); }
   void mark_all_slots_changed() { position_.changed_slots = {{kAllSlots}}; }
+  // Returns an upper bound of the shards' time minus the local monotonic time, once one is known.
+  std::optional<Duration> estimate_clock_offset() const;
   std::shared_ptr<const ClusterMap> get_map() const { return poller_.get_map(); }
 
  private:

@@ -4,12 +4,17 @@
 
 #include "cli/console.h"
 #include "cli/import/source_fence.h"
+#include "cli/import/source_replicas.h"
 #include "cli/mirror/fence_marker.h"
+#include "cli/retry.h"
 
 namespace slotkv::cli {
 namespace {
 
 constexpr const char* kReplicatedBytesField = "total_net_repl_input_bytes";
+// These bound the share of a running mirror's time that an unreachable server takes.
+constexpr Duration kProbeTimeout = 500ms;
+constexpr Duration kProbeRetryInterval = 30s;
 
 std::string get_info_text(std::string_view info, const char* name) {
   return std::string(client::find_info_field(info, name).value_or(""));
@@ -17,6 +22,33 @@ std::string get_info_text(std::string_view info, const char* name) {
 
 bool is_cluster_node(std::string_view info) {
   return client::find_info_field(info, "cluster_enabled") == "1";
+}
+
+// Returns the one of `primaries` whose INFO has `value` in the field `name`, or null.
+const std::string* find_primary_info(const FencedServers::PrimaryInfos& primaries, const char* name,
+                                     std::string_view value) {
+  for (const auto& [endpoint, info] : primaries) {
+    if (client::find_info_field(info, name) == value) {
+      return &info;
+    }
+  }
+  return nullptr;
+}
+
+// A former standalone primary returns in that role too, until it is made a replica.
+bool is_promoted(const FencedServer& server, const SourceTopology& topology,
+                 const FencedServers::PrimaryInfos& primaries) {
+  const std::string_view info = topology.info;
+  if (get_info_text(info, "role") != "master" ||
+      find_primary_info(primaries, "run_id", get_info_text(info, "run_id")) != nullptr) {
+    return false;
+  }
+  if (!topology.nodes.empty()) {
+    return !topology.nodes.front().slots.is_empty();
+  }
+  return server.replication_id.empty() ||
+         find_primary_info(primaries, "master_replid", get_info_text(info, "master_replid2")) !=
+             nullptr;
 }
 
 }  // namespace
@@ -107,6 +139,56 @@ Result<bool> FencedServers::verify_primary(SourceNode& primary, std::string_view
   return verdict;
 }
 
+Status FencedServers::check_not_replaced(const PrimaryInfos& primaries, bool asks_all_servers) {
+  client::ConnectionOptions options = options_;
+  std::set<Endpoint> connected_replicas;
+  if (!asks_all_servers) {
+    options.connect_timeout = options.reply_timeout = kProbeTimeout;
+    for (const auto& [endpoint, info] : primaries) {
+      connected_replicas.merge(list_unlisted_replicas({.info = info}));
+    }
+  }
+  for (const FencedServer& server : servers_) {
+    if (primaries.contains(server.endpoint) || connected_replicas.contains(server.endpoint) ||
+        (!asks_all_servers && read_monotonic_clock() < retry_times_[server.endpoint])) {
+      continue;
+    }
+    const auto topology = SourceNode(server.endpoint, options).fetch_unchecked_topology();
+    if (!topology) {
+      retry_times_[server.endpoint] = read_monotonic_clock() + kProbeRetryInterval;
+    } else if (is_promoted(server, *topology, primaries)) {
+      return make_error(
+          "the target's server {} has been promoted, so the mirror's primary may have been "
+          "replaced. Make one of them a replica of the other",
+          sanitize_text(format_endpoint(server.endpoint)));
+    }
+  }
+  return {};
+}
+
+Status FencedServers::wait_for_replicas(const PrimaryInfos& primaries, Duration timeout) const {
+  for (const FencedServer& server : servers_) {
+    SourceNode node(server.endpoint, options_);
+    const auto check_offset = [&]() -> Status {
+      const Result<client::Reply> info = node.run_checked_command({"INFO", "replication"});
+      if (!info || get_info_text(info->text, "master_link_status") != "up") {
+        return {};
+      }
+      const std::string* const primary_info =
+          find_primary_info(primaries, "master_replid", get_info_text(info->text, "master_replid"));
+      if (primary_info != nullptr &&
+          parse_int64(get_info_text(info->text, "slave_repl_offset")) <
+              parse_int64(get_info_text(*primary_info, "master_repl_offset"))) {
+        return make_error("the target's replica {} lacks writes of its primary",
+                          sanitize_text(format_endpoint(server.endpoint)));
+      }
+      return {};
+    };
+    SLOTKV_RETURN_IF_ERROR(retry_until_success(timeout, check_offset));
+  }
+  return {};
+}
+
 Status FencedServers::unfence_servers(bool skips_unreachable) const {
   Status result;
   for (size_t index = 1; index < servers_.size(); ++index) {
@@ -114,7 +196,7 @@ Status FencedServers::unfence_servers(bool skips_unreachable) const {
     SourceNode node(server.endpoint, options_);
     const auto unfence_server = [&]() -> Status {
       SLOTKV_ASSIGN_OR_RETURN(const int64_t token, fetch_fence_token(node));
-      return token == token_ ? unfence_node(node) : Status{};
+      return token == token_ ? unfence_node(node, /*may_have_mirror=*/false) : Status{};
     };
     if (const Status status = unfence_server(); !status) {
       print_warning("{} stays fenced until it gets `slotkv unfence`: {}",

@@ -13,6 +13,8 @@ namespace slotkv::cli {
 // Each `info` is the server's reply to INFO.
 class FencedServers {
  public:
+  using PrimaryInfos = std::map<Endpoint, std::string>;
+
   FencedServers(client::ConnectionOptions options, int64_t token)
       : options_(std::move(options)), token_(token) {}
 
@@ -25,6 +27,12 @@ class FencedServers {
   // `primary` has the token. Returns false if the fence was lifted on another server, whose writes
   // `primary` may have replicated. Fails while that is unknown.
   Result<bool> verify_primary(SourceNode& primary, std::string_view info) const;
+  // Fails if another server has been promoted, of which a deposed primary knows nothing. Ignores
+  // the unreachable ones. Unless `asks_all_servers`, it also omits the connected replicas, and
+  // those that were recently unreachable.
+  Status check_not_replaced(const PrimaryInfos& primaries, bool asks_all_servers);
+  // Waits until each connected replica has the offset that its primary has reported.
+  Status wait_for_replicas(const PrimaryInfos& primaries, Duration timeout) const;
   // Lifts the fence of each standalone server other than the primary that still has the token.
   // Fails for an unreachable replica, unless `skips_unreachable`.
   Status unfence_servers(bool skips_unreachable) const;
@@ -41,6 +49,7 @@ class FencedServers {
   // What each primary had received as a replica, by run ID. While it is unchanged, so are its
   // writers, unless the server has ever run CONFIG RESETSTAT.
   std::map<std::string, std::string> replicated_bytes_;
+  std::map<Endpoint, MonotonicTime> retry_times_;  // Of check_not_replaced.
 };
 
 }  // namespace slotkv::cli

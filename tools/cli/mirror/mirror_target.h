@@ -31,6 +31,9 @@ class MirrorTarget {
   virtual Status store_fence_owner() = 0;
   // Follows a refresh_identity that shows this mirror as the owner. See fence_marker.h.
   virtual Status store_fence_markers() { return {}; }
+  // Both follow refresh_identity, and do nothing on a slotkv cluster. See FencedServers.
+  virtual Status check_not_replaced(bool /*asks_all_servers*/) { return {}; }
+  virtual Status wait_for_replicas(Duration /*timeout*/) { return {}; }
   // Unlike the identity, it survives restarts and failovers.
   virtual std::string get_name() const = 0;
   // Zero unless the target is a slotkv cluster.

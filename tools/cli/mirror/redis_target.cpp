@@ -139,6 +139,14 @@ class RedisTarget final : public MirrorTarget {
     return {};
   }
 
+  Status check_not_replaced(bool asks_all_servers) override {
+    return fenced_servers_.check_not_replaced(primary_infos_, asks_all_servers);
+  }
+
+  Status wait_for_replicas(Duration timeout) override {
+    return fenced_servers_.wait_for_replicas(primary_infos_, timeout);
+  }
+
   Status set_fenced(bool is_fenced) override {
     if (!is_fenced) {
       return unfence_source(get_node(primaries_.begin()->first));
@@ -229,6 +237,10 @@ class RedisTarget final : public MirrorTarget {
     const auto get_field = [&](const char* name) {
       return client::find_info_field(own.info, name).value_or("");
     };
+    const Duration time =
+        std::chrono::microseconds(parse_int64(get_field("server_time_usec")).value_or(0));
+    identity.clock_offset = std::max(
+        identity.clock_offset, std::optional(time - read_monotonic_clock().time_since_epoch()));
     const auto version = parse_source_version(get_field("redis_version"));
     if (version < SourceVersion{7, 0}) {
       return make_error("the target {} needs version 7.0 or later", address);
@@ -370,7 +382,7 @@ class RedisTarget final : public MirrorTarget {
   FencedServers fenced_servers_;
   bool is_cluster_ = false;
   std::vector<Endpoint> members_;
-  std::map<Endpoint, std::string> primary_infos_;  // The replies to INFO in refresh_identity.
+  FencedServers::PrimaryInfos primary_infos_;  // From refresh_identity.
   std::map<Endpoint, std::string> loaded_markers_;
   bool has_reported_marker_refusal_ = false;
   std::set<Endpoint> fenced_members_;

@@ -24,12 +24,16 @@ struct ShardPosition {
   uint64_t get_position_number() const { return value >> kAttemptBitCount; }
 };
 
+// A Redis target whose clock is further ahead of the source's gets no deadline.
+inline constexpr Duration kMaxTargetClockLead = 5s;
+
 struct TargetLimits {
   // Its RESTORE accepts slotkv's payload of a hash with field deadlines, and limits the size of its
   // effects.
   bool is_slotkv = false;
   size_t max_argument_bytes = SIZE_MAX;
   bool has_field_deadlines = true;
+  bool is_clock_ahead = false;  // Of the source's, so it would delete keys before their deadlines.
   UnixTime max_field_deadline = UnixTime::max();
   SlotSet compact_slots;  // Their primaries need BackLengthWidth::kCompact.
 
@@ -65,6 +69,8 @@ struct TargetIdentity {
   size_t foreign_count = 0;  // Of the fenced primaries, by another mirror.
   TargetLimits limits;
   std::vector<FencedServer> fenced_servers;
+  // The latest Unix time among the primaries of a Redis target, minus the local monotonic time.
+  std::optional<Duration> clock_offset;
 
   bool is_fenced() const { return fenced_count == primary_count; }
   bool is_owned() const { return owned_count == primary_count; }

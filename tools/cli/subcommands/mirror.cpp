@@ -47,10 +47,14 @@ class Mirror {
         SLOTKV_RETURN_IF_ERROR(feed_.visit_position(
             [this](const FeedPosition& position) { return store_position(position); }));
         SLOTKV_RETURN_IF_ERROR(is_position_pending_ ? apply_position() : Status{});
-        if (is_target_current_ && !request_id_.empty() && state_.drain_request_id == request_id_) {
-          print_line("The source is read-only, and the target has all of its writes");
-          return {};
-        }
+      }
+      if (is_drained()) {
+        next_check_time_ = MonotonicTime::min();
+        SLOTKV_RETURN_IF_ERROR(check_target());
+      }
+      if (is_drained()) {
+        print_line("The source is read-only, and the target has all of its writes");
+        return {};
       }
       std::this_thread::sleep_until(next_step_time);
     }
@@ -65,6 +69,20 @@ class Mirror {
     }
   }
 
+  bool is_drained() const {
+    return is_target_current_ && !request_id_.empty() && state_.drain_request_id == request_id_;
+  }
+
+  // The result changes back only at half the limit, because each change sends all keys again.
+  bool is_target_clock_ahead() const {
+    const std::optional<Duration> source_offset = feed_.estimate_clock_offset();
+    const bool was_ahead = encoder_ && encoder_->get_limits().is_clock_ahead;
+    if (!source_offset || !target_clock_offset_) {
+      return was_ahead;
+    }
+    return *target_clock_offset_ - *source_offset > kMaxTargetClockLead / (was_ahead ? 2 : 1);
+  }
+
   // Returns whether `status` is a success. Otherwise the next step checks the target again.
   bool record_target_status(const Status& status) {
     if (!status) {
@@ -77,10 +95,11 @@ class Mirror {
 
   // Returns false if the target is unavailable.
   Result<bool> check_target() {
-    if (read_monotonic_clock() < next_check_time_) {
+    if (read_monotonic_clock() < next_check_time_ &&
+        is_target_clock_ahead() == encoder_->get_limits().is_clock_ahead) {
       return true;
     }
-    const Result<TargetIdentity> identity = target_.refresh_identity();
+    Result<TargetIdentity> identity = target_.refresh_identity();
     if (!identity) {
       return record_target_status(identity.get_error());
     }
@@ -92,6 +111,10 @@ class Mirror {
     if (!record_target_status(target_.store_fence_markers())) {
       return false;
     }
+    target_clock_offset_ = identity->clock_offset;
+    identity->limits.is_clock_ahead = is_target_clock_ahead();
+    primary_status_ = target_.check_not_replaced(/*asks_all_servers=*/false);
+    is_target_current_ &= static_cast<bool>(primary_status_);
     const bool has_lost_writes = !has_acknowledged_writes(state_, *identity);
     if (has_lost_writes) {
       SLOTKV_RETURN_IF_ERROR(write_mirror_metrics(options_.directory, {}));
@@ -170,6 +193,10 @@ class Mirror {
                         std::ranges::min(refused_keys, {}, &RefusedKey::key).describe_refusal());
       return {};
     }
+    if (!primary_status_) {
+      print_new_warning(primary_status_.get_error().message);
+      return {};
+    }
     is_target_current_ = true;
     last_warning_.clear();
     SLOTKV_RETURN_IF_ERROR(write_mirror_metrics(options_.directory, *state_.time));
@@ -204,10 +231,17 @@ class Mirror {
     if (const std::string id = find_mirror_request(options_.directory, MirrorRequest::kDrain);
         std::exchange(request_id_, id) != id) {
       fence_state_ = SourceFence::kUnset;
+      // A clock that was ahead only between two checks has deleted keys without a trace. The second
+      // position has the writes that the source accepts meanwhile.
+      if (!id.empty() && target_clock_offset_ && encoder_ && encoder_->repeat_expiring_keys()) {
+        feed_.mark_all_slots_changed();
+        min_drain_position_number_ = state_.position_number + 2;
+      }
     }
     // Writes stop only once the target is current and has accepted the libraries, so that neither
     // causes an outage.
-    if (request_id_.empty() || fence_state_ != SourceFence::kUnset || !is_target_current_) {
+    if (request_id_.empty() || fence_state_ != SourceFence::kUnset || !is_target_current_ ||
+        state_.position_number < min_drain_position_number_) {
       return {};
     }
     if (!state_.reserved_slots.is_empty()) {
@@ -241,9 +275,12 @@ class Mirror {
   MonotonicTime next_check_time_ = MonotonicTime::min();
   MonotonicTime next_apply_time_ = MonotonicTime::min();
   std::string last_warning_;
+  std::optional<Duration> target_clock_offset_;  // See TargetIdentity::clock_offset.
+  Status primary_status_;                        // Of MirrorTarget::check_not_replaced.
 
   std::string request_id_;                         // Of the present drain request.
   SourceFence fence_state_ = SourceFence::kUnset;  // For that request.
+  uint64_t min_drain_position_number_ = 0;
   std::future<Result<bool>> source_fence_;
 };
 

@@ -118,7 +118,20 @@ class Promotion {
   }
 
   Status verify_target() {
-    return run_on_verified_target([] { return Status{}; });
+    SLOTKV_RETURN_IF_ERROR(run_on_verified_target([] { return Status{}; }));
+    return state_.stage == MirrorStage::kPromoted || options_.skips_refused
+               ? Status{}
+               : target_.check_not_replaced(/*asks_all_servers=*/true);
+  }
+
+  // A planned switch needs no such check, because its mirror has compared the source's clock.
+  bool is_target_clock_ahead() const {
+    const ClockReading now = read_clocks();
+    const Duration source_time = std::max<Duration>(
+        now.wall.time_since_epoch(), state_.time.value_or(UnixTime{}).time_since_epoch());
+    return options_.is_source_fenced && identity_.clock_offset &&
+           now.monotonic.time_since_epoch() + *identity_.clock_offset >
+               source_time + kMaxTargetClockLead;
   }
 
   bool is_source_drained() const {
@@ -209,6 +222,9 @@ class Promotion {
     if (!state_.reserved_slots.is_empty()) {
       refusals.push_back(state_.describe_reserved_slots());
     }
+    if (is_target_clock_ahead()) {
+      refusals.emplace_back("keys with deadlines, because its clock is ahead of this host's");
+    }
     std::vector<client::Command> deletions;  // A refused key may have an earlier value.
     for (const RefusedKey& key : refused_keys) {
       refusals.push_back(key.describe_refusal());
@@ -236,6 +252,7 @@ class Promotion {
 
   Status lift_fence() {
     SLOTKV_RETURN_IF_ERROR(verify_target());
+    SLOTKV_RETURN_IF_ERROR(options_.skips_refused ? Status{} : target_.wait_for_replicas(timeout_));
     SLOTKV_RETURN_IF_ERROR(verify_source());
     state_.fenced_servers = identity_.fenced_servers;
     SLOTKV_RETURN_IF_ERROR(store_stage(MirrorStage::kPromoting));

@@ -27,7 +27,8 @@ std::set<std::string> list_source_ids(const SourceTopology& topology) {
 // Traverses the source from any of its nodes, since the primary may have changed since the fence.
 class SourceUnfencer {
  public:
-  explicit SourceUnfencer(client::ConnectionOptions options) : options_(std::move(options)) {}
+  SourceUnfencer(client::ConnectionOptions options, bool may_have_mirror)
+      : options_(std::move(options)), may_have_mirror_(may_have_mirror) {}
 
   Status unfence_source(const Endpoint& seed) {
     add_node(seed, /*is_known_member=*/true);
@@ -76,7 +77,7 @@ class SourceUnfencer {
     if (upstream && topology.nodes.empty()) {
       add_node(*upstream);
     }
-    SLOTKV_RETURN_IF_ERROR(unfence_node(node));
+    SLOTKV_RETURN_IF_ERROR(unfence_node(node, may_have_mirror_));
     print_line("Unfenced {}", sanitize_text(format_endpoint(endpoint)));
     if (topology.nodes.empty() && run_ids_.size() == 1) {
       add_sentinel_servers(node);
@@ -98,6 +99,7 @@ class SourceUnfencer {
   }
 
   client::ConnectionOptions options_;
+  bool may_have_mirror_;  // See unfence_node.
   std::deque<Endpoint> pending_endpoints_;
   std::map<Endpoint, bool> is_known_member_;  // Otherwise the server's own report decides.
   std::set<std::string> source_ids_;
@@ -110,11 +112,13 @@ class SourceUnfencer {
 
 Status run_unfence(const std::string& url, const client::CredentialOptions& credential_options) {
   SLOTKV_ASSIGN_OR_RETURN(const SourceNode seed, SourceNode::parse_url(url, credential_options));
-  return unfence_source(seed);
+  return SourceUnfencer(seed.get_options(), /*may_have_mirror=*/true)
+      .unfence_source(seed.get_endpoint());
 }
 
 Status unfence_source(const SourceNode& seed) {
-  return SourceUnfencer(seed.get_options()).unfence_source(seed.get_endpoint());
+  return SourceUnfencer(seed.get_options(), /*may_have_mirror=*/false)
+      .unfence_source(seed.get_endpoint());
 }
 
 }  // namespace slotkv::cli

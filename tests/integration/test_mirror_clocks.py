@@ -1,0 +1,70 @@
+"""A promotion lacks no key that the wrong clock of a Redis target has expired."""
+
+import signal
+
+import pytest
+
+from harness import wait_until
+from harness.programs import LIBFAKETIME_PATH
+
+
+@pytest.fixture
+def mirrored_hold(start_cluster, start_reference, start_mirror, monkeypatch, tmp_path):
+    """A target with a key that expires in 600 s, its mirror, and a function that sets its clock."""
+    offset_path = tmp_path / "clock_offset"
+
+    def set_clock_offset(offset_seconds):
+        temporary_path = offset_path.with_suffix(".tmp")
+        temporary_path.write_text(f"{offset_seconds:+}")
+        temporary_path.replace(offset_path)
+
+    set_clock_offset(0)
+    source = start_cluster(1)
+    with monkeypatch.context() as patch:
+        patch.setenv("LD_PRELOAD", LIBFAKETIME_PATH)
+        patch.setenv("FAKETIME_TIMESTAMP_FILE", str(offset_path))
+        patch.setenv("FAKETIME_NO_CACHE", "1")
+        patch.setenv("FAKETIME_DONT_FAKE_MONOTONIC", "1")
+        server = start_reference("valkey")
+    source.execute("SET", "hold", "fan", "EX", 600)
+    mirror = start_mirror(source, server)
+    mirror.wait_until_current()
+    return server, mirror, set_clock_offset
+
+
+def expire_hold(server, set_clock_offset):
+    set_clock_offset(900)
+    wait_until(lambda: server.execute("GET", "hold") is None, "the target expires the key")
+
+
+def test_keys_are_sent_again_once_the_clock_is_correct(mirrored_hold):
+    server, mirror, set_clock_offset = mirrored_hold
+    expire_hold(server, set_clock_offset)
+    wait_until(lambda: "clock is ahead" in mirror.read_output(), "the mirror refuses the key")
+
+    set_clock_offset(0)
+
+    wait_until(lambda: server.execute("GET", "hold") == "fan", "the key is sent again")
+
+
+def test_planned_switch_restores_the_keys_of_an_unobserved_step(mirrored_hold):
+    server, mirror, set_clock_offset = mirrored_hold
+    mirror.process.send_signal(signal.SIGSTOP)
+    expire_hold(server, set_clock_offset)
+    set_clock_offset(0)
+    mirror.process.send_signal(signal.SIGCONT)
+
+    mirror.promote_planned()
+
+    assert server.execute("GET", "hold") == "fan"
+
+
+def test_unplanned_promotion_is_refused_while_the_clock_is_ahead(mirrored_hold):
+    server, mirror, set_clock_offset = mirrored_hold
+    mirror.terminate()
+    expire_hold(server, set_clock_offset)
+
+    result = mirror.run_promote("--source-fenced", check=False)
+
+    assert result.returncode == 1 and "clock is ahead" in result.stderr
+    mirror.run_promote("--source-fenced", "--skip-refused")
