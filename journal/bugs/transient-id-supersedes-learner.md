@@ -1,7 +1,8 @@
 # A repeated replacement left the new node outside the membership
 
 **Found by** the simulator (seeds 981020330 and 730000247 of 0.4.0). The learner had lost its disk. An operator read the ID of the empty
-node just before that took over its former one, and repeated the request with it.
+node just before that took over its former one, and repeated the request with it. Seed 369 of cd87b803 with `low-disk` had been taken for a bug of low disks.
+There a delayed request named the new node's previous process, just after a request for the present one.
 
 **Cause.** The primary removed the learner and added that ID at the same address. No node had it any more.
 
@@ -10,4 +11,4 @@ A refusal would need to know that the learner runs, which the primary cannot whi
 
 **Cost.** None.
 
-**Test.** `ReturningLearnerTest.RepeatedReplacementWithATransientIdKeepsTheLearner`. The fix alone, applied to 0.4.0, makes both seeds pass.
+**Test.** `ReturningLearnerTest.RepeatedReplacementWithATransientIdKeepsTheLearner`. The fix alone, applied to their commits, makes the three seeds pass.

@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "placement/maintenance_rule.h"
+#include "commands/cluster/member_stop.h"
 #include "replication/replicated_log.h"
 #include "topology/cluster_map.h"
 #include "util/features.h"
@@ -55,7 +55,7 @@ bool MoveArbiter::try_grant_lease(NodeId member_id) {
   }
   if (waiters_.front().id != member_id || now - kLeaseDuration - kStopDelay < lease_.start_time ||
       now - kStopDelay < term_start_time_ || !may_grant_ ||
-      !check_safe_to_stop(*shard, member_id)) {
+      !check_member_can_stop(node_, *shard, member_id)) {
     return false;
   }
   waiters_.pop_front();

@@ -283,6 +283,36 @@ Status ShardRepairer::replace_voter(const ShardRecord& shard, const NodeRecord& 
   return {};
 }
 
+// This leader has published no map, and can store no record. So it goes by the voter's
+// silence, and keeps the shard in two zones. The shard is stopped, so no partition is made worse.
+Status ShardRepairer::restore_second_zone(const ShardRecord& shard, const ZoneWait& wait) {
+  const NodeRecord* voter = shard.find_node(wait.voter_id);
+  const NodeRecord* own_node = shard.find_node(log_.get_node_id());
+  if (!settings_.is_enabled || voter == nullptr || own_node == nullptr ||
+      wait.voter_silence < settings_.delay || wait.learner_silence < get_learner_timeout()) {
+    return {};
+  }
+  SLOTKV_ASSIGN_OR_RETURN(std::vector<const SpareRecord*> spares,
+                          list_spares(shard, voter->id, ZoneRule::kMayShareZone));
+  std::erase_if(spares, [&](const SpareRecord* spare) {
+    return spare->node.get_zone() == own_node->get_zone();
+  });
+  if (spares.empty()) {
+    return make_error("cannot replace {}: no eligible spare is outside zone {}",
+                      format_node(*voter), own_node->get_zone());
+  }
+  SLOTKV_ASSIGN_OR_RETURN(const NodeRecord* node, start_replacement(shard, voter->id, spares));
+  if (node != nullptr) {
+    log_warning("repair: replacing {} with the spare {}, because the shard waits for a second zone",
+                format_node(*voter), format_node(*node));
+  }
+  return {};
+}
+
+Duration ShardRepairer::get_learner_timeout() const {
+  return std::clamp(settings_.delay, kMinLearnerTimeout, kMaxLearnerTimeout);
+}
+
 // Without an eligible spare that answers, no repair is due: the zone may still be down.
 void ShardRepairer::leave_shared_zone(const ShardRecord& shard) {
   const Membership& membership = log_.get_committed_membership();
@@ -316,9 +346,7 @@ void ShardRepairer::supervise_replacement(const ShardRecord& shard,
   }
   const Duration down_duration = get_down_duration(learner->id);
   const SpareRecord* spare = map_.find_spare_at(learner->address);
-  if (may_cancel &&
-      down_duration >= std::clamp(settings_.delay, kMinLearnerTimeout, kMaxLearnerTimeout) &&
-      log_.remove_member(learner->id)) {
+  if (may_cancel && down_duration >= get_learner_timeout() && log_.remove_member(learner->id)) {
     log_warning("repair: canceled, because the spare {} has been down for {} ms",
                 format_node(*learner), down_duration / 1ms);
   } else if (spare != nullptr) {
@@ -383,6 +411,9 @@ void ShardRepairer::run_timers(bool is_confirmed_primary) {
     remove_used_spares(*shard);
     end_zone_waiver(*shard);
     status = advance_repair(*shard);
+  } else if (const std::optional<ZoneWait> wait = log_.describe_zone_wait()) {
+    log_.set_learner_snapshot_rate(0);  // No client waits for the link.
+    status = restore_second_zone(*shard, *wait);
   } else if (observed_repair_ && log_.get_serving_role() == ServingRole::kPrimary) {
     // The confirmation can need the spare's answer as a member, and it joins only under a claim.
     supervise_replacement(*shard, *observed_repair_, /*may_cancel=*/false);

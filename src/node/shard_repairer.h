@@ -54,6 +54,7 @@ class ShardRepairer {
   void update_down_times(const ShardRecord& shard);
   // Zero unless this primary has itself missed `id` for a while.
   Duration get_down_duration(NodeId id) const;
+  Duration get_learner_timeout() const;
   void record_outcome(bool is_confirmed_primary);
   std::optional<Duration> sample_commit_duration(bool is_copying);
   void pace_copy(const ShardRecord& shard);
@@ -61,6 +62,7 @@ class ShardRepairer {
   // These fail with the reason for which a due repair cannot proceed.
   Status advance_repair(const ShardRecord& shard);
   Status replace_voter(const ShardRecord& shard, const NodeRecord& voter);
+  Status restore_second_zone(const ShardRecord& shard, const ZoneWait& wait);
   Result<std::vector<const SpareRecord*>> list_spares(const ShardRecord& shard, NodeId old_id,
                                                       ZoneRule zone_rule) const;
   // Returns the spare with which the replacement has started, or null while it is being claimed.

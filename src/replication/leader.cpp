@@ -62,13 +62,17 @@ const Replicator& RaftLeader::get_replicator(NodeId id) const {
 void RaftLeader::update_replicators() {
   const Membership& committed = log_.get_committed_membership();
   replicators_.remove_if([&](const Replicator& replicator) {
-    if (const Member* member = log_.find_member(get_member_id(replicator))) {
+    const NodeId id = get_member_id(replicator);
+    const Member* logged_member = log_.find_member(id);
+    if (const Member* member =
+            logged_member != nullptr ? logged_member : get_target_membership().find_member(id)) {
       return member->address.get_peer_endpoint() != replicator.get_peer().endpoint;
     }
     const std::optional<AppendReply>& reply = replicator.get_last_reply();
     return !replicator.is_responsive() || (reply && reply->commit >= committed.position);
   });
-  for (const Membership* membership : {&committed, &log_.get_latest_membership()}) {
+  for (const Membership* membership :
+       {&committed, &log_.get_latest_membership(), &get_target_membership()}) {
     for (const Member& member : membership->members) {
       if (member.id != log_.get_node_id() && find_replicator(member.id) == nullptr) {
         replicators_.emplace_back(config_, clock_, log_, messenger_, shard_clock_, status_, member);
@@ -289,14 +293,49 @@ void RaftLeader::update_confirmed_round() {
   confirmed_round_ = std::clamp(round, confirmed_round_, status_.last_round);
 }
 
+bool RaftLeader::is_in_other_zone(const Replicator& replicator) const {
+  const std::optional<NodeProfile>& profile = replicator.get_profile();
+  return std::ranges::count(zone_rule_.other_zone_ids, get_member_id(replicator)) > 0 ||
+         (profile && profile->zone != zone_rule_.own_zone);
+}
+
+// The learner of a replacement counts, so that it can replace the only voter of another zone.
 std::optional<LogIndex> RaftLeader::compute_other_zone_index() const {
-  std::optional<LogIndex> index;
-  for (const NodeId id : zone_rule_.other_zone_ids) {
-    if (!zone_rule_.is_waived && log_.get_committed_membership().has_voter(id)) {
-      index = std::max(index.value_or(LogIndex{}), get_replicator(id).get_match_index());
+  if (zone_rule_.other_zone_ids.empty() || zone_rule_.is_waived) [[likely]] {
+    return std::nullopt;
+  }
+  const std::optional<MemberReplacement>& replacement = get_target_membership().replacement;
+  bool has_other_zone_voter = false;
+  LogIndex index;
+  for (const Replicator& replicator : replicators_) {
+    const NodeId id = get_member_id(replicator);
+    const bool is_voter = log_.get_committed_membership().has_voter(id);
+    if ((is_voter || (replacement && replacement->new_id == id)) && is_in_other_zone(replicator)) {
+      has_other_zone_voter = has_other_zone_voter || is_voter;
+      index = std::max(index, replicator.get_match_index());
     }
   }
-  return index;
+  return has_other_zone_voter ? std::optional(index) : std::nullopt;
+}
+
+std::optional<ZoneWait> RaftLeader::describe_zone_wait() const {
+  if (!is_waiting_for_zone()) [[likely]] {
+    return std::nullopt;
+  }
+  const std::optional<MemberReplacement>& replacement = get_target_membership().replacement;
+  ZoneWait wait;
+  for (const Replicator& replicator : replicators_) {
+    const NodeId id = get_member_id(replicator);
+    const Duration silence = replicator.get_detector().get_silence();
+    if (replacement && replacement->new_id == id) {
+      wait.learner_silence = silence;
+    } else if (log_.get_committed_membership().has_voter(id) && is_in_other_zone(replicator) &&
+               silence < wait.voter_silence) {
+      wait.voter_id = id;
+      wait.voter_silence = silence;
+    }
+  }
+  return wait;
 }
 
 bool RaftLeader::is_waiting_for_zone() const {
@@ -436,7 +475,7 @@ Status RaftLeader::request_membership(Membership membership) {
     return {};
   }
   SLOTKV_RETURN_IF_ERROR(validate_members(membership.members));
-  if (is_changing_membership()) {
+  if (is_changing_membership() && !is_waiting_for_zone()) {
     return make_error("ERR another membership change is in progress");
   }
   const auto keeps_role = [&](const Member& member) {
@@ -450,6 +489,7 @@ Status RaftLeader::request_membership(Membership membership) {
     suspension->id = log_.get_last();  // The survivor of the former voters may be the replaced one.
   }
   requested_membership_ = std::move(membership);
+  update_replicators();
   return {};
 }
 
@@ -746,7 +786,8 @@ void RaftLeader::flush_output() {
     append_required_entries();
   }
   record_log_progress();
-  if (is_selection_due_ || must_leave_at_once()) {
+  // A successor would not know the learner of a request that waits for a second zone.
+  if ((is_selection_due_ && !requested_membership_) || must_leave_at_once()) {
     check_primary_selection();
   }
   if (std::exchange(is_selection_due_, false)) {

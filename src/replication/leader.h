@@ -22,6 +22,7 @@ namespace slotkv {
 // After a repair has put two voters into one zone, a leader commits only what two zones hold.
 struct SecondZoneRule {
   std::vector<NodeId> other_zone_ids;  // The members outside this node's zone. Otherwise empty.
+  std::string own_zone;                // For a member that the cluster map does not list yet.
   bool is_waived = false;              // By a forced recovery, until `other_zone_ids` is empty.
 };
 
@@ -43,6 +44,7 @@ class RaftLeader {
   bool is_serving() const { return status_.is_established && !leadership_transfer_; }
   std::string_view describe_unavailability() const;
   bool is_waiting_for_zone() const;
+  std::optional<ZoneWait> describe_zone_wait() const;
   bool is_heartbeat_due() const { return clock_.get_time() >= heartbeat_time_; }
   // The node must step down if either of these fails, which lets it answer its clients. The first
   // is false if the members that answer cannot commit, or cannot confirm the time.
@@ -85,7 +87,8 @@ class RaftLeader {
   bool is_changing_membership() const {
     return requested_membership_ || log_.has_pending_membership();
   }
-  // `membership` is a modified copy of get_target_membership.
+  // `membership` is a modified copy of get_target_membership. A leader that waits for a second zone
+  // appends it once it serves, and replicates to its new learner meanwhile.
   Status request_membership(Membership membership);
 
   Replicator* find_replicator(NodeId id);
@@ -127,7 +130,8 @@ class RaftLeader {
   std::vector<SuccessorCandidate> list_successor_candidates() const;
   // Returns the last index that is durable on a majority without this node.
   LogIndex compute_remote_quorum_index() const;
-  // Returns the last index that is durable on a voter of the SecondZoneRule, if it has any.
+  bool is_in_other_zone(const Replicator& replicator) const;
+  // Returns the last index that is durable in another zone, if the SecondZoneRule applies.
   std::optional<LogIndex> compute_other_zone_index() const;
   bool is_clock_witness(NodeId id) const;
   void record_log_progress();

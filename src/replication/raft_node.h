@@ -54,6 +54,7 @@ class RaftNode {
   void store_spare_state(std::string state);
   void set_join_restriction(JoinRestriction restriction) { join_restriction_ = restriction; }
   void set_membership_evidence(MembershipEvidence evidence) { evidence_ = evidence; }
+  const MembershipEvidence& get_membership_evidence() const { return evidence_; }
   void set_learner_snapshot_rate(uint64_t bytes_per_second) {
     config_.learner_snapshot_bytes_per_second = bytes_per_second;
   }

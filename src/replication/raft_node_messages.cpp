@@ -39,7 +39,10 @@ void RaftNode::adopt_identity(const ReplicationMessage& message) {
     return;
   }
   if (header.recipient_id == initial_node_id_) {
-    if (log_.get_last().index == LogIndex{} && (!claimant_id || is_addition_committed)) {
+    // A leader that is not established may need this node to commit the addition.
+    const auto* append = std::get_if<AppendRequest>(&message.body);
+    if (log_.get_last().index == LogIndex{} &&
+        (!claimant_id || is_addition_committed || (append != nullptr && !append->is_established))) {
       join_shard(header.shard_id);
       // In an earlier recovery epoch, it would count as discarded until the map lists it.
       log_.set_term(Term{get_first_term(get_recovery_epoch(header.term.value))}, NodeId{});

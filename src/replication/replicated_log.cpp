@@ -364,7 +364,25 @@ void ReplicatedLog::set_profile(const NodeProfile& profile) {
 void ReplicatedLog::set_other_zone_members(std::vector<NodeId> ids) {
   SecondZoneRule& rule = node_->get_zone_rule();
   rule.is_waived &= !ids.empty();
+  if (!ids.empty()) {
+    rule.own_zone = node_->get_resources().profile.zone;
+  }
   rule.other_zone_ids = std::move(ids);
+}
+
+std::optional<ZoneWait> ReplicatedLog::describe_zone_wait() const {
+  const RaftLeader* leader = node_->find_leader();
+  return leader != nullptr && node_->get_membership_evidence().is_confirmed
+             ? leader->describe_zone_wait()
+             : std::nullopt;
+}
+
+Status ReplicatedLog::stage_replacement(NodeId old_id, NodeId new_id, const NodeAddress& address) {
+  if (!describe_zone_wait()) {
+    return make_error("ERR this node is no confirmed leader that waits for a second zone");
+  }
+  return request_member_replacement(*node_->find_leader(), old_id, new_id, address,
+                                    /*is_automatic=*/false);
 }
 
 bool ReplicatedLog::is_second_zone_waived() const { return node_->get_zone_rule().is_waived; }

@@ -183,6 +183,10 @@ class ReplicatedLog : public StoredStateLoader {
   // See SecondZoneRule.
   void set_other_zone_members(std::vector<NodeId> ids);
   bool is_second_zone_waived() const;
+  // Absent unless this node leads, is a confirmed member, and waits for a second zone.
+  std::optional<ZoneWait> describe_zone_wait() const;
+  // Like replace_member, for such a leader.
+  Status stage_replacement(NodeId old_id, NodeId new_id, const NodeAddress& address);
 
   // See ReplicationConfig::learner_snapshot_bytes_per_second.
   void set_learner_snapshot_rate(uint64_t bytes_per_second);

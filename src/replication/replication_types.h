@@ -82,6 +82,13 @@ struct ClockHealth {
   bool is_faulty() const { return is_wall_faulty || is_monotonic_faulty; }
 };
 
+// The state of a leader that cannot commit, because no member of another zone has its log.
+struct ZoneWait {
+  NodeId voter_id;  // Of another zone.
+  Duration voter_silence = Duration::max();
+  Duration learner_silence = Duration::max();  // Of the requested replacement, if there is one.
+};
+
 inline constexpr std::string_view kWaitingForZoneReason =
     "elected, and waiting for the member in another zone, because a repair has put two into one";
 

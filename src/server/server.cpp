@@ -2,9 +2,9 @@
 
 #include <algorithm>
 
+#include "commands/cluster/member_stop.h"
 #include "commands/server_context.h"
 #include "launch/own_command.h"
-#include "placement/maintenance_rule.h"
 #include "replication/replicated_log.h"
 #include "runtime/core_binder.h"
 #include "runtime/process.h"
@@ -26,8 +26,9 @@ NodeReport describe_node(const ServedNode& node) {
       report.shard_id = shard->id;
       report.is_primary = services->log.get_serving_role() == ServingRole::kPrimary;
       // The tool that has drained a node expects it to stay reachable.
-      report.can_stop = !services->settings.profile.is_draining &&
-                        (!shard->find_node(id)->is_voter || check_safe_to_stop(*shard, id));
+      report.can_stop =
+          !services->settings.profile.is_draining &&
+          (!shard->find_node(id)->is_voter || check_member_can_stop(*services, *shard, id));
       const MoveAdvice advice = services->shard.get_move_advice();
       report.load_percent = advice.load_percent;
       report.has_move_lease = advice.has_move_lease;

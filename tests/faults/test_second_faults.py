@@ -233,6 +233,26 @@ def test_recovery_restarts_a_repaired_shard_that_has_lost_its_other_zone(cluster
         assert {client.execute("SET", key, "refunded", "GET") for key in keys} == {"sold"}
 
 
+def test_replace_node_restarts_a_repaired_shard_that_has_lost_its_other_zone(cluster, start_proxy):
+    proxy = start_proxy(cluster, "--retry-timeout-ms=20000")
+    keys = [make_key(shard.get_slots()[0], "seat") for shard in cluster.shards]
+    seed = list_zone_nodes(cluster, "a")[0]
+    old_nodes = list_zone_nodes(cluster, "b")
+    repair_into_zone_a(cluster)
+    with proxy.connect() as client:
+        for key in keys:
+            client.execute("SET", key, "sold")
+
+    cut_power(old_nodes)
+    new_nodes = start_hosts(cluster, "b" * len(old_nodes))
+    for old_node, new_node in zip(old_nodes, new_nodes, strict=True):
+        addresses = ("--old", old_node.address, "--new", new_node.address)
+        run_program("slotkv", "cluster", "replace-node", "--seed", seed.address, *addresses)
+
+    with proxy.connect() as client:
+        assert {client.execute("SET", key, "refunded", "GET") for key in keys} == {"sold"}
+
+
 def test_low_disks_under_the_servers_logs_refuse_only_writes_that_add_data(start_fault_cluster):
     cluster = start_fault_cluster(host_count=3, server_count=1, fault_injection=True)
     shard = cluster.shards[0]

@@ -85,12 +85,13 @@ Status add_learner(ServerContext& context) {
   return context.node.log.add_learner(id, address);
 }
 
+template <Status (ReplicatedLog::*Request)(NodeId, NodeId, const NodeAddress&)>
 Status replace_member(ServerContext& context) {
   SLOTKV_ASSIGN_OR_RETURN(const NodeId old_id, parse_node_id(context.arguments[2]));
   SLOTKV_ASSIGN_OR_RETURN(const NodeId new_id, parse_node_id(context.arguments[3]));
   SLOTKV_ASSIGN_OR_RETURN(const NodeAddress address,
                           parse_node_address(context.arguments[4], context.arguments[5]));
-  return context.node.log.replace_member(old_id, new_id, address);
+  return (context.node.log.*Request)(old_id, new_id, address);
 }
 
 Status promote_learner(ServerContext& context) {
@@ -256,10 +257,14 @@ constexpr auto kCommands = std::to_array<CommandSpec>({
      "Removes a member from this shard. Arguments: node-id [min-voters]."},
     {"cluster|removespare", 3, execute_operation<remove_spare>, {}, kOnAnyNode,
      "Removes a spare from the cluster. Arguments: spare-id."},
-    {"cluster|replacemember", 6, execute_operation<replace_member>, {}, kChangesMembership,
+    {"cluster|replacemember", 6, execute_operation<replace_member<&ReplicatedLog::replace_member>>,
+     {}, kChangesMembership,
      "Replaces a voter of this shard. Arguments: old-id new-id host:port peer-port."},
     {"cluster|retireshard", -2, execute_operation<retire_shard>, {}, kOnPrimary,
      "Removes this empty shard. With BEGIN it only refuses new slots, until CANCEL."},
+    {"cluster|stagemember", 6, execute_operation<replace_member<&ReplicatedLog::stage_replacement>>,
+     {}, kOnAnyNode,
+     "CLUSTER REPLACEMEMBER for an elected node that waits for a member in another zone."},
     {"cluster|unfenceshard", -3, execute_operation<set_shard_fence<false>>, {}, kChangesMembership,
      "Undoes CLUSTER FENCESHARD. Arguments: shard-id [shard-id ...]."},
 });

@@ -5,10 +5,10 @@
 
 #include "commands/argument_parsing.h"
 #include "commands/cluster/cluster_view.h"
+#include "commands/cluster/member_stop.h"
 #include "commands/command_families.h"
 #include "commands/reply_fields.h"
 #include "commands/server/server_flags.h"
-#include "placement/maintenance_rule.h"
 #include "replication/replicated_log.h"
 #include "util/log.h"
 
@@ -55,10 +55,6 @@ Status end_drain(ServerContext& context) {
              : Status();
 }
 
-bool requires_two_zones(const NodeServices& node) {
-  return node.keyspace.get_records().contains(kSharedZoneRecordName);
-}
-
 // One primary at a time publishes the shard's record, so of two members that both see themselves
 // draining in it, at least one sees the other.
 Status check_can_restart(const NodeServices& node) {
@@ -71,8 +67,7 @@ Status check_can_restart(const NodeServices& node) {
       node.log.get_serving_role() != ServingRole::kReplica) {
     return make_error("this node is not a drained replica");
   }
-  SLOTKV_RETURN_IF_ERROR(check_safe_to_stop(*shard, id));
-  return requires_two_zones(node) ? check_second_zone_remains(*shard, id) : Status();
+  return check_member_can_stop(node, *shard, id);
 }
 
 // A replacement removes a member only after its successor has all committed entries.

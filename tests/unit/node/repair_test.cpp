@@ -462,6 +462,115 @@ TEST_F(ZoneRepairTest, WaiverEndsWithoutAutomaticRepair) {
   EXPECT_FALSE(run_in_shared_zone({"SET", key, "enforced"}));
 }
 
+TEST_F(ZoneRepairTest, OnlyMemberOfTheSecondZoneGetsNoMove) {
+  for (const Shard* repaired : {&shard, &foreign_shard}) {
+    repaired->machines[2]->lose_power();
+  }
+  ASSERT_TRUE(wait_until_zones(shard, "001", 25s));
+  world.run_for(3s);
+  std::ignore = client.run_command({"CLUSTER", "FAILOVER"});
+  world.run_for(2s);
+  bool is_granted = false;
+  network.set_message_filter([&](const Endpoint&, PeerChannel channel, std::string& message) {
+    is_granted = is_granted || has_gossip_body<GossipMessage::MoveGrant>(channel, message);
+    return true;
+  });
+  const auto request_move = [&](NodeId id) {
+    const NodeServices& services = primary.get_services();
+    const GossipMessage request{services.cluster_map.get_cluster_id(),
+                                GossipMessage::MoveRequest{id, services.now.monotonic}};
+    primary.post_peer_input(
+        [&, bytes = encode_value(request, kLatestFormatVersion)](PeerReceiver& receiver) {
+          receiver.handle_peer_message(replica.get_address().get_peer_endpoint(),
+                                       PeerChannel::kGossip, bytes);
+        });
+    world.run_for(1s);
+  };
+
+  request_move(replica.get_services().log.get_node_id());
+  EXPECT_FALSE(is_granted);
+  request_move(primary.get_services().log.get_node_id());
+  EXPECT_TRUE(is_granted);
+}
+
+// The shard has been repaired into zones (0, 0, 1), and the member in zone 1 has lost power. The
+// parameter says whether that member was the primary.
+class LostSecondZoneTest : public ZoneRepairTest, public testing::WithParamInterface<bool> {
+ protected:
+  void SetUp() override {
+    new_machine.lose_power();
+    foreign_shard.machines[2]->lose_power();
+    ASSERT_TRUE(wait_until_zones(shard, "001", 25s));
+    world.run_for(3s);
+    cluster.update_shard_of(spare);
+    cluster.update_shard_of(other_spare);
+    ASSERT_EQ(run_on_primary({"SET", key, "sold"}), "OK");
+    std::ignore =
+        cluster.connect_to(GetParam() ? replica : primary).run_command({"CLUSTER", "FAILOVER"});
+    world.run_for(1s);
+    old_id = format_node_id(replica);
+    replica.lose_power();
+    ASSERT_TRUE(world.run_until([&] { return find_waiting_leader() != nullptr; }, 5s));
+    new_machine.get_disk() = MemoryFileSystem(/*random_seed=*/1);
+  }
+
+  std::string run_on_primary(const Command& command) {
+    Machine* leader = Cluster::find_primary(shard);
+    return leader != nullptr ? cluster.connect_to(*leader).run_command(command) : "no primary";
+  }
+  Machine* find_waiting_leader() {
+    for (Machine& machine : cluster.get_machines()) {
+      if (machine.is_listening() && machine.get_services().log.describe_zone_wait()) {
+        return &machine;
+      }
+    }
+    return nullptr;
+  }
+  void stage_new_machine(std::string_view zone) {
+    new_machine.get_settings().profile.zone = zone;
+    new_machine.start_process();
+    world.run_for(100ms);
+    ASSERT_EQ(cluster.connect_to(*find_waiting_leader())
+                  .run_command(append_identity({"CLUSTER", "STAGEMEMBER", old_id}, new_machine)),
+              "OK");
+  }
+  void expect_two_zone_service() {
+    ASSERT_TRUE(wait_until_voter(new_machine, shard));
+    world.run_for(1s);
+    EXPECT_EQ(run_on_primary({"SET", key, "refunded", "GET"}), "sold");
+    new_machine.lose_power();
+    world.run_for(1s);
+    EXPECT_NE(run_on_primary({"SET", key, "in one zone"}), "OK");
+  }
+
+  Machine& new_machine = *shard.machines[2];
+  std::string old_id;
+};
+
+TEST_P(LostSecondZoneTest, ReplacementRestartsTheShard) {
+  ASSERT_NO_FATAL_FAILURE(stage_new_machine("zone1"));
+  expect_two_zone_service();
+}
+
+TEST_P(LostSecondZoneTest, SpareRestartsTheShard) {
+  new_machine.get_settings().profile.zone = "zone1";
+  add_spare(new_machine);
+  expect_two_zone_service();
+}
+
+TEST_P(LostSecondZoneTest, LearnerInTheSharedZoneRestartsNothingAndCanBeSuperseded) {
+  ASSERT_NO_FATAL_FAILURE(stage_new_machine("zone0"));
+  EXPECT_FALSE(world.run_until([&] { return Cluster::find_primary(shard) != nullptr; }, 5s));
+
+  new_machine.lose_power();
+  new_machine.get_disk() = MemoryFileSystem(/*random_seed=*/1);
+  new_machine.change_address();
+  ASSERT_NO_FATAL_FAILURE(stage_new_machine("zone1"));
+  expect_two_zone_service();
+}
+
+INSTANTIATE_TEST_SUITE_P(All, LostSecondZoneTest, testing::Bool());
+
 TEST_F(ZoneRepairTest, ShardStaysInAZoneThatHasARunningHost) {
   shard.machines[2]->lose_power();
   EXPECT_FALSE(wait_until_zones(shard, "001", 30s));

@@ -9,6 +9,7 @@
 #include "cli/retry.h"
 #include "cli/subcommands/subcommands.h"
 #include "placement/failure_domains.h"
+#include "replication/replication_types.h"
 
 namespace slotkv::cli {
 namespace {
@@ -78,12 +79,61 @@ Status check_placement(const ClusterMap& map, const Replacement& plan, Placement
   return {};
 }
 
+// Returns one of the nodes at `endpoints` that is elected, and serves only once a member in another
+// zone has its log.
+std::optional<NodeState> find_zone_waiter(ClusterClient& cluster,
+                                          std::span<const Endpoint> endpoints) {
+  for (const Result<NodeState>& state : cluster.fetch_node_states(endpoints)) {
+    if (state && state->reason == kWaitingForZoneReason) {
+      return *state;
+    }
+  }
+  return std::nullopt;
+}
+
+// Every shard may be waiting for the member that this command replaces.
+Status refresh_usable_map(ClusterClient& cluster) {
+  const Status status = cluster.refresh_map();
+  if (status) {
+    return {};
+  }
+  cluster.fetch_all_maps();
+  return find_zone_waiter(cluster, list_endpoints(cluster.get_map())) ? Status() : status;
+}
+
+// Returns the state of the shard's primary, or of its node that waits for a second zone.
+Result<NodeState> fetch_leader_state(ClusterClient& cluster, const Replacement& plan) {
+  Result<NodeState> primary = cluster.fetch_primary_state(plan.shard_id);
+  const ShardRecord* shard = cluster.get_map().find_shard(plan.shard_id);
+  if (primary || shard == nullptr || !plan.old_member) {
+    return primary;
+  }
+  std::vector<Endpoint> endpoints;
+  for (const NodeRecord& node : shard->nodes) {
+    if (node.id != plan.old_member->id) {
+      endpoints.push_back(node.address.get_client_endpoint());
+    }
+  }
+  const std::optional<NodeState> waiter = find_zone_waiter(cluster, endpoints);
+  if (!waiter || waiter->shard_id != plan.shard_id) {
+    return primary;
+  }
+  if (waiter->profile.zone == plan.new_node.profile.zone) {
+    return make_error(
+        "shard {} waits for a member outside zone '{}'; choose a node there, or run `slotkv "
+        "cluster recover`",
+        abbreviate_id(plan.shard_id), waiter->profile.zone);
+  }
+  return *waiter;
+}
+
 Result<Replacement> plan_replacement(ClusterClient& cluster, const ReplaceNodeOptions& options) {
   Replacement plan;
   SLOTKV_ASSIGN_OR_RETURN(const std::vector<NodeState> nodes,
                           cluster.wait_for_nodes({&options.new_endpoint, 1}));
   plan.new_node = nodes.front();
-  SLOTKV_RETURN_IF_ERROR(wait_for_current_map(cluster));
+  SLOTKV_RETURN_IF_ERROR(
+      retry_until_success(cluster.get_timeout(), [&] { return refresh_usable_map(cluster); }));
   const Result<SelectedNode> new_member =
       select_node(cluster, format_address(plan.new_node.address));
   if (!options.shard_selector.empty()) {
@@ -165,9 +215,11 @@ Status request_replacement(ClusterClient& cluster, const Replacement& plan,
                            std::optional<NodeState>& asked_primary) {
   const NodeAddress& address = plan.new_node.address;
   if (!asked_primary || asked_primary->term != primary.term) {
-    SLOTKV_RETURN_IF_ERROR(cluster.run_on_primary(
-        plan.shard_id,
-        append_address({"CLUSTER", "REPLACEMEMBER", format_identifier(plan.old_member->id),
+    const char* subcommand =
+        primary.reason == kWaitingForZoneReason ? "STAGEMEMBER" : "REPLACEMEMBER";
+    SLOTKV_RETURN_IF_ERROR(cluster.get_connections().run_command(
+        primary.address.get_client_endpoint(),
+        append_address({"CLUSTER", subcommand, format_identifier(plan.old_member->id),
                         format_identifier(new_id)},
                        address)));
     asked_primary = primary;
@@ -183,8 +235,8 @@ Status request_replacement(ClusterClient& cluster, const Replacement& plan,
 // discard a request, so it is repeated.
 Status advance_replacement(ClusterClient& cluster, const Replacement& plan,
                            ReplacementProgress& progress) {
-  SLOTKV_RETURN_IF_ERROR(cluster.refresh_map());
-  SLOTKV_ASSIGN_OR_RETURN(const NodeState primary, cluster.fetch_primary_state(plan.shard_id));
+  SLOTKV_RETURN_IF_ERROR(refresh_usable_map(cluster));
+  SLOTKV_ASSIGN_OR_RETURN(const NodeState primary, fetch_leader_state(cluster, plan));
   if (plan.new_node.format_version < primary.shard_format_version) {
     return make_error("{} has format_version={}, but the shard needs {}; upgrade it first",
                       format_address(plan.new_node.address), plan.new_node.format_version,
@@ -216,7 +268,9 @@ Status advance_replacement(ClusterClient& cluster, const Replacement& plan,
   }
   progress.has_seen_new_member = new_member != nullptr;
   const bool is_surplus = is_complete && !new_member->is_voter;
-  if (const NodeRecord* learner = is_surplus ? new_member : other_learner) {
+  // A request to a node that waits for a second zone supersedes the other learner.
+  if (const NodeRecord* learner = is_surplus ? new_member : other_learner;
+      learner != nullptr && primary.reason != kWaitingForZoneReason) {
     return request_removal(cluster, primary, learner->id, kNodesPerShard);
   }
   const bool are_both_voters = has_old_member && shard.find_node(old_id)->is_voter &&
