@@ -1,4 +1,4 @@
-# An added shard closes the subscribers from just before it (open)
+# An added shard closed the subscribers from just before it
 
 **Found by** a tester (a model). Of 18 subscribers on nodes that were confirmed 50 ms before `add-shard`, 8 were closed at the new shard's
 first `PUBLISH`. None was at 300 ms.
@@ -10,7 +10,8 @@ until the subscriber's process reads the new shard. The simulator shows that wit
 shards, as in 0.4.0, a subscriber then gets a message from before its subscription even with correct clocks:
 `OldMessageDoesNotArriveIfMembersNameNoShards` fails. That is worse than a close.
 
-**Design that is left.** Skip the age only if each barrier came from a member that names shards, and no shard has been removed. A forced
-recovery of the catalog's sender can lose the name too, so that needs a third condition. It is not built.
+**Fix.** The added shard names [its witness](old-message-of-added-shard.md), which replaces the age.
 
-**Test.** The expected failure `AddedShardTest.SubscriptionFromShortlyBeforeTheShardIsClosed`.
+**Cost.** See there.
+
+**Test.** `AddedShardTest.SubscriptionFromShortlyBeforeTheShardGetsItsFirstMessage`.

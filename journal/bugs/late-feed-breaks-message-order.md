@@ -8,6 +8,23 @@ C and then A for a moment, receives 2 and then 1. It repeated in 3 of 3 runs, an
 **Cause,** from the code. The order is only transitive: B's entry names C, and C's names A. The new feed of C starts at its barrier, behind that entry, so
 `FeedConsumer::awaits_predecessor` counts C as delivered, and nothing waits for A.
 
-**Open.** No fix has been tried. Both messages precede the confirmation, so dropping them would be correct.
+The same happened with two shards, if B's feed started between the entry that names A and a later message on B. And a consumer that had given up
+C after 10 s never learned that A precedes.
 
-**Test.** `LateFeedKeepsTheOrderOfOneConnection` is the expected failure.
+**Fix.** A consumer first opens its feeds, without subscriptions, and asks for barriers once each has a cursor or has been silent for 1 s. So all that a
+skipped entry names precedes every barrier. A feed that opens later reads its whole history, or closes the subscriptions that have started elsewhere.
+For shards that are given up, an entry repeats the positions of the connection's last eight shards.
+
+| Rejected | Why |
+|---|---|
+| Only the repeated positions | They passed the tester's case, but not that of two shards |
+| All positions in each entry | About 1.5 KB for each message and consumer at 120 shards |
+| Dropping the messages before the confirmation | `PUBLISH` has counted the subscriber |
+| Holding messages until a second barrier | A held message can precede that barrier, which is a deadlock |
+
+**Cost.** One more round trip for the first subscription of a process. While one shard is late, another that fails then has no barrier yet, and can close the
+subscriber. An order entry has up to eight more positions. The order can still break if a consumer gives up eight shards that a connection has used in a row.
+
+A closed subscriber now gets the messages of the same iteration first. The changed timing had shown that it lost them.
+
+**Tests.** `ThreeShardMessageOrderTest`.

@@ -33,16 +33,6 @@ ReadPosition to_read_position(FeedCursor cursor) {
   return make_read_position(cursor.epoch, cursor.index.value);
 }
 
-// Returns a lower bound on the consumer's clock, with a margin for the rates of the two clocks.
-MonotonicTime bound_proposal_time(const FeedResponse& response, const FeedBatch& batch) {
-  constexpr int kMarginDivisor = 8;
-  if (!batch.proposal_age) {
-    return {};
-  }
-  const Duration margin = (response.hold_duration + *batch.proposal_age) / kMarginDivisor;
-  return response.header.send_time + response.hold_duration - *batch.proposal_age - margin;
-}
-
 MessagePredecessors list_predecessors(std::string_view effects) {
   MessagePredecessors predecessors;
   visit_notifications(effects, [&](const Effect& effect, std::string_view /*encoded*/) {
@@ -86,6 +76,10 @@ void FeedConsumer::handle_response(FeedResponse response) {
       (response.header.cursor && response.cursor != response.header.cursor)) {
     feed.barrier_wait_time.reset();
   }
+  if (!response.header.cursor &&
+      context_.released_time < context_.subscriptions.get_last_subscribe_time()) {
+    feed.barrier_wait_time = feed.first_barrier_wait_time = std::nullopt;
+  }
   if (response.barrier_time > old_barrier_time) {
     feed.first_barrier_wait_time.reset();
   }
@@ -100,6 +94,7 @@ void FeedConsumer::handle_response(FeedResponse response) {
                       feed.dependencies.handoffs.end());
     }
     feed.dependencies = *std::move(response.dependencies);
+    adopt_witness(feed);
     for (const MessageDependency& handoff : feed.dependencies.handoffs) {
       ensure_feed(handoff.source_id);
     }
@@ -107,10 +102,14 @@ void FeedConsumer::handle_response(FeedResponse response) {
       ensure_feed(removed_id);
     }
   }
+  if (response.barrier_time > old_barrier_time) {
+    feed.other_starts.clear();
+  }
   if (response.has_gap) {
-    feed.deliveries.push_back({.cursor = response.header.cursor.value_or(FeedCursor{}),
-                               .required_time = context_.confirmed_time,
-                               .is_skip = true});
+    feed.deliveries.push_back(
+        {.cursor = response.header.cursor.value_or(FeedCursor{}),
+         .required_time = response.header.cursor ? context_.confirmed_time : context_.released_time,
+         .is_skip = true});
   }
   for (FeedBatch& batch : response.batches) {
     for (const TransactionId id : decode_skipped_prepares(batch.effects)) {
@@ -121,12 +120,10 @@ void FeedConsumer::handle_response(FeedResponse response) {
     for (const MessagePredecessor& predecessor : predecessors) {
       ensure_feed(predecessor.shard_id);
     }
-    feed.deliveries.push_back(
-        {.cursor = {response.cursor.epoch, batch.index},
-         .effects = std::move(batch.effects),
-         .start_time = std::min(feed.preceding_time, bound_proposal_time(response, batch)),
-         .required_time = context_.confirmed_time,
-         .predecessors = std::move(predecessors)});
+    feed.deliveries.push_back({.cursor = {response.cursor.epoch, batch.index},
+                               .effects = std::move(batch.effects),
+                               .required_time = context_.confirmed_time,
+                               .predecessors = std::move(predecessors)});
   }
   feed.has_ended = response.status == FeedStatus::kEnded;
   if (feed.deliveries.empty() || !feed.deliveries.back().effects.empty() ||
@@ -169,6 +166,7 @@ bool FeedConsumer::update_feeds() {
   }
   detect_clock_gap();
   update_sources();
+  release_subscriptions();
   const uint64_t filter_version = subscriptions.get_filter().get_version();
   has_news_ |= std::exchange(filter_version_, filter_version) != filter_version;
   has_news_ |= std::exchange(table_version_, subscriptions.get_version()) != table_version_;
@@ -257,15 +255,27 @@ void FeedConsumer::add_feed(FeedSource source) {
   const FeedKey key{source.shard_id, source.scope};
   const MonotonicTime time =
       source.scope == FeedScope::kClusterMessages ? *cluster_open_time_ : *open_time_;
-  MonotonicTime preceding_time = feeds_.empty() ? MonotonicTime{} : context_.confirmed_time;
+  Feed feed{.reader = {context_, std::move(source), time}, .progress_time = context_.now};
   for (const auto& [other_key, other] : feeds_) {
-    if (other_key.second != FeedScope::kRegistration && !other.has_ended) {
-      preceding_time = std::min(preceding_time, std::max(other.start_time, other.preceding_time));
+    if (const MonotonicTime start_time = std::min(other.start_time, context_.confirmed_time);
+        start_time >= time && other_key.second != FeedScope::kRegistration) {
+      feed.other_starts[other_key.first] = {start_time,
+                                            other.reader.get_cursor().value_or(FeedCursor{}).epoch};
     }
   }
-  feeds_.emplace(key, Feed{.reader = {context_, std::move(source), time},
-                           .preceding_time = preceding_time,
-                           .progress_time = context_.now});
+  feeds_.emplace(key, std::move(feed));
+}
+
+// After a later forced recovery, the witness may no longer have named the shard.
+void FeedConsumer::adopt_witness(Feed& feed) {
+  std::erase_if(feed.dependencies.handoffs, [&](const MessageDependency& dependency) {
+    if (const auto start = feed.other_starts.find(dependency.source_id);
+        dependency.is_witness() && start != feed.other_starts.end() &&
+        start->second.epoch <= get_source_cursor(dependency).epoch) {
+      feed.start_time = std::max(feed.start_time, start->second.time);
+    }
+    return dependency.is_witness();
+  });
 }
 
 void FeedConsumer::ensure_feed(ShardId shard_id) {
@@ -331,7 +341,6 @@ void FeedConsumer::deliver_messages(Feed& feed, const Delivery& delivery) {
   if (delivery.is_skip) {
     close_subscribers(feed, required_time, "has evicted unread messages, or was recovered");
   } else if (!delivery.effects.empty()) {
-    feed.start_time = std::max(feed.start_time, delivery.start_time);
     const bool is_reordered = delivery.cursor <= feed.reordered_cursor ||
                               to_read_position(delivery.cursor) <= feed.reordered_position;
     const MonotonicTime receiver_time = is_reordered ? MonotonicTime{} : feed.start_time;
@@ -518,23 +527,51 @@ FeedConsumer::Feed* FeedConsumer::find_feed(ShardId shard_id) {
   return entry != feeds_.end() && entry->first.first == shard_id ? &entry->second : nullptr;
 }
 
+bool FeedConsumer::awaits_answer(Feed& feed) {
+  const MonotonicTime now = context_.now;
+  feed.barrier_wait_time = feed.barrier_wait_time.value_or(now);
+  feed.first_barrier_wait_time = feed.first_barrier_wait_time.value_or(now);
+  return now < std::min(*feed.barrier_wait_time + kBarrierTimeout,
+                        *feed.first_barrier_wait_time + kMaxBarrierWaitDuration);
+}
+
+void FeedConsumer::release_subscriptions() {
+  const MonotonicTime subscribe_time = context_.subscriptions.get_last_subscribe_time();
+  if (subscribe_time <= context_.released_time) [[likely]] {
+    return;
+  }
+  bool is_opening = false;
+  for (auto& [key, feed] : feeds_) {
+    if (key.second == FeedScope::kRegistration || feed.has_ended || !feed.has_members()) {
+      continue;
+    }
+    is_opening |=
+        !feed.reader.get_cursor() && feed.refusal_time < subscribe_time && awaits_answer(feed);
+  }
+  if (!is_opening) {
+    context_.released_time = subscribe_time;
+    has_news_ = true;
+    return;
+  }
+  // The other feeds are not asked for a barrier meanwhile.
+  for (auto& [key, feed] : feeds_) {
+    if (feed.reader.get_cursor() && feed.barrier_wait_time && awaits_answer(feed)) {
+      feed.barrier_wait_time = feed.first_barrier_wait_time = context_.now;
+    }
+  }
+}
+
 bool FeedConsumer::confirm_subscriptions() {
   const MonotonicTime now = context_.now;
   auto& clients = context_.subscriptions.get_unconfirmed_clients();
   if (clients.empty()) [[likely]] {
     return false;
   }
-  MonotonicTime confirmable_time = MonotonicTime::max();
+  MonotonicTime confirmable_time = context_.released_time;
   for (auto& [key, feed] : feeds_) {
-    const MonotonicTime answered_time = std::max(feed.reader.get_barrier_time(), feed.refusal_time);
-    if (feed.has_ended || !feed.has_members() || answered_time >= clients.back().subscribe_time) {
-      continue;
-    }
-    feed.barrier_wait_time = feed.barrier_wait_time.value_or(now);
-    feed.first_barrier_wait_time = feed.first_barrier_wait_time.value_or(now);
-    if (now < std::min(*feed.barrier_wait_time + kBarrierTimeout,
-                       *feed.first_barrier_wait_time + kMaxBarrierWaitDuration)) {
-      confirmable_time = std::min(confirmable_time, answered_time);
+    if (!feed.has_ended && feed.has_members() &&
+        feed.get_answered_time() < clients.back().subscribe_time && awaits_answer(feed)) {
+      confirmable_time = std::min(confirmable_time, feed.get_answered_time());
     }
   }
   const size_t old_count = clients.size();

@@ -17,9 +17,11 @@ namespace slotkv {
 // A subscription *starts* in a feed at a barrier, which follows every write that was acknowledged
 // before it. It is confirmed once it has a barrier in each feed that responds. In any other feed, a
 // message before the barrier may be older or newer than the subscription, and so closes it.
-// Only in an added shard can it start earlier: if it had started in all other shards before any of
-// them named that one, which publishes only once another knows it. Members of 0.4.0 name no shards,
-// so the message's age must also show that the message is later.
+// Only in an added shard can it start earlier: if it had started in that shard's *witness* before
+// the witness named it (see kWitnessRecordName).
+//
+// A new feed skips the earlier entries, and with them the order that they impose on other shards'
+// messages. So no subscription starts in any feed until each feed that responds has a cursor.
 //
 // Every shard that the map or a dependency names has a feed until that has ended, even if the
 // consumer has missed its record and so knows none of its members.
@@ -58,16 +60,21 @@ class FeedConsumer {
   struct Delivery {
     FeedCursor cursor;
     std::string effects;
-    MonotonicTime start_time;     // The subscriptions through it have preceded the messages.
     MonotonicTime required_time;  // The subscriptions through it may have preceded the messages.
     MonotonicTime barrier_time;
     bool is_skip = false;              // The messages before `cursor` are missing.
     MessagePredecessors predecessors;  // Those that may be undelivered.
   };
+  // The subscriptions through `time` have started in a feed, no later than in `epoch`.
+  struct FeedStart {
+    MonotonicTime time;
+    RecoveryEpoch epoch;
+  };
   struct Feed {
     FeedReader reader;
-    MonotonicTime preceding_time;  // The subscriptions through it have preceded the shard.
-    LogIndex first_index;          // The entries through it have preceded every confirmation.
+    // Of the other shards, when this one became known. Kept until the first barrier.
+    std::map<ShardId, FeedStart> other_starts;
+    LogIndex first_index;  // The entries through it have preceded every confirmation.
     std::deque<Delivery> deliveries;
     size_t queued_bytes = 0;
     FeedCursor delivered_cursor;
@@ -88,6 +95,9 @@ class FeedConsumer {
     std::optional<MonotonicTime> removal_time;
     bool has_ended = false;  // `deliveries` has the last messages of a removed shard.
 
+    MonotonicTime get_answered_time() const {
+      return std::max(reader.get_barrier_time(), refusal_time);
+    }
     bool has_members() const { return !reader.get_source().members.empty(); }
   };
   using FeedKey = std::pair<ShardId, FeedScope>;
@@ -112,6 +122,10 @@ class FeedConsumer {
   // Whether `source` awaits a handoff of `feed`, directly or through other feeds.
   bool is_blocked_by(const Feed& source, const Feed& feed);
   Feed* find_feed(ShardId shard_id);
+  void adopt_witness(Feed& feed);
+  // Starts the timeouts of a feed that lacks a barrier. Returns false once one has ended.
+  bool awaits_answer(Feed& feed);
+  void release_subscriptions();
   bool confirm_subscriptions();
   void close_subscribers(const Feed& feed, MonotonicTime subscribe_time, std::string_view reason);
 

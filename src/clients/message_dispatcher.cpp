@@ -156,7 +156,16 @@ size_t MessageDispatcher::close_subscribers(
   for (const ClientSummary& client :
        has_subscribers() ? clients_.list_clients() : std::vector<ClientSummary>()) {
     if (client.session->subscriber != nullptr && is_selected(*client.session->subscriber)) {
-      clients_.abort_connection(client.session->id);
+      // An idle connection still gets the messages of this iteration.
+      ClientConnection& connection = clients_.get_connection(client.session->id);
+      if (connection.input.empty() && connection.held_replies.empty() &&
+          !connection.is_socket_full && !connection.session.is_output_held() &&
+          connection.output.size() <= kSmallBufferBytes) {
+        connection.session.is_closing = true;
+        clients_.schedule_update(connection);
+      } else {
+        clients_.abort_connection(client.session->id);
+      }
       ++closed_count;
     }
   }

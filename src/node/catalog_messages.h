@@ -48,6 +48,9 @@ struct CatalogMessage {
     ShardId shard_id;
     std::vector<CatalogEntry> entries;
     bool is_complete = false;  // The sender has no kIncompleteCatalogRecordName.
+    static constexpr size_t kVersion4FieldCount = 3;
+    uint64_t witness_term =
+        0;  // Zero unless all of its members name shards. See kWitnessRecordName.
   };
   // For a spare, which has no log.
   struct SettingsUpdate {

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <bit>
 
+#include "topology/message_dependency.h"
 #include "transfer/transfer_environment.h"
 #include "util/features.h"
 #include "util/serialization.h"
@@ -174,6 +175,9 @@ void CatalogReplicator::handle_body(const Route& sender,
     known_versions[entry.key] = entry.version;
   }
   CatalogMessage::PullReply reply{node_.log.get_shard_id(), {}, is_complete()};
+  if (kMessageOrderFeature.is_enabled(node_.log.get_format_version())) {
+    reply.witness_term = node_.log.get_term().value;
+  }
   for (const auto& [key, item] : catalog_.get_items()) {
     if (known_versions[key] < item.entry.version) {
       reply.entries.push_back(item.entry);
@@ -188,6 +192,11 @@ void CatalogReplicator::handle_body(const Route& /*sender*/,
   if (!is_complete()) {
     pulled_shard_ids_.insert(reply.shard_id);
     if (reply.is_complete) {
+      if (reply.witness_term != 0) {
+        keyspace_.set_record(
+            kWitnessRecordName,
+            encode_value(MessageDependencies{{reply.shard_id, reply.witness_term}}));
+      }
       mark_complete();
     }
   }

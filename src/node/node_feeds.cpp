@@ -13,7 +13,7 @@ constexpr Duration kMaxPrimarySilence = 1s;
 }  // namespace
 
 void NodeFeeds::handle_record_change(std::string_view name) {
-  has_new_dependencies_ |= name == kDependencyRecordName;
+  has_new_dependencies_ |= name == kDependencyRecordName || name == kWitnessRecordName;
 }
 
 bool NodeFeeds::update_feeds() {
@@ -66,10 +66,15 @@ void NodeFeeds::adopt_map_changes() {
     has_new_dependencies_ |=
         std::exchange(shard_count_, map.get_shards().size()) != map.get_shards().size();
   }
+  // A primary is not told of its own records, and stores the witness with the catalog.
+  has_new_dependencies_ |=
+      std::exchange(is_catalog_complete_, node_.is_catalog_complete) != node_.is_catalog_complete;
   if (std::exchange(has_new_dependencies_, false)) {
     FeedDependencies dependencies{read_dependencies(node_.keyspace.get_records()),
                                   {removed_ids.begin(), removed_ids.end()}};
     std::erase(dependencies.removed_shard_ids, node_.log.get_shard_id());
+    std::ranges::copy(read_dependencies(node_.keyspace.get_records(), kWitnessRecordName),
+                      std::back_inserter(dependencies.handoffs));
     for (const auto& [id, shard] : map.get_shards()) {
       if (id != node_.log.get_shard_id()) {
         dependencies.handoffs.push_back({.source_id = id});

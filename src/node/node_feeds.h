@@ -54,6 +54,7 @@ class NodeFeeds final : private FeedTransport {
   uint64_t map_version_ = UINT64_MAX;
   size_t shard_count_ = 0;
   size_t removed_shard_count_ = 0;
+  bool is_catalog_complete_ = true;
   bool has_new_dependencies_ = true;
   bool has_local_request_ = false;
   std::vector<ShardId> outdated_shard_ids_;

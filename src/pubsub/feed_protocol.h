@@ -76,14 +76,16 @@ struct FeedRequest {
 // The matching messages of one entry.
 struct FeedBatch {
   LogIndex index;
-  // An upper bound as of the response, if the member knows the shard's time.
+  // For consumers of 0.4.0. An upper bound as of the response, if the member knows the shard's
+  // time.
   std::optional<Duration> proposal_age;
   std::string effects;
 };
 
 // The messages of other shards that must precede those of a feed.
 struct FeedDependencies {
-  // It also names each other shard of the member's map, with a position of zero.
+  // It also names each other shard of the member's map, with a position of zero, and the witness of
+  // an added shard.
   MessageDependencies handoffs;
   // Their publishers continue on other shards, so each of their messages must precede.
   std::vector<ShardId> removed_shard_ids;

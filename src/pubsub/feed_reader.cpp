@@ -54,8 +54,16 @@ void FeedReader::extend_deadline() {
   }
 }
 
+bool FeedReader::withholds_subscriptions() const {
+  return source_.scope != FeedScope::kRegistration &&
+         context_.subscriptions.get_last_subscribe_time() > context_.released_time;
+}
+
 bool FeedReader::has_news() const {
   SubscriptionTable& subscriptions = context_.subscriptions;
+  if (withholds_subscriptions()) {
+    return !cursor_ || subscriptions.get_filter().get_version() != filter_version_;
+  }
   // A registration with unstarted subscriptions is repeated only after another change.
   const bool awaits_start = source_.scope == FeedScope::kRegistration && topic_version_ != 0 &&
                             subscriptions.get_started_time() <= barrier_time_ &&
@@ -74,6 +82,7 @@ MonotonicTime FeedReader::poll_member() {
   // A prompt request to another process is never replaced, so that frequent subscriptions cannot
   // starve the feed.
   const bool has_local_news = source_.members[member_index_] == Endpoint{} && request_ &&
+                              !withholds_subscriptions() &&
                               request_->topic_version != context_.subscriptions.get_version();
   if (has_local_news || (request_ && !request_->is_prompt &&
                          (has_news() || awaited_index_ > request_->awaited_index))) {
@@ -92,16 +101,18 @@ void FeedReader::send_request() {
   const MonotonicTime now = context_.now;
   SubscriptionTable& subscriptions = context_.subscriptions;
   const CountingFilter& filter = subscriptions.get_filter();
-  if (topic_version_ == 0 ||
-      !subscriptions.has_removals_after(std::max(topic_version_, first_topic_version_))) {
+  const bool is_withholding = withholds_subscriptions();
+  if (!is_withholding && (topic_version_ == 0 || !subscriptions.has_removals_after(std::max(
+                                                     topic_version_, first_topic_version_)))) {
     topic_version_ = 0;
     first_topic_version_ = subscriptions.get_version();
   }
   FeedRequest request{
       .header = {context_.consumer_id, ++context_.request_count, now, source_.shard_id,
                  source_.scope, cursor_, filter.get_version()},
-      .topics = subscriptions.list_changes_after(topic_version_),
-      .needs_whole_log = context_.confirmed_time >= open_time_,
+      .topics = is_withholding ? TopicChanges{topic_version_, topic_version_}
+                               : subscriptions.list_changes_after(topic_version_),
+      .needs_whole_log = context_.released_time >= open_time_,
       .barrier_time = barrier_time_,
       .awaited_index = cursor_ && cursor_->index < awaited_index_ ? awaited_index_ : LogIndex{},
       .dependency_digest = dependency_digest_,
@@ -111,7 +122,7 @@ void FeedReader::send_request() {
   }
   const uint64_t listed_version = request.topics.version;
   // A barrier confirms subscriptions, so the member must have counted them.
-  request.subscribe_time = request.topics.version == subscriptions.get_version()
+  request.subscribe_time = !is_withholding && request.topics.version == subscriptions.get_version()
                                ? subscriptions.get_last_subscribe_time()
                                : barrier_time_;
   // A replica selects its own barriers, so the primary may count only the subscribers behind them.

@@ -39,6 +39,8 @@ struct FeedReaderContext {
   const MonotonicTime& now;
   uint64_t consumer_id = 0;
   uint64_t request_count = 0;
+  // The members may start the subscriptions through it. The later ones await the opening of a feed.
+  MonotonicTime released_time;
   MonotonicTime confirmed_time;  // The subscriptions through it are confirmed.
   // A response to an older filter could omit a message of a confirmed subscription.
   uint64_t min_filter_version = 0;
@@ -82,6 +84,7 @@ class FeedReader {
     bool is_extended = false;
   };
 
+  bool withholds_subscriptions() const;
   bool has_news() const;
   void send_request();
   void select_member(size_t index);

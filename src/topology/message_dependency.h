@@ -10,6 +10,12 @@ namespace slotkv {
 // A control record with the encoded MessageDependencies of the shard.
 inline constexpr std::string_view kDependencyRecordName = "transfer/message-dependencies";
 
+// A control record of an added shard, with one MessageDependency that has no index. It names the
+// *witness*: the shard that has sent the catalog, and its term at that time. The added shard
+// publishes only afterwards, and each member of the witness names it in a feed that has got that
+// far.
+inline constexpr std::string_view kWitnessRecordName = "witness";
+
 // After a handoff, the target's messages must follow those in the source's log through a position.
 // That position commits before the target's `first_index`, so only coalesced dependencies can form
 // a cycle.
@@ -18,6 +24,8 @@ struct MessageDependency {
   uint64_t source_term = 0;
   uint64_t source_index = 0;
   uint64_t first_index = 0;  // In the target's log.
+
+  bool is_witness() const { return source_term != 0 && source_index == 0; }
 };
 using MessageDependencies = std::vector<MessageDependency>;  // Oldest first.
 
@@ -30,8 +38,9 @@ void merge_dependencies(MessageDependencies& dependencies, const MessageDependen
 
 // Returns nothing for a missing or malformed value.
 MessageDependencies decode_dependencies(std::string_view value);
-MessageDependencies read_dependencies(const auto& records) {
-  const auto record = records.find(kDependencyRecordName);
+MessageDependencies read_dependencies(const auto& records,
+                                      std::string_view name = kDependencyRecordName) {
+  const auto record = records.find(name);
   return record != records.end() ? decode_dependencies(record->second) : MessageDependencies();
 }
 

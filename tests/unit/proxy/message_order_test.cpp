@@ -268,8 +268,32 @@ TEST_F(ThreeShardMessageOrderTest, LateFeedKeepsTheOrderOfOneConnection) {
   restore_links_to(middle_shard);
   world.run_for(1300ms);
   restore_links_to(first_shard);
-  EXPECT_THAT(subscriber.take_texts(2500ms),
-              ElementsAre("[subscribe, seats, 1]", "[message, seats, 1]", "[message, seats, 2]"));
+  // `first_shard` is silent for over 1 s, so its message may close the subscriber.
+  const std::vector<std::string> texts = subscriber.take_texts(2500ms);
+  ASSERT_THAT(texts, testing::Contains("[subscribe, seats, 1]"));
+  EXPECT_TRUE(std::ranges::is_sorted(std::span(texts).subspan(1)));
+  EXPECT_TRUE(texts.size() == 3 || !subscriber.get_socket().is_open());
+}
+
+// Message 3 has no predecessor of its own, and the feed starts behind the entry of message 2.
+TEST_F(ThreeShardMessageOrderTest, LateFeedKeepsTheOrderOfItsLaterMessages) {
+  world.run_for(100ms);
+  RecordingSubscriber subscriber(world, subscriber_node, "PING");
+  cut_links_to(middle_shard);
+  subscriber.send_request("SUBSCRIBE seats");
+  world.run_for(100ms);
+  cut_links_to(first_shard);
+  publish_on_shard(first_shard, "seats", "1");
+  publish_on_shard(middle_shard, "seats", "2");
+  restore_links_to(middle_shard);
+  world.run_for(600ms);
+  publish_on_shard(middle_shard, "seats", "3");
+  world.run_for(50ms);
+  restore_links_to(first_shard);
+  const std::vector<std::string> texts = subscriber.take_texts(2500ms);
+  ASSERT_THAT(texts, testing::Contains("[message, seats, 3]"));
+  EXPECT_EQ(texts.back(), "[message, seats, 3]");
+  EXPECT_TRUE(subscriber.get_socket().is_open());
 }
 
 TEST_F(ThreeShardMessageOrderTest, MessageBeforeAShardThatWasGivenUpDoesNotArriveLate) {

@@ -1,7 +1,5 @@
 // The point of each shard's log at which a subscription starts.
 
-#include <gtest/gtest-spi.h>
-
 #include "pubsub/peer_messages.h"
 #include "simulation/recording_subscriber.h"
 #include "unit/proxy/proxy_fixture.h"
@@ -225,7 +223,8 @@ TEST_F(SubscriptionStartTest, ProxyWithoutAMapRefusesSubscriptions) {
 class AddedShardTest : public ShardTest {
  protected:
   // The proxy leaves a silent source of its map.
-  AddedShardTest() {
+  explicit AddedShardTest(FormatVersion format_version = kLatestFormatVersion)
+      : ShardTest({.replication = {.initial_format_version = format_version}}) {
     world.run_for(100ms);
     for (const bool is_reading : {false, true}) {
       for (const Machine* member : cluster.get_shards().back().machines) {
@@ -313,15 +312,14 @@ TEST_F(AddedShardTest, SubscriptionFromBeforeTheShardGetsItsFirstMessage) {
   EXPECT_THAT(subscriber.take_texts(3s), ElementsAre("[message, news, new]"));
 }
 
-// An expected failure: see README.md#known-issues.
-TEST_F(AddedShardTest, SubscriptionFromShortlyBeforeTheShardIsClosed) {
+TEST_F(AddedShardTest, SubscriptionFromShortlyBeforeTheShardGetsItsFirstMessage) {
   RecordingSubscriber subscriber(world, proxy, "SUBSCRIBE news");
   add_hidden_shard();
   cluster.connect_to(founder).run_command({"PUBLISH", "news", "new"});
-  world.run_for(30s);  // The margin for the message's age grows with the delay of the map.
+  world.run_for(30s);
   network.set_message_filter({});
-  subscriber.take_texts(3s);
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(subscriber.get_socket().is_open()), "is_open");
+  EXPECT_THAT(subscriber.take_texts(3s), ElementsAre("[message, news, new]"));
+  EXPECT_TRUE(subscriber.get_socket().is_open());
 }
 
 TEST_F(AddedShardTest, OldMessageDoesNotArriveAfterAFailoverOfTheCatalogSender) {
@@ -333,18 +331,19 @@ TEST_F(AddedShardTest, OldMessageDoesNotArriveAfterAFailoverOfTheCatalogSender) 
   EXPECT_THAT(receive_messages(proxy), IsEmpty());
 }
 
-TEST_F(AddedShardTest, OldMessageDoesNotArriveIfMembersNameNoShards) {
-  omits_dependencies = true;
+class UpgradeAddedShardTest : public AddedShardTest {
+ protected:
+  UpgradeAddedShardTest() : AddedShardTest(kFormatVersion4) { omits_dependencies = true; }
+};
+
+TEST_F(UpgradeAddedShardTest, OldMessageDoesNotArriveIfMembersNameNoShards) {
   publish_old_message({});
   EXPECT_THAT(receive_messages(primary), IsEmpty());
 }
 
-// An expected failure: see README.md#known-issues.
-TEST_F(AddedShardTest, OldMessageArrivesWithASlowClockIfMembersNameNoShards) {
-  omits_dependencies = true;
+TEST_F(UpgradeAddedShardTest, OldMessageDoesNotArriveWithASlowClockIfMembersNameNoShards) {
   publish_old_message(kSlowRates);
-  const std::vector<std::string> texts = receive_messages(primary);
-  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(texts, IsEmpty()), "texts");
+  EXPECT_THAT(receive_messages(primary), IsEmpty());
 }
 
 TEST_F(AddedShardTest, ShardThatNoOtherKnowsPublishesNothing) {
