@@ -153,6 +153,7 @@ code of its time, and the [manual](../docs/README.md) describes the present prod
 
 ## Messages and caching
 
+- [Why subscribers are closed in more cases than in 0.4.0](subscriber-promises.md)
 - [Pub/sub and keyspace notifications](pubsub.md)
 - [One resumable feed per shard](committed-feed.md)
 - [Client tracking](client-tracking.md)

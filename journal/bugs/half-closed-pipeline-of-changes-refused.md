@@ -10,7 +10,7 @@ A later reset came too late.
 
 **Fix.** [The client's presence](library-change-outlives-its-client.md) replaces the time limit.
 
-**Cost.** The refusal remains for a primary of 0.4.0.
+**Cost.** For a primary of 0.4.0, a change behind one that took over 50 ms is still refused.
 
 **Tests.** `ProxyLibraryOrderTest.AllChangesOfAHalfClosedPipelineRun`, `ChangeBehindASlowRequestDoesNotUndoALaterOne` and
 `PipelinedChangeDoesNotUndoALaterOneIfTheResetIsLate`.

@@ -22,8 +22,8 @@ drew the same sequence, so their contents decided, and a rollback to unchanged c
 
 Equal content, other libraries and the connection's own changes overtake nothing. Without a sequencer, a round first stores a tombstone with
 its sequence on all shards, which 0.4.0 takes for a deleted library. So the entries are in transit only once every later change must exceed them.
-One whose client has hung up loses a tie, which caused [a regression](hung-up-changes-share-a-version.md). The sequence advances by two, to exceed an
-unreserved one of 0.4.0. No test covers that step.
+The sequence advances by two, to exceed an unreserved one of 0.4.0. A change whose client has hung up advances it by one, and loses a tie, which caused
+[a regression](hung-up-changes-share-a-version.md). With two, it undid 3 of 50 later changes that a primary of 0.4.0 coordinated, and with one none of 53. No test covers these steps.
 
 **What 0.4.0 allows.** Both orders of two changes are valid while both clients wait, so the first one's close or arrival time must reach whoever orders them.
 

@@ -172,6 +172,7 @@ ExecutionResult Executor::execute_part(const Request& request, Attempt& attempt)
           make_error("{} {} {}", kFailedCommandCode, index, status.get_error().message));
     }
     unit.requirements.add_command(*command.command);
+    part.has_publication |= command.command->is_publication();
   }
 
   // The unit is routed by its keys other than the borrowed ones.
@@ -264,7 +265,8 @@ void Executor::run_part_commands(Unit& unit, Attempt& attempt, ReplyWriter& repl
                       (node_.settings.keyspace_event_flags & kMissEvents)),
                   .time = shard_time_,
                   .max_time_spread = header.max_time_spread,
-                  .orders_messages = kMessageOrderFeature.is_enabled(format_version_)};
+                  .orders_messages = kMessageOrderFeature.is_enabled(format_version_),
+                  .has_messages = part.has_publication};
   }
   ByteBuffer exported_effects;
   unit.outcome = export_keys(unit, attempt, exported_effects, vote);
@@ -424,13 +426,13 @@ Admission Executor::commit_transaction(const TransactionPart& part, BorrowedKeys
       !admission.is_granted()) {
     return admission;
   }
-  for (const auto& [index, channel] : borrowed_keys.get_returned_channels()) {
-    if (part.votes[index].rules && part.votes[index].rules->orders_messages) {
-      outcomes[index].effects += encode_order_effect(node_.log);
-    }
-  }
   for (size_t index = 0; index < outcomes.size(); ++index) {
     const Vote& vote = part.votes[index];
+    if (vote.rules && vote.rules->orders_messages &&
+        (vote.rules->has_messages || borrowed_keys.get_returned_channels().contains(index)))
+        [[unlikely]] {
+      outcomes[index].effects += encode_order_effect(node_.log);
+    }
     // A forged acknowledgement could lose writes, so only a user who may write can carry one.
     if (session.permissions.contains(Permission::kWrite)) {
       trim_outbox(keyspace_, vote.participant_id, vote.acknowledged_sequence);

@@ -31,7 +31,8 @@ struct TransactionPart {
            std::ranges::any_of(header.exports, &ExportedKey::is_writable);
   }
 
-  PartHeader header;  // Its exports are sorted by name.
+  PartHeader header;             // Its exports are sorted by name.
+  bool has_publication = false;  // Among its commands.
   std::vector<Vote> votes;
   const BorrowedKeys* borrowed_keys = nullptr;  // Null if the votes export no key.
   Admission growth_admission;                   // OwnerRules points into both.

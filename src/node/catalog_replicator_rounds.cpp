@@ -307,14 +307,16 @@ State CatalogReplicator::finish_read_phase(Round& round) {
   return advance_round(round);
 }
 
-// The next change of a client that has hung up may have reserved the same sequence.
+// The next change of a client that has hung up may have read the same sequence, also on a node of
+// release 0.4.0. So this one takes the lowest version above that.
 State CatalogReplicator::finish_reserve_phase(Round& round) {
   if (round.change->has_client_hung_up) {
     if (round.is_overtaken) {
       return State::kUnknown;
     }
     for (CatalogEntry& entry : round.change->entries) {
-      entry.version.content_hash = (entry.version.content_hash >> kHungUpHashShift) + 1;
+      entry.version = {entry.version.sequence - kReservationStep + 1,
+                       (entry.version.content_hash >> kHungUpHashShift) + 1};
     }
   }
   begin_phase(round, Phase::kStore);

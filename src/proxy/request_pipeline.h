@@ -426,6 +426,7 @@ class RequestPipeline {
   std::vector<ShardState> shards_;  // By ShardLinks::index.
   // The last cleared ones of ShardState::message_position, oldest first.
   std::vector<std::pair<ShardIndex, ReadPosition>> followed_positions_;
+  MonotonicTime last_change_time_;  // When the last change was sent to a node of 0.4.0.
   uint64_t presence_id_ = 0;  // ClientPresence::client_id, from the first change of the catalog.
 };
 

@@ -31,10 +31,12 @@ bool RequestPipeline::repeat_overtaken_change(PendingRequest& request, std::stri
 }
 
 // Such a node cannot compare a change with the presence of its client, nor cancel one. So a change
-// waits for those of clients that have hung up, and is itself sent only at once after a hangup.
+// waits for those of clients that have hung up, and after its own hangup is sent only shortly after
+// the connect or the preceding change.
 std::optional<bool> RequestPipeline::check_change_for_version_4_node(PendingRequest& request) {
   constexpr Duration kMaxHalfCloseDelay = 50ms;
-  if (proxy_.now - connection_.session.presence.time > kMaxHalfCloseDelay &&
+  if (proxy_.now - std::max(connection_.session.presence.time, last_change_time_) >
+          kMaxHalfCloseDelay &&
       proxy_.clients.detect_hangup(connection_)) {
     fail_request(request,
                  "-TRYAGAIN The change was not applied, because its client has hung up\r\n");
@@ -47,6 +49,7 @@ std::optional<bool> RequestPipeline::check_change_for_version_4_node(PendingRequ
     register_as_waiting();
     return false;
   }
+  last_change_time_ = proxy_.now;
   return std::nullopt;
 }
 

@@ -33,6 +33,7 @@ struct OwnerRules {
   UnixTime time;                              // The base of the part's relative deadlines.
   Milliseconds max_time_spread{};             // See PartHeader.
   bool orders_messages = false;               // Its shard has kMessageOrderFeature.
+  bool has_messages = false;                  // Its prepare holds shard messages.
 
   bool is_valid() const {
     const auto is_error_line = [](std::string_view text) {

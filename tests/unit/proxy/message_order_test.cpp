@@ -87,6 +87,22 @@ TEST_F(MessageOrderTest, ShardMessagesOfParticipantsKeepTheirOrder) {
   }
 }
 
+TEST_F(MessageOrderTest, TransactionKeepsTheOrderOfItsMessagesOnTwoShards) {
+  subscriber.send_request(format_text("SSUBSCRIBE {} {}", key, foreign_key));
+  subscriber.take_texts();
+  for (const Shard& late_shard : cluster.get_shards()) {
+    const bool is_first = &late_shard == &shard;
+    application.send_command({"MULTI"});
+    application.send_command({"SPUBLISH", is_first ? key : foreign_key, "1"});
+    application.send_command({"SPUBLISH", is_first ? foreign_key : key, "2"});
+    application.send_command({"EXEC"});
+    set_feed_reading(late_shard, false);
+    world.run_for(100ms);
+    set_feed_reading(late_shard, true);
+    EXPECT_THAT(subscriber.take_texts(500ms), ElementsAre(HasSubstr(", 1]"), HasSubstr(", 2]")));
+  }
+}
+
 TEST_F(MessageOrderTest, ShardMessagesThatScriptsReturnToParticipantsKeepTheirOrder) {
   subscriber.send_request(format_text("SSUBSCRIBE {} {}", key, foreign_key));
   subscriber.take_texts();
@@ -176,6 +192,32 @@ class MessageOrderWithinRequestTest : public MessageOrderTest {
         "texts");
   }
 };
+
+// No consumer can order two scripts whose messages are logged as a1 < a2 and b2 < b1, because they
+// were published as b1 < a1 and a2 < b2.
+TEST_F(MessageOrderWithinRequestTest, ConcurrentScriptsAreLoggedInACycle) {
+  const std::string script =
+      "redis.call('SPUBLISH', KEYS[2], ARGV[1]) redis.call('SPUBLISH', KEYS[1], ARGV[2])";
+  const std::string first_channel = key + "2";
+  const std::string second_channel = foreign_key + "2";
+  subscriber.send_request(format_text("SSUBSCRIBE {} {}", first_channel, second_channel));
+  subscriber.take_texts();
+  int cycle_count = 0;
+  for (int round_index = 0; round_index < 200; ++round_index) {
+    std::array publishers{proxy.connect(), other_proxy.connect()};
+    publishers[0].send_command({"EVAL", script, "2", key, foreign_key, "b1", "a1"});
+    publishers[1].send_command({"EVAL", script, "2", second_channel, first_channel, "a2", "b2"});
+    const std::vector<std::string> texts = subscriber.take_texts(100ms);
+    ASSERT_EQ(texts.size(), 4);
+    const auto find_message = [&](const std::string& payload) {
+      return std::ranges::find_if(
+          texts, [&](const std::string& text) { return text.ends_with(payload + "]"); });
+    };
+    cycle_count +=
+        find_message("a1") < find_message("a2") && find_message("b2") < find_message("b1") ? 1 : 0;
+  }
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(cycle_count, 0), "cycle_count");
+}
 
 TEST_F(MessageOrderWithinRequestTest, ScriptAlternatesBetweenShards) {
   application.run_command({"EVAL",
