@@ -17,4 +17,8 @@ shard can delay another's messages by 10 s.
 so its shard logs none, and an old proxy neither sends nor awaits positions. The publisher's proxy cannot delay a message until the
 subscribers have the preceding one either, because no message of 0.4.0 reports that.
 
+No change of the new programs can close this. An old proxy gives each link its own circuits and write IDs, so no two shards can tell that two messages have one connection.
+They could only order all messages, by one shard's log or by synchronized clocks. An old consumer delivers the feeds as they arrive, except for handoffs. And the
+upgrade restarts the proxies last, so logging the order in a form that old members accept would help no cluster that follows the steps.
+
 **Tests.** `tests/unit/proxy/message_order_test.cpp`, where `UpgradeMessageOrderTest` is an expected failure.
