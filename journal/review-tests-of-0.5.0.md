@@ -37,5 +37,5 @@ review ran only the tests that it edited. It did not run the seeded bugs, but ea
 | [Containers](../docs/operating/containers.md#restarts) | A rolling update replaces one pod at a time | It is disabled, and the operator runs a loop |
 | [Clients](../docs/guide/clients.md#tested-libraries) | RQ works unmodified | `Queue.empty()` and `Queue.delete()` get `CROSSSLOT`. The bug is old and open |
 | [Backups](../docs/operating/backup.md#restoring) | Redis and Valkey load the files | Some releases abort on two lengths of stream values. The bug is old and open |
-| [Import](../docs/operating/import.md#function-libraries) | An import copies libraries | With `--slots` or `--match`, it replaces none, and a restore adds none |
+| [Import](../docs/operating/import.md#function-libraries) | An import copies libraries | With `--slots` or `--match`, an import of files replaces none, and a restore adds none |
 | [Continuous backup](../docs/operating/continuous-backup.md), [standby](../docs/operating/standby.md#limits) | No condition on the version | The follower's source and a standby must have finished the upgrade. A mirror exits after `shard recreate` |

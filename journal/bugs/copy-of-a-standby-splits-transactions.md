@@ -22,7 +22,17 @@ are refused meanwhile, and a cut is valid only if all shards have the same chang
 **Cost.** An unavailable shard of the standby stops the positions of all, and can [lock the keys of one](standby-keys-locked-beside-a-dead-decider.md). A killed mirror's locks delay readers for 1 s. A standby is unreadable during its first copy, while
 all keys are sent again, and while a key is refused. Every request tests one more setting. At 150,000 operations/s, the lag p99 went from 84-86 ms to 89-91 ms, and only the first copy was applied in pieces (`benchmarks.measure_mirror`, two alternating runs each, on a shared machine).
 
-**Open.** A Redis target has neither transactions across nodes nor a way to refuse only other clients' reads, so its readers can still see such a part.
+**Open.** The readers of a Redis cluster can still see such a part, and no fix exists while the target keeps serving reads. A node has one version of each key, and answers
+without asking another. Of two nodes, one applies its part first. If both answer between the two changes, a client can read the new key and then the old one. So one of them must
+withhold its replies until the other has applied its part, which takes an unbounded time, and only the mirror can tell it when. The means to do that are:
+
+| Means | Result |
+|---|---|
+| `CLIENT PAUSE ALL` in the mirror's transaction | It also holds `CLIENT UNPAUSE`, as tried on Redis 8.8 and Valkey 9.1. A finite pause ends before a slow node, and an infinite one never ends |
+| A script that waits | It cannot receive a signal, and cannot be killed after its write |
+| Take the read permissions from all users, or the slots from the node, for each position | Reads fail for much of each 20 ms step, also on each replica. A killed mirror leaves the target unreadable |
+
+The last one works, but removes the documented reads instead of correcting them, so it was not built.
 `test_redis_cluster_shows_no_half_of_a_transaction` is the expected failure.
 
 **Tests.** `test_mirror_transactions.py` and `test_standby_shows_no_half_of_a_transaction_across_its_shards`. Two tests had waited for half of a position, and now wait for the

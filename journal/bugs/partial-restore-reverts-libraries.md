@@ -8,4 +8,7 @@ one, and `--match` added a removed slot group.
 **Fix.** With `--match` or `--slots`, no library is replaced, and none of a backup is added. A warning names each. `--match` adds
 no group.
 
-**Tests.** `test_partial_restore_leaves_libraries_and_groups_alone`.
+The rule first covered running servers too, so a cut-over of some slots exited with 0 without the source's version of a library. A server has the present version, so
+it again needs `--replace` or `--merge`, as in 0.4.0.
+
+**Tests.** `test_partial_restore_leaves_libraries_and_groups_alone` and `test_partial_import_of_a_server_copies_its_libraries`.

@@ -218,6 +218,34 @@ def test_unannounced_replica_of_a_sentinel_must_be_connected(cluster, start_refe
     assert "only 0 are announced or connected" in error and "--confirm-primary" in error
 
 
+def test_alias_does_not_hide_an_unannounced_replica_of_a_sentinel(
+    cluster, start_reference, tmp_path
+):
+    primary, hidden_replica = start_pair(start_reference)
+    hidden_replica.execute("CONFIG", "SET", "replica-announced", "no")
+    start_reference("valkey", "--replica-announce-ip", "localhost").replicate_from(primary)
+    config_path = tmp_path / "sentinel.conf"
+    config_path.write_text(
+        f"sentinel resolve-hostnames yes\nsentinel monitor shop {HOST} {primary.port} 2\n"
+    )
+    sentinel = start_reference("valkey", config_path, "--sentinel")
+
+    def has_hidden_replica():
+        state = convert_to_dict(sentinel.execute("SENTINEL", "MASTER", "shop"))
+        replicas = sentinel.execute("SENTINEL", "REPLICAS", "shop")
+        run_ids = [convert_to_dict(replica)["runid"] for replica in replicas]
+        return state["num-slaves"] == "2" and len(run_ids) == 1 and run_ids[0]
+
+    wait_until(has_hidden_replica, "Sentinel lists only the replica with the alias")
+    run_import(cluster, primary.url, "--follow", "--dry-run")
+    hidden_replica.kill()
+    wait_until(lambda: "connected_slaves:1" in primary.execute("INFO"), "the replica has left")
+
+    assert "only 1 are announced or connected" in run_failing_import(
+        cluster, primary.url, "--follow"
+    )
+
+
 def test_fence_of_redis_6_refuses_scripts_without_its_pause(cluster, start_reference):
     source = start_reference("redis6")
     source.execute("ACL", "SETUSER", "reader", "on", "nopass", "+@read")

@@ -109,6 +109,17 @@ def test_partial_restore_leaves_libraries_and_groups_alone(cluster, tmp_path, fl
     assert "tour" not in run_program("slotkv", "cluster", "group", "list", *seed).stdout
 
 
+def test_partial_import_of_a_server_copies_its_libraries(cluster, start_reference):
+    source = start_reference("valkey")
+    source.execute("FUNCTION", "LOAD", make_library("seats", 2))
+    run_function_command(cluster, "LOAD", make_library("seats"))
+
+    assert "another version" in run_failing_import(cluster, source.url, "--slots", 0)
+    run_import(cluster, source.url, "--slots", 0, "--replace")
+
+    assert list_libraries(cluster) == [make_library("seats", 2)]
+
+
 @pytest.mark.parametrize("flags, status", [([], 1), (["--merge"], 0)], ids=str)
 def test_cutover_keeps_a_library_that_the_target_has_gained(
     cluster, start_reference, start_following, cutover_path, flags, status

@@ -174,6 +174,7 @@ def test_standby_that_has_lost_acknowledged_writes_is_copied_again(start_cluster
     source.execute("SET", "second", 1)
     mirror.wait_until_current()
     for _ in range(2):  # The restored nodes are at an earlier term than the mirror's map.
+        target.shards[0].wait_until_readable()  # A replica must know the primary to replace it.
         replica = target.shards[0].get_replicas()[0]
         replica.execute("CLUSTER", "FAILOVER")
         wait_until(lambda node=replica: target.shards[0].wait_for_primary() is node, "it leads")

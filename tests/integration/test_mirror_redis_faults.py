@@ -353,16 +353,30 @@ def test_deposed_cluster_primary_is_not_promoted(one_shard_target):
     assert result.returncode == 1 and f"{replica.address} has been promoted" in result.stderr
 
 
-def test_promotion_waits_for_a_connected_replica(replicated_target):
-    source, _, replica, mirror = replicated_target
-    replica.execute("CLIENT", "PAUSE", 600_000, "WRITE")
+@pytest.mark.parametrize("is_connected", [True, False])
+def test_promotion_waits_for_a_stalled_replica(replicated_target, is_connected):
+    source, primary, replica, mirror = replicated_target
+    if is_connected:
+        replica.execute("CLIENT", "PAUSE", 600_000, "WRITE")
+    else:
+        primary.execute_script("ACL SETUSER default -psync -sync; CLIENT KILL TYPE replica")
     source.execute("SET", "order", 1)
     mirror.wait_until_current()
-    mirror.terminate()
 
-    result = mirror.run_promote("--source-fenced", "--timeout", 1, check=False)
+    result = mirror.run_promote("--timeout", 1, check=False)
 
     assert result.returncode == 1 and f"{replica.address} lacks writes" in result.stderr
+    assert source.execute("SET", "order", 2) == "OK"
+
+
+def test_unrelated_server_at_the_address_of_a_replica_is_ignored(replicated_target):
+    _, _, replica, mirror = replicated_target
+    replica.execute("REPLICAOF", "NO", "ONE")
+    unfence_source(replica)
+    (replica.directory / "dump.rdb").unlink(missing_ok=True)
+    replica.restart()
+
+    mirror.promote_planned()
 
 
 def test_used_directory_keeps_newer_writes_at_another_address(

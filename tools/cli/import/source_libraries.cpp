@@ -5,6 +5,7 @@
 
 #include "cli/console.h"
 #include "cli/import/import_context.h"
+#include "cli/import/source_url.h"
 #include "cli/import/target_cluster.h"
 #include "cli/mirror/fence_marker.h"
 #include "cli/retry.h"
@@ -87,7 +88,8 @@ bool is_partial_run(const ImportOptions& options) {
 
 // Whether the run overwrites the target's different version of the library `name`.
 Result<bool> should_replace_library(const ImportOptions& options, std::string_view name) {
-  if (is_partial_run(options)) {
+  // Files are an earlier state, from which the operator wants only some keys back.
+  if (is_partial_run(options) && !is_url(options.sources.front())) {
     print_warning("the function library '{}' is not replaced, because --match or --slots is given",
                   name);
     return false;

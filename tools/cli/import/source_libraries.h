@@ -22,7 +22,7 @@ class SourceLibraries {
 
   // Selects the libraries to publish, and changes nothing. Reports those that the target cannot
   // load. One that differs there needs --replace or --merge. A run that selects keys or slots
-  // replaces no library, and adds none of a backup.
+  // of files replaces no library, and adds none of a backup.
   Status plan_libraries(ImportContext& context, TargetCluster& target);
   // Applies these rules to the libraries that the target has gained since plan_libraries.
   Status update_plan(const ImportContext& context, TargetCluster& target);

@@ -78,6 +78,14 @@ Result<SentinelAnnouncement> receive_announcement(const SourceNode& node) {
   return SentinelAnnouncement{*sentinel, fields[4], *primary};
 }
 
+// `replicas` is the reply to SENTINEL REPLICAS, which may have another address of `node`.
+bool has_listed_run_id(SourceNode node, const client::Reply& replicas) {
+  const Result<client::Reply> info = node.run_checked_command({"INFO", "server"});
+  return info && std::ranges::any_of(replicas.elements, [&](const client::Reply& replica) {
+           return client::find_info_field(info->text, "run_id") == replica.get_field("runid").text;
+         });
+}
+
 int64_t parse_info_integer(std::string_view info, std::string_view name) {
   return parse_int64(client::find_info_field(info, name).value_or("")).value_or(0);
 }
@@ -283,7 +291,11 @@ Result<std::set<Endpoint>> fetch_sentinel_servers(SourceNode& node) {
   const int64_t replica_count = parse_int64(primary->get_field("num-slaves").text).value_or(0);
   if (std::cmp_less(replicas->elements.size(), replica_count)) {
     SLOTKV_ASSIGN_OR_RETURN(const SourceTopology topology, node.fetch_unchecked_topology());
-    servers.merge(list_unlisted_replicas(topology));
+    for (const Endpoint& endpoint : list_unlisted_replicas(topology)) {
+      if (!has_listed_run_id(SourceNode(endpoint, node.get_options()), *replicas)) {
+        servers.insert(endpoint);
+      }
+    }
   }
   if (std::cmp_less(servers.size() - 1, replica_count - import_count)) {
     return make_error("it has {} replicas, of which only {} are announced or connected",

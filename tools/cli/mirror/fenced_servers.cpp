@@ -35,8 +35,9 @@ const std::string* find_primary_info(const FencedServers::PrimaryInfos& primarie
   return nullptr;
 }
 
-// A former standalone primary returns in that role too, until it is made a replica.
-bool is_promoted(const FencedServer& server, const SourceTopology& topology,
+// `is_fenced_replica`: the server was recorded as a replica, and has the token. A former standalone
+// primary returns in that role too, until it is made a replica.
+bool is_promoted(bool is_fenced_replica, const SourceTopology& topology,
                  const FencedServers::PrimaryInfos& primaries) {
   const std::string_view info = topology.info;
   if (get_info_text(info, "role") != "master" ||
@@ -46,9 +47,8 @@ bool is_promoted(const FencedServer& server, const SourceTopology& topology,
   if (!topology.nodes.empty()) {
     return !topology.nodes.front().slots.is_empty();
   }
-  return server.replication_id.empty() ||
-         find_primary_info(primaries, "master_replid", get_info_text(info, "master_replid2")) !=
-             nullptr;
+  return is_fenced_replica || find_primary_info(primaries, "master_replid",
+                                                get_info_text(info, "master_replid2")) != nullptr;
 }
 
 }  // namespace
@@ -153,10 +153,13 @@ Status FencedServers::check_not_replaced(const PrimaryInfos& primaries, bool ask
         (!asks_all_servers && read_monotonic_clock() < retry_times_[server.endpoint])) {
       continue;
     }
-    const auto topology = SourceNode(server.endpoint, options).fetch_unchecked_topology();
-    if (!topology) {
+    SourceNode node(server.endpoint, options);
+    const Result<SourceTopology> topology = node.fetch_unchecked_topology();
+    const Result<int64_t> token = topology ? fetch_fence_token(node) : topology.get_error();
+    if (!token) {
       retry_times_[server.endpoint] = read_monotonic_clock() + kProbeRetryInterval;
-    } else if (is_promoted(server, *topology, primaries)) {
+    } else if (is_promoted(server.replication_id.empty() && *token == token_, *topology,
+                           primaries)) {
       return make_error(
           "the target's server {} has been promoted, so the mirror's primary may have been "
           "replaced. Make one of them a replica of the other",
@@ -171,14 +174,16 @@ Status FencedServers::wait_for_replicas(const PrimaryInfos& primaries, Duration 
     SourceNode node(server.endpoint, options_);
     const auto check_offset = [&]() -> Status {
       const Result<client::Reply> info = node.run_checked_command({"INFO", "replication"});
-      if (!info || get_info_text(info->text, "master_link_status") != "up") {
+      if (!info || get_info_text(info->text, "role") != "slave") {
         return {};
       }
       const std::string* const primary_info =
           find_primary_info(primaries, "master_replid", get_info_text(info->text, "master_replid"));
-      if (primary_info != nullptr &&
-          parse_int64(get_info_text(info->text, "slave_repl_offset")) <
-              parse_int64(get_info_text(*primary_info, "master_repl_offset"))) {
+      // With another ID, it is synchronizing, or is connected to an unrelated primary.
+      if (primary_info == nullptr
+              ? get_info_text(info->text, "master_link_status") != "up"
+              : parse_int64(get_info_text(info->text, "slave_repl_offset")) <
+                    parse_int64(get_info_text(*primary_info, "master_repl_offset"))) {
         return make_error("the target's replica {} lacks writes of its primary",
                           sanitize_text(format_endpoint(server.endpoint)));
       }

@@ -31,7 +31,7 @@ class FencedServers {
   // the unreachable ones. Unless `asks_all_servers`, it also omits the connected replicas, and
   // those that were recently unreachable.
   Status check_not_replaced(const PrimaryInfos& primaries, bool asks_all_servers);
-  // Waits until each connected replica has the offset that its primary has reported.
+  // Waits until each reachable replica has the offset that its primary has reported.
   Status wait_for_replicas(const PrimaryInfos& primaries, Duration timeout) const;
   // Lifts the fence of each standalone server other than the primary that still has the token.
   // Fails for an unreachable replica, unless `skips_unreachable`.

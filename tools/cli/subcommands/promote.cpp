@@ -48,8 +48,9 @@ class Promotion {
 
   Status promote_target() {
     target_.set_fenced_servers(state_.fenced_servers);
-    // A wrong --to must not stop the source's writes.
+    // Neither a wrong --to nor a stalled replica may stop the source's writes.
     SLOTKV_RETURN_IF_ERROR(verify_target());
+    SLOTKV_RETURN_IF_ERROR(wait_for_replicas());
     SLOTKV_RETURN_IF_ERROR(end_mirror());
     SLOTKV_ASSIGN_OR_RETURN(state_, read_existing_mirror_state(options_.directory));
     target_.set_fenced_servers(state_.fenced_servers);
@@ -122,6 +123,12 @@ class Promotion {
     return state_.stage == MirrorStage::kPromoted || options_.skips_refused
                ? Status{}
                : target_.check_not_replaced(/*asks_all_servers=*/true);
+  }
+
+  Status wait_for_replicas() {
+    return state_.stage == MirrorStage::kPromoted || options_.skips_refused
+               ? Status{}
+               : target_.wait_for_replicas(timeout_);
   }
 
   // A planned switch needs no such check, because its mirror has compared the source's clock.
@@ -252,7 +259,7 @@ class Promotion {
 
   Status lift_fence() {
     SLOTKV_RETURN_IF_ERROR(verify_target());
-    SLOTKV_RETURN_IF_ERROR(options_.skips_refused ? Status{} : target_.wait_for_replicas(timeout_));
+    SLOTKV_RETURN_IF_ERROR(wait_for_replicas());
     SLOTKV_RETURN_IF_ERROR(verify_source());
     state_.fenced_servers = identity_.fenced_servers;
     SLOTKV_RETURN_IF_ERROR(store_stage(MirrorStage::kPromoting));
