@@ -18,10 +18,11 @@ time.
 **Cause.** Entries that were clamped by less than the margin kept the stream's old commit time. The cut took that as the common instant, and ended
 the other shards before the downtime. A wall clock that is set forward between two runs displaces commit times in the same way.
 
-**Fix.** The archive's clock no longer omits the downtime. A starting follower asks one primary how much shard time has passed since its stream ended,
-and uses its own wall clock only if that agrees within the margin. Ignoring the instant beside unordered entries would have missed shards
+**Fix.** The archive's clock no longer omits the downtime. A starting follower asks the primaries how much shard time has passed since their streams ended,
+and uses its own wall clock only if one agrees within 10 ms. Otherwise it takes their median. A first version tolerated 260 ms, and a review showed that a step of 200 ms then
+still ended the shards 200 ms apart. Ignoring the instant beside unordered entries would have missed shards
 that were idle during the downtime.
 
-**Cost.** One request at the start. A restarted follower waits until any followed shard has a primary.
+**Cost.** One request at the start, or one for each shard after a step. A restarted follower waits until any followed shard has a primary.
 
-**Test.** `test_shards_end_together_in_the_downtime_of_a_follower_whose_clock_was_ahead`.
+**Tests.** `test_shards_end_together_in_the_downtime_of_a_follower_whose_clock_was_ahead`, `test_shards_end_together_after_a_small_step_of_the_clock_of_a_follower`.

@@ -411,10 +411,10 @@ def start_follower_ahead(
 ) -> StartFollower:
     """Starts a follower whose wall clock is ahead until it is started again."""
 
-    def start(cluster: Cluster, offset_seconds: int) -> Follower:
+    def start(cluster: Cluster, offset_seconds: float) -> Follower:
         clock_path, now_ns = tmp_path / "clocks", time.monotonic_ns()
         # Of the wall and the monotonic clock.
-        start_values = (time.time_ns() + offset_seconds * 10**9, now_ns)
+        start_values = (time.time_ns() + int(offset_seconds * 1e9), now_ns)
         clock_path.write_bytes(b"".join(struct.pack("qqd", now_ns, ns, 1) for ns in start_values))
         with monkeypatch.context() as patch:
             patch.setenv("LD_PRELOAD", str(BUILD_DIRECTORY / "tests/harness/libclock_faults.so"))
@@ -454,6 +454,34 @@ def test_shards_end_together_in_the_downtime_of_a_follower_whose_clock_was_ahead
         values = restore_values(start_cluster(1), follower, "--until", restore_time)
         min_count = bisect.bisect(acknowledgement_times, restore_time - CLOCK_TOLERANCE)
         assert min(int(values[key]) for key in keys) >= min_count - 2
+
+
+def test_shards_end_together_after_a_small_step_of_the_clock_of_a_follower(
+    start_cluster: StartCluster, start_follower_ahead: StartFollower
+) -> None:
+    cluster, target = start_cluster(2), start_cluster(1)
+    keys = [make_key(shard.get_slots()[0]) for shard in cluster.shards]
+    follower = start_follower_ahead(cluster, 0.25)
+    acknowledgement_times: list[Decimal] = []
+
+    def write_next_number() -> None:
+        number = len(acknowledgement_times)
+        cluster.execute("SET", keys[number % 2], number)
+        acknowledgement_times.append(read_wall_time())
+
+    with repeat_in_background(write_next_number):
+        wait_until(lambda: cluster.execute("EXISTS", keys[1]), "both keys exist")
+        follower.wait_until_current()
+        follower.kill()
+        end_time = follower.list_ranges()[-1][1]
+        wait_until(lambda: acknowledgement_times[-1] > end_time + 2, "later writes are confirmed")
+    follower.start()
+    follower.wait_until_current()
+
+    for offset_ms in (150, 200, 250, 300):
+        values = restore_values(target, follower, "--until", end_time + Decimal(offset_ms) / 1000)
+        first, last = sorted(int(str(values[key])) for key in keys)
+        assert acknowledgement_times[last - 1] - acknowledgement_times[first + 2] < Decimal("0.13")
 
 
 def test_restore_covers_the_downtime_of_a_follower_whose_clock_was_ahead(

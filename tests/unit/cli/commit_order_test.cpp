@@ -210,5 +210,52 @@ TEST(ClockMappingTest, DelayedSampleKeepsThePrecisionOfAnEarlierOne) {
             20us);
 }
 
+// The local and the shard clock show the true time, and round trips take no time.
+class ClockGapTest : public testing::Test {
+ protected:
+  void sample_clocks(int64_t time_ms, int64_t node_error_ms, int64_t local_error_ms = 0) {
+    const MonotonicTime local_time = make_instant((time_ms + local_error_ms) * 1000);
+    mapping_.add_sample(make_instant((time_ms + node_error_ms) * 1000), local_time, local_time);
+    if (mapping_.needs_shard_sample()) {
+      mapping_.add_shard_sample(Milliseconds(time_ms), local_time, local_time);
+    }
+  }
+
+  std::optional<Duration> measure_error(int64_t time_ms, int64_t node_error_ms,
+                                        int64_t shard_error_ms = 0) {
+    const auto time = mapping_.convert_commit_time(make_instant((time_ms + node_error_ms) * 1000),
+                                                   make_unix_time(time_ms + shard_error_ms));
+    return time ? std::optional(std::chrono::abs(*time - make_instant(time_ms * 1000)))
+                : std::nullopt;
+  }
+
+  ClockMapping mapping_;
+};
+
+TEST_F(ClockGapTest, ShardClockBoundsTheErrorOfANodeClock) {
+  sample_clocks(5000, 1000);
+  EXPECT_EQ(measure_error(1000, 0), 1ms);
+  sample_clocks(10'000, -1000);
+  EXPECT_EQ(measure_error(7000, 1000), 1ms);
+  sample_clocks(15'000, -1000);
+  EXPECT_EQ(measure_error(12'000, 0), 1ms);
+}
+
+TEST_F(ClockGapTest, CorrectNodeClockOverrulesAnEarlierOffsetOfTheShardClock) {
+  mapping_.record_catch_up(make_unix_time(100), make_instant(0));
+  sample_clocks(5000, 0);
+  EXPECT_EQ(measure_error(1000, 0, /*shard_error_ms=*/100), 0ms);
+  EXPECT_EQ(measure_error(4000, 0), 0ms);
+}
+
+TEST_F(ClockGapTest, EntriesHaveNoCommitTimeWhileTheLocalClockStandsStill) {
+  sample_clocks(0, 0);
+  mapping_.record_catch_up(make_unix_time(0), make_instant(0));
+  sample_clocks(5000, 0, /*local_error_ms=*/-4900);
+  sample_clocks(5100, 0, /*local_error_ms=*/-4900);
+  EXPECT_EQ(measure_error(4990, 0), std::nullopt);
+  EXPECT_EQ(measure_error(5050, 0), 4900ms);
+}
+
 }  // namespace
 }  // namespace slotkv::cli

@@ -3,6 +3,7 @@
 #include <thread>
 
 #include "cli/cluster/node_state.h"
+#include "cli/time_reply.h"
 #include "replication/replicated_log.h"
 #include "util/serialization.h"
 
@@ -88,6 +89,12 @@ Status sample_node_clock(client::Connection& connection, ClockMapping& mapping, 
     SLOTKV_ASSIGN_OR_RETURN(const auto reply, connection.run_checked_command({"BACKUP", "CLOCK"}));
     mapping.add_sample(MonotonicTime(Duration(reply.integer)), send_time,
                        read_monotonic_clock() + offset);
+  }
+  if (mapping.needs_shard_sample()) {
+    const MonotonicTime send_time = read_monotonic_clock() + offset;
+    SLOTKV_ASSIGN_OR_RETURN(const Duration shard_time,
+                            parse_time_reply(connection.run_checked_command({"TIME"})));
+    mapping.add_shard_sample(shard_time, send_time, read_monotonic_clock() + offset);
   }
   return {};
 }

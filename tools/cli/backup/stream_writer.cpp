@@ -42,6 +42,9 @@ StreamWriter::StreamWriter(File& file, ArchivedStream stream)
       import_names_.insert(event.name);
     }
   }
+  if (mark_count_ > 0) {
+    clock_mapping_.record_catch_up(progress_.stream.times.end, progress_.stream.end_commit_time);
+  }
 }
 
 Status StreamWriter::write_chunk(const StreamChunk& chunk, MonotonicTime request_time) {
@@ -65,7 +68,7 @@ Status StreamWriter::write_chunk(const StreamChunk& chunk, MonotonicTime request
     stream.end_commit_time = std::max(stream.end_commit_time, request_time);
     record_lost_slots(chunk.shard_state.lost_slots,
                       std::exchange(last_catch_up_end_time_, stream.times.end));
-    clock_mapping_.discard_samples_before(MonotonicTime::max());
+    clock_mapping_.record_catch_up(*chunk.snapshot_time, request_time);
   }
   return {};
 }
@@ -154,12 +157,12 @@ void StreamWriter::detect_event(const Effect& effect) {
 
 void StreamWriter::handle_mark(UnixTime time, const MarkDetails& details) {
   ArchivedStream& stream = progress_.stream;
-  const MonotonicTime measured_time = clock_mapping_.convert_time(details.commit_time);
-  const MonotonicTime commit_time = std::max(stream.end_commit_time, measured_time);
-  clock_mapping_.discard_samples_before(details.commit_time);
-  // The archive's clock omits a follower's downtime if an earlier run's wall clock was ahead. The
-  // entries of that time would all get one commit time, so only their shard times order them.
-  const bool is_ordered = commit_time - measured_time <= kShardClockMargin;
+  const std::optional<MonotonicTime> measured_time =
+      clock_mapping_.convert_commit_time(details.commit_time, time);
+  const MonotonicTime commit_time =
+      std::max(stream.end_commit_time, measured_time.value_or(stream.end_commit_time));
+  // A restore orders an entry without a commit time by its shard time.
+  const bool is_ordered = measured_time && commit_time - *measured_time <= kShardClockMargin;
   append_stream_mark({time, is_ordered ? std::optional(MarkDetails{commit_time}) : std::nullopt},
                      output_);
   for (StreamEvent& event : std::exchange(untimed_events_, {})) {

@@ -51,7 +51,9 @@ Status ShardFeed::read_stream(const client::ConnectionOptions& options, ShardId 
       progress_.catch_up_time = std::exchange(emptying_read_time, read_time);
       if (start.has_details) {
         progress_.end_commit_time = std::max(progress_.end_commit_time, std::optional(read_time));
-        clock_mapping_.discard_samples_before(MonotonicTime::max());
+        if (read_time != MonotonicTime::min()) {
+          clock_mapping_.record_catch_up(*chunk.snapshot_time, read_time);
+        }
       }
     }
     if (chunk.snapshot_time) {
@@ -74,11 +76,10 @@ Status ShardFeed::handle_effect(const Effect& effect, std::string_view bytes) {
   std::string effects = std::exchange(unmarked_effects_, {});
   SLOTKV_RETURN_IF_ERROR(copy_ ? copy_->apply_effects(effects) : Status{});
   const std::scoped_lock lock(mutex_);
-  if (mark->details) {
-    const MonotonicTime commit_time = clock_mapping_.convert_time(mark->details->commit_time);
-    clock_mapping_.discard_samples_before(mark->details->commit_time);
-    progress_.end_commit_time = std::max(progress_.end_commit_time, std::optional(commit_time));
-  }
+  const std::optional<MonotonicTime> commit_time =
+      mark->details ? clock_mapping_.convert_commit_time(mark->details->commit_time, mark->time)
+                    : std::nullopt;
+  progress_.end_commit_time = std::max(progress_.end_commit_time, commit_time);
   if (copy_) {
     progress_.copy = std::move(copy_);
     progress_.start_time = mark->time;
@@ -87,9 +88,10 @@ Status ShardFeed::handle_effect(const Effect& effect, std::string_view bytes) {
     return make_error("the unprocessed writes exceed {} bytes", kMaxQueuedBatchBytes);
   } else {
     queued_bytes_ += effects.size();
-    progress_.batches.push_back({.control_effects = std::move(effects),
-                                 .time = mark->time,
-                                 .commit_time = progress_.end_commit_time});
+    progress_.batches.push_back(
+        {.control_effects = std::move(effects),
+         .time = mark->time,
+         .commit_time = commit_time ? progress_.end_commit_time : commit_time});
   }
   progress_.end_time = std::max(progress_.end_time, mark->time - 1ms);
   return {};
