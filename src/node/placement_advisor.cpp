@@ -56,6 +56,8 @@ void PlacementAdvisor::update_plan(const ShardRecord& shard, MonotonicTime now) 
     term_.plan_change_time = now;
   }
   term_.successor_id = planned_id;
+  term_.has_excess_primaries =
+      planned_id && has_excess_primaries(cluster_map_, shard.get_primary().get_host());
   if (!planned_id) {
     std::set<std::string> excluded_hosts = slow_hosts_;
     excluded_hosts.insert(shard.get_primary().get_host());
@@ -67,7 +69,7 @@ bool PlacementAdvisor::is_balance_postponed() const {
   const ShardRecord* shard = cluster_map_.find_shard(log_.get_shard_id());
   const NodeRecord* target =
       shard != nullptr ? shard->find_node(term_.planned_primary_id) : nullptr;
-  return target != nullptr &&
+  return target != nullptr && !term_.has_excess_primaries &&
          slow_host_history_.is_relapse_likely(target->get_host(), log_.get_running_time(),
                                               policy_.balance_delay);
 }

@@ -43,6 +43,7 @@ class PlacementAdvisor {
     NodeId planned_primary_id;  // Zero if this node should stay.
     MonotonicTime plan_change_time;
     NodeId successor_id;
+    bool has_excess_primaries = false;  // On this host, which makes the planned move urgent.
   };
 
   void record_outages(const ShardRecord& shard, MonotonicTime now);

@@ -36,6 +36,18 @@ std::set<std::string> list_slow_hosts(const ClusterMap& map) {
   return hosts;
 }
 
+bool has_excess_primaries(const ClusterMap& map, std::string_view host) {
+  std::set<std::string_view> hosts;
+  size_t primary_count = 0;
+  for (const auto& [id, shard] : map.get_shards()) {
+    primary_count += shard.get_primary().get_host() == host ? 1 : 0;
+    for (const NodeRecord& node : shard.nodes) {
+      hosts.insert(node.get_host());
+    }
+  }
+  return primary_count > 0 && 2 * (primary_count - 1) * hosts.size() > 3 * map.get_shards().size();
+}
+
 std::map<ShardId, NodeId> plan_primary_moves(const ClusterMap& map,
                                              const std::set<std::string>& excluded_hosts,
                                              std::string_view primary_zone) {

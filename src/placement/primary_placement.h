@@ -19,4 +19,7 @@ std::map<ShardId, NodeId> plan_primary_moves(const ClusterMap& map,
                                              const std::set<std::string>& excluded_hosts,
                                              std::string_view primary_zone);
 
+// Whether `host` has more primaries than one plus 150% of the mean.
+bool has_excess_primaries(const ClusterMap& map, std::string_view host);
+
 }  // namespace slotkv

@@ -1,3 +1,5 @@
+#include <ranges>
+
 #include "replication/messages.h"
 #include "unit/node/host_fixture.h"
 
@@ -148,24 +150,52 @@ TEST_F(SlowHostTest, HostThatFlapsWithinItsHoldOffCausesOneElection) {
   EXPECT_EQ(count_elections(), 1);
 }
 
-// No host relapses before its hold-off has ended, so that alone returns its primary each time.
-TEST_F(SlowHostTest, BalanceDoesNotUndoTheEvictionsOfHostsThatAreSlowInTurn) {
+// Twelve shards on six hosts, of which a random one is slow every 23 s.
+TEST(NoisyHostsTest, BalanceDoesNotUndoTheEvictionsOfHostsThatAreSlowInTurn) {
+  constexpr size_t kHostCount = 6;
+  Cluster cluster({.shard_count = 2 * kHostCount});
+  World& world = cluster.get_world();
+  std::array<std::vector<Machine*>, kHostCount> hosts;
+  for (size_t shard_index = 0; const Shard& shard : cluster.get_shards()) {
+    for (size_t index = 0; index < Cluster::kFounderCount; ++index) {
+      const size_t host = (shard_index + index) % kHostCount;
+      shard.machines[index]->get_services().settings.profile.host_id = std::to_string(host);
+      hosts[host].push_back(shard.machines[index]);
+    }
+    ++shard_index;
+  }
   const auto count_moves = [&](PrimaryMoveReason reason) {
     uint64_t count = 0;
-    for (const Machine& node : cluster.get_machines()) {
-      count += node.is_running()
-                   ? node.get_services().log.get_primary_move_counts()[static_cast<size_t>(reason)]
-                   : 0;
+    for (const Machine* node : hosts | std::views::join) {
+      count += node->get_services().log.get_primary_move_counts()[static_cast<size_t>(reason)];
     }
     return count;
   };
-  for (size_t period = 0; period < 9; ++period) {
-    slow_down_host(period % 2, Slowness::kOutputDelay, 3s);
-    world.run_for(40s);
-  }
-  EXPECT_LE(count_moves(PrimaryMoveReason::kBalance), 3);
 
-  world.run_for(600s);
+  Random random(1);
+  for (size_t period = 0; period < 3 * kHostCount; ++period) {
+    const size_t host = random.draw_below(kHostCount);
+    for (const auto& [delay, duration] : {std::pair{0ms, 20s}, {100ms, 3s}, {0ms, 0s}}) {
+      for (const Machine* node : hosts[host]) {
+        cluster.get_network().set_extra_delay(*node, {.output = delay});
+      }
+      world.run_for(duration);
+    }
+  }
+
+  EXPECT_LE(5 * count_moves(PrimaryMoveReason::kBalance),
+            2 * count_moves(PrimaryMoveReason::kSlowHost));
+}
+
+TEST_F(SlowHostTest, HostWithAllPrimariesDoesNotWaitForTheOthersRelapses) {
+  for (const size_t host : {0, 1}) {
+    slow_down_host(host, Slowness::kOutputDelay, 3s);
+    world.run_for(5s);
+  }
+  ASSERT_THAT(count_primaries(), ElementsAre(0, 0, 3));
+  world.run_for(15s);
+  EXPECT_LT(count_primaries()[2], 3);
+  world.run_for(30s);
   EXPECT_THAT(count_primaries(), ElementsAre(1, 1, 1));
 }
 
