@@ -16,6 +16,10 @@ constexpr size_t kMinQueriedShardCount = 2;
 constexpr uint64_t kInitialQueryCount = 50;
 constexpr Duration kInitialQueryInterval = 20ms;
 constexpr Duration kQueryInterval = 100ms;
+// The nodes of a server share its event loop, and a larger cluster may have more of them there.
+constexpr size_t kShardsPerQueryInterval = 128;
+// A bucket costs far more than a query, so few rounds fetch one.
+constexpr uint64_t kRoundsPerFetch = 10;
 
 constexpr Duration kSubstituteReplyLifetime = 2s;
 constexpr Duration kAbandonedSubstituteDelay = 3s;
@@ -325,8 +329,11 @@ void MembershipCheck::send_queries() {
       recipients.push_back(member.address.get_peer_endpoint());
     }
   }
-  for (const GossipMessage::Body& body :
-       {GossipMessage::Body(GossipMessage::BucketDigests{{digest}}), GossipMessage::Body(query)}) {
+  std::vector<GossipMessage::Body> bodies{query};
+  if (query_count_ % kRoundsPerFetch == 1) {
+    bodies.insert(bodies.begin(), GossipMessage::BucketDigests{{digest}});
+  }
+  for (const GossipMessage::Body& body : bodies) {
     const std::string message = encode_value(GossipMessage{map_.get_cluster_id(), body});
     for (const Endpoint& recipient : recipients) {
       peers_.send_message(recipient, PeerChannel::kGossip, message);
@@ -354,7 +361,9 @@ void MembershipCheck::run_timers(MonotonicTime now) {
   }
   select_next_witnesses();
   send_queries();
-  next_query_time_ = now + (is_initial ? kInitialQueryInterval : kQueryInterval);
+  next_query_time_ =
+      now + (is_initial ? kInitialQueryInterval : kQueryInterval) *
+                static_cast<int>(1 + map_.get_shards().size() / kShardsPerQueryInterval);
 }
 
 }  // namespace slotkv

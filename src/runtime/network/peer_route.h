@@ -47,9 +47,11 @@ struct PeerRoute {
   std::optional<MonotonicTime> wait_start_time;  // Set while the route needs a dial.
   bool has_failed = false;  // Since it last got a link. One failure causes no delay.
   RetryBackoff backoff{10ms, 250ms};
-  // Its positions in the `routes` of `link` and among the waiting routes, which are unordered.
+  // Its positions in the `routes` of `link`, among the waiting routes and among those to
+  // `endpoint`, which are all unordered.
   size_t link_position = 0;
   size_t wait_position = 0;
+  size_t endpoint_position = 0;
 };
 
 // A link with its routes. A plain link, to a peer of format 3, connects one pair of nodes. A shared

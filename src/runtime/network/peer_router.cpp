@@ -73,11 +73,15 @@ void PeerRouter::start_node(PeerPort& node, PeerReceiver& receiver) {
   node.receiver_ = &receiver;
   started_nodes_[node.endpoint_] = &node;
   // The node may have moved here from a server whose removal frame is still in flight.
-  for_each_route([&](PeerRoute& route) {
-    if (route.link != nullptr && route.endpoint == node.endpoint_) {
-      disconnect_route(route);
+  for (const auto& index : routes_by_endpoint_) {
+    if (const auto routes = index.find(node.endpoint_); routes != index.end()) {
+      for (PeerRoute* route : routes->second) {
+        if (route->link != nullptr) {
+          disconnect_route(*route);
+        }
+      }
     }
-  });
+  }
   has_dial_request_ = true;
 }
 
@@ -86,6 +90,7 @@ void PeerRouter::remove_node(PeerPort& node) {
     if (&route.node == &node) {
       detach_route(route);
       end_wait(route);
+      unindex_route(route);
     } else if (route.local_peer == &node) {
       disconnect_route(route);
     }
@@ -176,11 +181,22 @@ PeerRoute& PeerRouter::get_route(PeerPort& node, const Endpoint& peer, PeerChann
   if (route == nullptr) [[unlikely]] {
     route =
         std::make_unique<PeerRoute>(PeerRoute{.node = node, .endpoint = peer, .channel = channel});
+    insert_route(routes_by_endpoint_[static_cast<size_t>(channel)][peer], *route,
+                 &PeerRoute::endpoint_position);
   }
   if (channel == PeerChannel::kReplication) {
     node.recent_routes_ = {route.get(), node.recent_routes_.front()};
   }
   return *route;
+}
+
+void PeerRouter::unindex_route(PeerRoute& route) {
+  auto& index = routes_by_endpoint_[static_cast<size_t>(route.channel)];
+  const auto routes = index.find(route.endpoint);
+  erase_route(routes->second, route, &PeerRoute::endpoint_position);
+  if (routes->second.empty()) {
+    index.erase(routes);
+  }
 }
 
 PeerRoute& PeerRouter::use_route(PeerPort& node, const Endpoint& peer, PeerChannel channel) {
@@ -219,14 +235,13 @@ void PeerRouter::add_remote_node(PeerLinkEntry& entry, const AnnouncedNode& node
   }
   directory[node.endpoint] = {&entry, node.index};
   // Existing routes attach at once, so that they are told of busy signals and of a disconnect.
-  for (const auto& [index, local_node] : nodes_) {
-    const auto& routes = local_node->routes_[static_cast<size_t>(entry.get_channel())];
-    if (const auto found = routes.find(node.endpoint); found != routes.end()) {
-      PeerRoute& route = *found->second;
-      if (route.link != nullptr) {  // A plain link of an earlier run, or an alias.
-        detach_route(route);
+  const auto& index = routes_by_endpoint_[static_cast<size_t>(entry.get_channel())];
+  if (const auto routes = index.find(node.endpoint); routes != index.end()) {
+    for (PeerRoute* route : routes->second) {
+      if (route->link != nullptr) {  // A plain link of an earlier run, or an alias.
+        detach_route(*route);
       }
-      resolve_route(route);
+      resolve_route(*route);
     }
   }
 }
@@ -446,8 +461,12 @@ void PeerRouter::sweep_routes() {
         if (idle_time > idle_timeout_ || now_ >= route.alias_deadline) {
           detach_route(route);
         }
-        return route.link == nullptr && route.local_peer == nullptr &&
-               idle_time > kUnusedRouteLifetime;
+        const bool is_unused = route.link == nullptr && route.local_peer == nullptr &&
+                               idle_time > kUnusedRouteLifetime;
+        if (is_unused) {
+          unindex_route(route);
+        }
+        return is_unused;
       });
     }
   }

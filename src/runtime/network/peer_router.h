@@ -87,7 +87,8 @@ class PeerRouter {
   EndpointMap<RemoteNode>& get_directory(PeerChannel channel) {
     return directories_[static_cast<size_t>(channel)];
   }
-  static PeerRoute& get_route(PeerPort& node, const Endpoint& peer, PeerChannel channel);
+  PeerRoute& get_route(PeerPort& node, const Endpoint& peer, PeerChannel channel);
+  void unindex_route(PeerRoute& route);
   void for_each_route(const std::function<void(PeerRoute&)>& visit);
   // Attaches a route without a destination to a local node or to a link of the directory.
   void resolve_route(PeerRoute& route);
@@ -110,6 +111,8 @@ class PeerRouter {
   PeerIndex next_index_ = 0;
   EndpointMap<PeerPort*> started_nodes_;
   std::array<EndpointMap<RemoteNode>, kPeerChannelCount> directories_;
+  // Each greeting announces all nodes of a server, so each must find its routes without a search.
+  std::array<EndpointMap<std::vector<PeerRoute*>>, kPeerChannelCount> routes_by_endpoint_;
 
   std::vector<PeerRoute*> waiting_routes_;
   bool has_dial_request_ = false;

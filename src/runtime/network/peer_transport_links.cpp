@@ -37,9 +37,11 @@ void PeerTransport::run_dials() {
 }
 
 // A dial in progress may reach the server of any other port of its host, and then serves the routes
-// to that port too. It may also hang, so it delays them only briefly.
+// to that port too. It may also hang, so it delays them only briefly. A handshake takes
+// several iterations, so the dials also at most double in each, however long it has taken.
 bool PeerTransport::defer_dial(const PeerRoute& route) {
   uint64_t dial_count = 0;
+  uint64_t new_dial_count = 0;
   for (const PeerLinkEntry* entry : dialed_links_) {
     if (entry->get_channel() == route.channel &&
         entry->remote_address.host == route.endpoint.host) {
@@ -47,14 +49,15 @@ bool PeerTransport::defer_dial(const PeerRoute& route) {
         return true;
       }
       ++dial_count;
+      new_dial_count += entry->start_time == now_ ? 1 : 0;
     }
   }
   const MonotonicTime dial_time =
       *route.wait_start_time + static_cast<int>(std::bit_width(dial_count)) * kDialDoublingInterval;
-  if (now_ >= dial_time) {
+  if (now_ >= dial_time && 2 * new_dial_count <= dial_count) {
     return false;
   }
-  schedule_dials(dial_time);
+  schedule_dials(std::max<MonotonicTime>(dial_time, now_ + 1ms));
   return true;
 }
 

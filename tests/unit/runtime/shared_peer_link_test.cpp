@@ -126,6 +126,22 @@ TEST_F(SharedPeerLinkTest, AHangingDialDelaysAnotherServerOfTheHostOnlyBriefly) 
   EXPECT_TRUE(run_until([&] { return !right_b.messages.empty(); }));
 }
 
+// Each further link would replace the previous one, and announce all nodes again.
+TEST_F(SharedPeerLinkTest, LongIterationsDoNotDialEveryNodeOfAServer) {
+  while (right.nodes.size() < 40) {
+    right.add_node();
+  }
+  for (RecordingPeer& node : right.nodes) {
+    left_a.send_to(node, "message");
+  }
+  for (int count = 0; count < 3; ++count) {
+    now += 500ms;
+    left.run_iteration(now);
+  }
+  EXPECT_LE(left.transport.count_links(), 7);
+  EXPECT_TRUE(run_until([&] { return !right.nodes.back().messages.empty(); }));
+}
+
 TEST_F(SharedPeerLinkTest, NodesOfOneServerUseNoSocketAndSeeEachOtherLeave) {
   left_a.send_to(left_b, "first");
   left_a.send_to(left_b, "second");
