@@ -71,6 +71,8 @@ class RequestRunner {
   // Unless it `honors_reservations`, the waiters of proxies keep no elements from later waiters.
   void serve_waiters(bool honors_reservations = true);
   void serve_queue(KeyWaitQueues::Queue& queue, bool honors_reservations);
+  void serve_lock_queues(std::span<const KeyWaitQueues::Queue* const> queues,
+                         bool is_between_entries);
   void resume_delayed_prepares();
   // From the batch duration `end_time` on, it leaves a stream reader to the scheduler.
   void resume_waiter(ClientConnection& connection, Duration end_time);

@@ -82,48 +82,85 @@ void RequestRunner::serve_queue(KeyWaitQueues::Queue& queue, bool honors_reserva
   }
 }
 
-// A waiter that stays blocked keeps its position, and is not run again.
 void RequestRunner::serve_lock_waiters(bool is_between_entries) {
-  const TransactionTable& table = node_.keyspace.get_transactions();
+  // One by one, the waiters of a transaction's first key could take its other keys every time.
+  if (const auto& queues = lock_queues_.get_signaled_queues(); queues.size() > 1) {
+    serve_lock_queues(std::vector<const KeyWaitQueues::Queue*>(queues.begin(), queues.end()),
+                      is_between_entries);
+  }
   lock_queues_.visit_signaled_queues([&](const KeyWaitQueues::Queue& queue) {
-    const bool was_free = table.get_lock_holders(queue.key).empty();
-    if (!was_free && queue.observer_count == 0) {
-      return;
-    }
-    // The blocked clients go first, as they do after any other write.
-    if (key_queues_.has_signals() && !is_between_entries) {
-      serve_waiters();
-    }
-    const auto run_selected_waiters = [&](auto is_selected) {
-      std::vector<ClientConnection*> connections;
-      for (const KeyWaitQueues::Position& position : queue.sleepers) {
-        connections.push_back(&clients_.get_connection(position.client_id));
-      }
-      for (ClientConnection* connection : connections) {
-        if (LockWait& wait = *connection->session.lock_wait; is_selected(wait)) {
-          wait.registration.reset();
-          wait.has_turn = true;
-          if (connection->wait.reason != WaitReason::kLock || connection->session.is_closing) {
-            continue;
-          }
-          if (is_between_entries && wait.has_admin_command) {  // It could reenter the log.
-            clients_.wake_connection(*connection);
-          } else {
-            run_waiter(*connection);
-          }
-        }
-      }
-    };
-    run_selected_waiters([&](const LockWait& wait) {
-      return (was_free || wait.is_observer) && is_lock_available(table, queue.key, wait);
-    });
-    if (was_free) {  // A new holder may be older than a waiter, which is then refused.
-      run_selected_waiters([&](const LockWait& wait) {
-        return wait.request.priority && violates_wait_die(table, queue.key, wait.request);
-      });
-    }
+    serve_lock_queues(std::array{&queue}, is_between_entries);
   });
   resume_delayed_prepares();
+}
+
+// Merges the queues by waiting time. A waiter that stays blocked keeps its position, and is not run
+// again.
+void RequestRunner::serve_lock_queues(std::span<const KeyWaitQueues::Queue* const> queues,
+                                      bool is_between_entries) {
+  const TransactionTable& table = node_.keyspace.get_transactions();
+  const auto may_have_turn = [&](const KeyWaitQueues::Queue* queue) {
+    return queue->observer_count > 0 || table.get_lock_holders(queue->key).empty();
+  };
+  if (std::ranges::none_of(queues, may_have_turn)) {
+    return;
+  }
+  // The blocked clients go first, as they do after any other write.
+  if (key_queues_.has_signals() && !is_between_entries) {
+    serve_waiters();
+  }
+  struct Waiter {
+    ClientConnection* connection;
+    const SlotKey* key;
+    bool was_free;
+    MonotonicTime start_time;  // Not before that of its predecessors in the queue.
+  };
+  std::vector<Waiter> waiters;
+  for (const KeyWaitQueues::Queue* queue : queues) {
+    if (!may_have_turn(queue)) {
+      continue;
+    }
+    const bool was_free = table.get_lock_holders(queue->key).empty();
+    MonotonicTime start_time = MonotonicTime::min();
+    for (const KeyWaitQueues::Position& position : queue->sleepers) {
+      ClientConnection& connection = clients_.get_connection(position.client_id);
+      start_time = std::max(start_time, connection.session.lock_wait->start_time);
+      waiters.push_back({&connection, &queue->key, was_free, start_time});
+    }
+  }
+  if (queues.size() > 1) {
+    std::ranges::stable_sort(waiters, {}, &Waiter::start_time);
+  }
+
+  const auto run_selected_waiters = [&](auto is_selected) {
+    for (const Waiter& waiter : waiters) {
+      ClientConnection& connection = *waiter.connection;
+      LockWait* wait = connection.session.lock_wait.get();
+      if (wait == nullptr || !wait->registration ||
+          &wait->registration->get_positions().front().queue->key != waiter.key ||
+          !is_selected(waiter, *wait)) {
+        continue;
+      }
+      wait->registration.reset();
+      wait->has_turn = true;
+      if (connection.wait.reason != WaitReason::kLock || connection.session.is_closing) {
+        continue;
+      }
+      if (is_between_entries && wait->has_admin_command) {  // It could reenter the log.
+        clients_.wake_connection(connection);
+      } else {
+        run_waiter(connection);
+      }
+    }
+  };
+  run_selected_waiters([&](const Waiter& waiter, const LockWait& wait) {
+    return (waiter.was_free || wait.is_observer) && is_lock_available(table, *waiter.key, wait);
+  });
+  // A new holder may be older than a waiter, which is then refused.
+  run_selected_waiters([&](const Waiter& waiter, const LockWait& wait) {
+    return waiter.was_free && wait.request.priority &&
+           violates_wait_die(table, *waiter.key, wait.request);
+  });
 }
 
 void RequestRunner::resume_delayed_prepares() {

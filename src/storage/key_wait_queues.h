@@ -105,6 +105,7 @@ class KeyWaitQueues {
   void signal_all_keys();
   bool has_signals() const { return has_signals_; }
   size_t count_signaled_queues() const { return signaled_queues_.size(); }
+  const std::deque<Queue*>& get_signaled_queues() const { return signaled_queues_; }
   // Withdraws the signals that have followed the first `count`.
   void truncate_signals(size_t count);
 

@@ -145,6 +145,37 @@ class LockFairnessTest : public ProxyTest {
   std::optional<TransactionLoad> load;
 };
 
+// The parameter selects the key that the transactions lock first.
+class TwoLockedKeysTest : public LockFairnessTest, public testing::WithParamInterface<bool> {
+ protected:
+  void SetUp() override {
+    LockFairnessTest::SetUp();
+    load.emplace(world, proxy, 32, [this](uint64_t /*number*/) -> std::vector<Command> {
+      std::vector<Command> commands;
+      for (const std::string& name : {key, foreign_key}) {
+        commands.push_back({"HINCRBY", name + (GetParam() ? "" : "2"), "sales", "1"});
+        commands.push_back({"HINCRBY", name + (GetParam() ? "2" : ""), "sales", "1"});
+      }
+      return commands;
+    });
+    run_load_for(300ms);
+  }
+};
+
+INSTANTIATE_TEST_SUITE_P(Orders, TwoLockedKeysTest, testing::Bool());
+
+TEST_P(TwoLockedKeysTest, PlainWriteGetsEachKey) {
+  BlockingClient writer = proxy.connect();
+  for (int round = 1; round <= 30; ++round) {
+    for (const std::string& name : {key, key + "2", foreign_key, foreign_key + "2"}) {
+      const Duration start_time = world.get_elapsed();
+      EXPECT_EQ(format_reply(run_beside_load(writer, {"HINCRBY", name, "plain", "1"})),
+                std::to_string(round));
+      ASSERT_LT(world.get_elapsed() - start_time, 400ms) << name;
+    }
+  }
+}
+
 TEST_F(LockFairnessTest, ReplicaAnswersEveryReadBesideHotCheckouts) {
   start_hot_checkouts();
   ASSERT_EQ(format_reply(run_beside_load(replica_client, {"READONLY"})), "OK");
