@@ -7,4 +7,6 @@ timeout.
 
 **Fix.** `add-spare` and `list-spares` merge the maps of all running nodes if none serves.
 
+**Cost.** One request to each node, only while none serves.
+
 **Tests.** `test_recover_skips_outdated_spares` adds its spares after the loss.

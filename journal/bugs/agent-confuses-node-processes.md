@@ -10,5 +10,7 @@ signaled.
 **Fix.** A dedicated server is identified by its `--config` argument, and the agent signals one of a disabled node whatever its
 assignment.
 
+**Cost.** None in speed, availability or formats.
+
 **Tests.** `test_disabled_node_of_the_previous_release_stops`. The stale PID file was checked only with the tester's script, which
 needs a PID namespace.

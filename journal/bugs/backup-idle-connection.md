@@ -6,4 +6,6 @@
 
 **Fix.** The CLI opens that connection again, and repeats only the cut.
 
+**Cost.** One more connection and cut after an idle timeout.
+
 **Test.** `test_backup_keeps_a_copy_whose_control_connection_was_closed`.

@@ -9,4 +9,6 @@ target by `PUBSUB FOLLOW`. No check followed both kinds of dependency.
 **Fix.** A chain of `PUBSUB FOLLOW` positions proves that the target's entry committed before the rest of the source's log. That entry
 then passes the handoff, which stays in force for later entries. The order is exact, so no subscriber is closed.
 
+**Cost.** A walk of that chain while a handoff holds back an entry, not measured.
+
 **Test.** `MessageOrderTest.CoalescedHandoffsKeepTheOrderForALaggingProxy`.

@@ -8,4 +8,6 @@ its own barrier, but counted at the next.
 
 **Fix.** Each deferred count keeps the time of its first report.
 
+**Cost.** One time for each deferred count.
+
 **Test.** `SubscriptionStartTest.ConfirmedSubscriberIsCountedWhileALaterOneAwaitsAPrepare`.

@@ -12,5 +12,7 @@ load that was not refused is reverted. The plan probes all libraries together, b
 libraries do not count in the probe's size, and a load that replaces one library can still overwrite a change of the last round
 trip.
 
+**Cost.** Two more comparisons of the libraries, one of them during the pause.
+
 **Tests.** `test_cutover_keeps_a_library_that_the_target_has_gained`, `test_shared_function_name_fails_the_dry_run`. The deletion
 was checked with the tester's script only.

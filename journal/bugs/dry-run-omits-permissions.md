@@ -8,4 +8,6 @@
 **Fix.** Every followed import first runs the fetching transaction on an absent key. The dry run sends the other two commands with
 invalid values. The manual lists all commands.
 
+**Cost.** A few commands on the source, also in a dry run.
+
 **Tests.** `test_dry_run_tries_the_commands_of_the_cutover`.

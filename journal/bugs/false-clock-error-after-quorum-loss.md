@@ -7,4 +7,6 @@
 
 **Fix.** It compares the wall clock with the estimate, which keeps running.
 
+**Cost.** None in speed, availability or formats.
+
 **Tests.** `StoppedShardReportsNoWrongClock`.

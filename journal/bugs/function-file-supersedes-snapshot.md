@@ -8,4 +8,6 @@ key, with status 0.
 **Fix.** A file without keys never supersedes one with keys. If it is newer, nothing shows whether the server was emptied, so the
 import needs `--allow-incomplete`.
 
+**Cost.** The import of a server that really was emptied needs the flag.
+
 **Tests.** `test_file_of_functions_supersedes_no_snapshot`.

@@ -6,4 +6,6 @@
 
 **Fix.** It is read without that limit.
 
+**Cost.** The manifest's size in the CLI's memory.
+
 **Test.** `test_backup_with_a_large_manifest_is_restored`.

@@ -6,4 +6,6 @@
 
 **Fix.** After one other node, it asks the rest concurrently.
 
+**Cost.** Concurrent connections to all nodes when two do not answer.
+
 **Tests.** `test_check_asks_silent_nodes_together`.

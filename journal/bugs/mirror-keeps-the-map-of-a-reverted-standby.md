@@ -7,4 +7,6 @@ later record.
 
 **Fix.** If a node that its map names is no primary, the mirror replaces its map with that of a serving node.
 
+**Cost.** One more fetch of the map in that case.
+
 **Tests.** `test_standby_that_has_lost_acknowledged_writes_is_copied_again` now raises the term before the disks are restored.

@@ -11,4 +11,6 @@ no group.
 The rule first covered running servers too, so a cut-over of some slots exited with 0 without the source's version of a library. A server has the present version, so
 it again needs `--replace` or `--merge`, as in 0.4.0.
 
+**Cost.** The operator loads such libraries with `FUNCTION LOAD`.
+
 **Tests.** `test_partial_restore_leaves_libraries_and_groups_alone` and `test_partial_import_of_a_server_copies_its_libraries`.

@@ -8,4 +8,6 @@ spare host in each zone, it put two voters into one.
 **Fix.** Outdated spares are omitted and counted in the warning. The ranking uses the zones and hosts of members and spares
 together.
 
+**Cost.** A recovery during an upgrade can have fewer spares.
+
 **Tests.** `SoleSurvivorPrefersAnotherZone` and `test_recover_skips_outdated_spares`.

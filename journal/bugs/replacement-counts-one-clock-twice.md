@@ -8,4 +8,6 @@ clock while the other was late.
 
 **Fix.** Only voters are witnesses, and a leader that is being replaced ignores its successor. The other members still get echoes.
 
+**Cost.** A learner's clock no longer helps to confirm the time.
+
 **Tests.** `BothMembersOnAHostWithAWrongClockCountOnce`.

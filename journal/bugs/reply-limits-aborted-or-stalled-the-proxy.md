@@ -12,5 +12,7 @@ its connection. A part on a circuit with watches discards a reply that does not 
 waits in turn like any other. The first fix, one free window per part, still starved replies of over 256 KiB.
 [Clients that read](proxy-closes-reading-clients.md) were closed at the limit too.
 
+**Cost.** A discarded reply is read again.
+
 **Tests.** `RepliesForAnEvictedClientLeaveTheProxyRunning` and both `WatchedTransactionCommitsWhileLargeReadsWaitInTurn` tests. The paused
 client was checked with the tester's script only.

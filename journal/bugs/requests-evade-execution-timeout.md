@@ -9,4 +9,6 @@ server for over 15 s.
 
 **Fix.** They report their work, or end at the overflow. `RESTORE` reports each decompressed string of any type.
 
+**Cost.** A count of steps in those commands, not measured. They now fail at the timeout.
+
 **Tests.** `test_repeated_arguments_and_compression_do_not_evade_the_execution_timeout`.

@@ -8,4 +8,6 @@ database than 0, or that had taken one write.
 **Fix.** All databases count. **Open** after a write: comparing the key count with `rdb_changes_since_last_save` was tried, and
 did not detect the restart on Valkey 9.1. Also open: on Redis 6.2, a rehearsal import hides `CONFIG RESETSTAT`.
 
+**Cost.** Such a source needs `--confirm-primary` or `--source-replicas`.
+
 **Tests.** The tester's script for another database. The open variants have no test of their own.

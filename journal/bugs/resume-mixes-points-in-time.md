@@ -6,4 +6,6 @@
 
 **Fix.** The digest includes the limit.
 
+**Cost.** `--resume` with another `--until` is refused.
+
 **Tests.** `test_resumed_run_refuses_another_point_in_time`.

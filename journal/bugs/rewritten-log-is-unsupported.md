@@ -8,4 +8,6 @@ into the base file.
 **Fix.** The first two change only state that is never imported, and are skipped. For the third, the advice names
 `aof-use-rdb-preamble yes`.
 
+**Cost.** None in speed, availability or formats.
+
 **Tests.** `test_rewritten_log_with_producer_records_is_imported`.

@@ -6,4 +6,6 @@
 
 **Fix.** The manifest has `updateStrategy: OnDelete`, and the manual has a loop that waits for all pods before each deletion.
 
+**Cost.** An update needs the operator's loop, instead of running by itself.
+
 **Tests.** None, because no Kubernetes runs in the tests.

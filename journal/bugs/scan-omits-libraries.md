@@ -7,4 +7,6 @@ no library.
 
 **Fix.** From version 7.0, the error stops the import, unless `--skip-unsupported` is given.
 
+**Cost.** A user without that permission needs the flag.
+
 **Tests.** `test_scan_fails_if_the_libraries_are_unreadable`.

@@ -6,4 +6,6 @@
 
 **Fix.** It refuses any text with `@` without quoting it.
 
+**Cost.** The error does not show the rejected text.
+
 **Tests.** `RefusesAUrlWithoutRepeatingItsPassword`.

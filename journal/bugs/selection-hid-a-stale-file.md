@@ -8,4 +8,6 @@ allow.
 
 **Fix.** The hashes of the first three million unselected keys are compared too. A backup is recognized while it is read.
 
+**Cost.** Memory for up to three million hashes in the CLI.
+
 **Tests.** `test_unselected_common_key_shows_a_stale_file`. The pipe was checked with the tester's script only.

@@ -8,4 +8,6 @@ Sentinel later promoted it, and it accepted writes.
 **Fix.** The announced and connected replicas must reach `num-slaves` of `SENTINEL MASTER`. The count is checked on replicas too,
 whose own replicas Sentinel does not know.
 
+**Cost.** An unannounced replica that is disconnected needs `--confirm-primary`.
+
 **Tests.** `test_unannounced_replica_of_a_sentinel_must_be_connected`.

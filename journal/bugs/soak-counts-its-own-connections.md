@@ -9,4 +9,6 @@ sampler or a background client was closing. Two such samples in the last two rou
 **Fix.** A settled sample counts the sockets that are in two listings 250 ms apart. A leaked socket is in both, and the limit is unchanged. A
 short connection can also no longer raise the baseline and hide a leak.
 
+**Cost.** The test no longer sees sockets that live for less than 250 ms.
+
 **Test.** `test_resource_use_stays_flat`.

@@ -6,4 +6,6 @@
 
 **Fix.** It refuses an address that the map lists as a member's.
 
+**Cost.** That address must be replaced in its shard first.
+
 **Tests.** `test_add_spare_refuses_the_address_of_an_emptied_voter`, which was an expected failure.

@@ -7,4 +7,6 @@ has overflowed.
 
 **Fix.** A replayed read ignores the overflow. No other write handler depends on it.
 
+**Cost.** None in speed, availability or formats.
+
 **Tests.** `test_staged_group_read_delivers_its_entries`.

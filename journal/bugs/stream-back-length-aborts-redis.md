@@ -17,4 +17,6 @@ because Redis 8.10 refuses a greater one.
 **Open.** `DUMP` and backup files do not know their reader, and keep the standard encoding. The compact one would abort Redis 7.2 to 8.6, Valkey up to 9.0, and every Redis
 from 8.8.5 and 8.10.4 on, instead of twelve patch releases.
 
+**Cost.** The mirror needs the release of each primary.
+
 **Tests.** `test_stream_values_of_ambiguous_sizes_are_readable` and `RedisLimitsTest`. `test_dump_of_an_ambiguous_stream_value_is_readable` is an expected failure.

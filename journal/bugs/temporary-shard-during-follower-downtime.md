@@ -8,4 +8,6 @@ stream.
 
 **Fix.** It is required from the previous end of the stream that names it.
 
+**Cost.** Times for which that shard has no stream are not restorable.
+
 **Tests.** None in the repository, because the order of the two streams is a race. The tester's script now shows the gap.

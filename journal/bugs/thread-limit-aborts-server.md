@@ -9,4 +9,6 @@
 **Fix.** All of them go through `try_start_thread`. Handshakes and disk tasks use the threads that exist, a connection without any
 is refused, a node's start is retried with its backoff, and reading ahead becomes synchronous.
 
+**Cost.** At the thread limit, connections are refused or slower.
+
 **Tests.** `ThreadLimitTest`.

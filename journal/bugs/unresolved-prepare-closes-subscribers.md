@@ -9,4 +9,6 @@ events, each new subscriber of that proxy was uncounted, and was closed at its f
 
 A subscription that does match the prepare has [its own fix](stalled-prepare-blocks-barriers.md).
 
+**Cost.** A match of each prepare against those topics, not measured.
+
 **Tests.** `SubscriptionStartTest.UnresolvedPrepareDelaysNoSubscriptionToAnotherChannel`.

@@ -8,4 +8,6 @@ writes alone, which were lost with it.
 
 **Fix.** The primary ends the waiver as soon as a voter of another zone is in sync and answers, unless that voter is being replaced.
 
+**Cost.** The shard needs that zone again from then on.
+
 **Test.** `WaiverEndsWithoutAutomaticRepair`.
