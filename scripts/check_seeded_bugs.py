@@ -298,7 +298,7 @@ SEEDED_BUGS = (
     SeededBug(
         "activate-outdated-export",
         "src/wal/data_directory.cpp",
-        "if (log_export.activation_count != activation_count_) {",
+        "if (is_export_cancelled(log_export)) {",
         "if (false) {",
         unit_tests="wal:*",
     ),

@@ -7,7 +7,10 @@
 **Fix.** After a failed export the node writes a checkpoint from memory, whose failure `cluster check` reports. Its intact writes are also appended to the log again,
 which needs no write to its directory. Dropping them instead was rejected: three unwritable directories would have lost acknowledged writes.
 
-**Cost.** The log's format has [relocations](../../docs/internals/formats.md#exports). One holds up to 256 MiB in memory and delays the next group commit.
-A node with more than that in the log and an unwritable directory still pins it.
+**Cost.** The log's format has [relocations](../../docs/internals/formats.md#exports). One reads the node's writes twice, and that node's own writes wait for it.
+Each of its batches of 4 MiB delays one group commit. A relocated write takes up to 4 bytes more.
 
-**Tests.** `CommonLogTest.IdleNodeThatCannotExportDoesNotPinTheLog` and `CorruptWriteRequiresACheckpointThatReleasesIt`.
+**First attempt.** One batch repeated all writes, so that a crash could not leave a part of them. That took up to 256 MiB of memory, and a longer log stayed pinned.
+Now the writes are staged in many batches, and the last one switches to them.
+
+**Tests.** `CommonLogTest.IdleNodeThatCannotExportDoesNotPinTheLog`, `UnwritableNodeWithALongLogDoesNotPinIt`, `RelocationThatFailsAtAnyOperationLosesNoWrite` and `CorruptWriteRequiresACheckpointThatReleasesIt`.

@@ -313,9 +313,9 @@ Status CommonLog::append_batch(std::span<PartitionWrite> writes, bool requires_s
   for (size_t index = 0; index < writes.size(); ++index) {
     const WriteHeader& header = writes[index].header;
     const uint64_t record_bytes = header_sizes_[index] + header.entry_bytes;
-    partitions_.at(header.tag)
-        .add_record(header.write_number, start.segment_number,
-                    start.offset + kBatchHeaderBytes + body_bytes, record_bytes);
+    partitions_.at(header.get_partition_tag())
+        .add_record(header, start.segment_number, start.offset + kBatchHeaderBytes + body_bytes,
+                    record_bytes);
     body_bytes += record_bytes;
   }
   segments_.back().record_bytes += body_bytes;

@@ -389,7 +389,7 @@ Status DataDirectory::activate_export(const LogExport& log_export) {
   if (!log_export.file) {
     return {};
   }
-  if (log_export.activation_count != activation_count_) {
+  if (is_export_cancelled(log_export)) {
     const std::scoped_lock lock(entry_file_mutex_);
     unused_entry_file_numbers_.push_back(log_export.file_number);
     return {};

@@ -63,6 +63,10 @@ class DataDirectory {
   LogExport plan_export();
   Status copy_entries(LogExport& log_export);
   Status activate_export(const LogExport& log_export);
+  // Whether a checkpoint has released writes of `log_export`, so that its copy may have failed.
+  bool is_export_cancelled(const LogExport& log_export) const {
+    return log_export.activation_count != activation_count_;
+  }
   // Belongs to no lane.
   Status remove_unused_entry_files();
   // These two belong to no lane. See DirectoryProbeState.

@@ -356,7 +356,7 @@ void DiskScheduler::start_export_activation(NodeDiskQueue& queue) {
   queue.get_queue(DiskLane::kLog).is_busy = true;
   const auto activate_or_relocate = [this, &queue] {
     DataDirectory& directory = queue.directory_;
-    if (queue.export_status_) {
+    if (queue.export_status_ || directory.is_export_cancelled(queue.export_)) {
       queue.export_status_ = directory.activate_export(queue.export_);
     }
     log_export_failure(directory.get_path(), queue.export_status_);

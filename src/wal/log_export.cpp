@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <deque>
+#include <map>
 #include <tuple>
 
 #include "wal/entry_file.h"
@@ -78,23 +79,37 @@ Status write_export_file(FileSystem& file_system, CommonLog& log, LogExport& log
   return status;
 }
 
-// The batch is synced, because the log releases the former records without waiting for a sync.
+// Each batch is synced, because the log releases the former records without waiting for a sync.
 Status relocate_writes(CommonLog& log, const LogExport& log_export) {
-  constexpr uint64_t kMaxSegmentCount = 8;  // Bounds the memory, and the delay of other writes.
+  // Bounds the memory, and the delay of other nodes' writes.
+  const uint64_t max_batch_bytes = log.get_options().max_segment_bytes / 8;
   const PartitionSource source = log.copy_partitions(log_export.partitions);
-  if (const uint64_t max_bytes = kMaxSegmentCount * log.get_options().max_segment_bytes;
-      source.count_bytes() > max_bytes) {
-    return make_error("its {} bytes in the log exceed {}", source.count_bytes(), max_bytes);
-  }
-  std::deque<std::vector<LogEntry>> entry_lists;
-  std::vector<PartitionWrite> writes;
+  // The first pass keeps each retry for a corrupt write from appending its predecessors again.
+  std::map<uint64_t, uint64_t> last_writes_by_tag;
   SLOTKV_RETURN_IF_ERROR(read_exported_writes(
-      log, source, log_export, [&](WriteHeader header, std::vector<LogEntry>& entries) {
-        header.entry_bytes = 0;
-        writes.push_back({header, entry_lists.emplace_back(std::exchange(entries, {}))});
+      log, source, log_export, [&](const WriteHeader& header, std::vector<LogEntry>& /*entries*/) {
+        last_writes_by_tag[header.get_partition_tag()] = header.write_number;
         return Status();
       }));
-  return log.append_batch(writes, /*requires_sync=*/true);
+
+  std::deque<std::vector<LogEntry>> entry_lists;
+  std::vector<PartitionWrite> writes;
+  uint64_t batch_bytes = 0;
+  return read_exported_writes(
+      log, source, log_export, [&](WriteHeader header, std::vector<LogEntry>& entries) -> Status {
+        const uint64_t tag = header.get_partition_tag();
+        const bool is_last = header.write_number == last_writes_by_tag.at(tag);
+        header.tag = is_last ? tag : tag | kStagedTagBit;
+        batch_bytes += std::exchange(header.entry_bytes, 0);
+        writes.push_back({header, entry_lists.emplace_back(std::exchange(entries, {}))});
+        if (is_last || batch_bytes >= max_batch_bytes) {
+          SLOTKV_RETURN_IF_ERROR(log.append_batch(writes, /*requires_sync=*/true));
+          writes.clear();
+          entry_lists.clear();
+          batch_bytes = 0;
+        }
+        return {};
+      });
 }
 
 }  // namespace slotkv

@@ -1,5 +1,7 @@
 #include "wal/partition.h"
 
+#include <utility>
+
 #include "util/byte_size.h"
 #include "util/serialization.h"
 
@@ -36,8 +38,9 @@ class IndexingVisitor final : public BatchVisitor {
       if (reader.has_failed()) {
         return make_error("a record extends beyond its batch").with_code(ErrorCode::kCorruption);
       }
-      if (const auto found = log_.partitions.find(header.tag); found != log_.partitions.end()) {
-        found->second.add_record(header.write_number, cursor.segment_number,
+      if (const auto found = log_.partitions.find(header.get_partition_tag());
+          found != log_.partitions.end()) {
+        found->second.add_record(header, cursor.segment_number,
                                  cursor.offset + kBatchHeaderBytes + body.size() - remaining_bytes,
                                  remaining_bytes - reader.get_remaining().size());
       }
@@ -53,6 +56,22 @@ struct RecordLocation {
   uint64_t offset = 0;
   uint64_t end_offset = 0;
 };
+
+void append_location(auto& extents, uint64_t write_number, uint64_t segment_number, uint64_t offset,
+                     uint64_t record_bytes) {
+  if (extents.empty() || extents.back().segment_number != segment_number) {
+    extents.push_back({segment_number});
+  }
+  PartitionExtent& extent = extents.back();
+  static thread_local ByteBuffer location;
+  location.clear();
+  append_varint(location, offset - extent.end_offset);
+  append_varint(location, record_bytes);
+  extent.locations += location.get_view();
+  extent.end_write = write_number + 1;
+  extent.end_offset = offset + record_bytes;
+  extent.byte_count += record_bytes;
+}
 
 std::vector<RecordLocation> decode_locations(const PartitionExtent& extent) {
   std::vector<RecordLocation> locations;
@@ -122,7 +141,7 @@ class PartitionReader {
     if (header.write_number < first_write_) {
       return true;
     }
-    if (header.tag != tag_ || header.write_number != next_write_++ ||
+    if (header.get_partition_tag() != tag_ || header.write_number != next_write_++ ||
         !decode_entries(reader.get_remaining(), entries_)) {
       return false;
     }
@@ -143,23 +162,25 @@ void append_write_header(ByteBuffer& output, const WriteHeader& header) {
   append_value(output, header, kFormatVersion4);
 }
 
-void Partition::add_record(uint64_t write_number, uint64_t segment_number, uint64_t offset,
+void Partition::add_record(const WriteHeader& header, uint64_t segment_number, uint64_t offset,
                            uint64_t record_bytes) {
-  if (!extents.empty() && write_number < extents.back().end_write) [[unlikely]] {
+  const uint64_t write_number = header.write_number;
+  if (!staged_extents.empty() && staged_extents.back().end_write != write_number) [[unlikely]] {
+    staged_extents.clear();  // That relocation has failed.
+  }
+  if ((header.tag & kStagedTagBit) != 0) [[unlikely]] {
+    return append_location(staged_extents, write_number, segment_number, offset, record_bytes);
+  }
+  if (!staged_extents.empty() || (!extents.empty() && write_number < extents.back().end_write))
+      [[unlikely]] {
+    std::vector<PartitionExtent> relocated_extents = std::exchange(staged_extents, {});
     release_writes_before(UINT64_MAX);
+    for (PartitionExtent& extent : relocated_extents) {
+      byte_count += extent.byte_count;
+      extents.push_back(std::move(extent));
+    }
   }
-  if (extents.empty() || extents.back().segment_number != segment_number) {
-    extents.push_back({segment_number});
-  }
-  PartitionExtent& extent = extents.back();
-  static thread_local ByteBuffer location;
-  location.clear();
-  append_varint(location, offset - extent.end_offset);
-  append_varint(location, record_bytes);
-  extent.locations += location.get_view();
-  extent.end_write = write_number + 1;
-  extent.end_offset = offset + record_bytes;
-  extent.byte_count += record_bytes;
+  append_location(extents, write_number, segment_number, offset, record_bytes);
   byte_count += record_bytes;
 }
 
@@ -169,6 +190,8 @@ void Partition::release_writes_before(uint64_t write_number) {
     byte_count -= extents.front().byte_count;
     byte_count_at_release = old_byte_count;
   }
+  std::erase_if(staged_extents,
+                [&](const PartitionExtent& extent) { return extent.end_write <= write_number; });
 }
 
 Result<IndexedLog> index_log(FileSystem& file_system, const CommonLogState& state,

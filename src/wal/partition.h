@@ -12,8 +12,13 @@
 
 namespace slotkv {
 
+// Marks each write of a relocation but the last.
+inline constexpr uint64_t kStagedTagBit = uint64_t{1} << 34;
+
 // Four varints, which precede the write's entries.
 struct WriteHeader {
+  uint64_t get_partition_tag() const { return tag & ~kStagedTagBit; }
+
   uint64_t tag = 0;
   uint64_t write_number = 0;
   // Of the node's state files. A data directory with a lower one is an old copy.
@@ -35,18 +40,19 @@ struct PartitionExtent {
 
 // Where the records of a partition are.
 struct Partition {
-  // A repeated `write_number` begins a relocation, whose batch has all unreleased writes. It
-  // replaces the earlier records.
-  void add_record(uint64_t write_number, uint64_t segment_number, uint64_t offset,
+  // A repeated write without kStagedTagBit completes a relocation. Together with the staged writes
+  // that directly precede it, it replaces the earlier records.
+  void add_record(const WriteHeader& header, uint64_t segment_number, uint64_t offset,
                   uint64_t record_bytes);
   // Drops the extents that have only earlier writes.
   void release_writes_before(uint64_t write_number);
 
   PartitionDescriptor descriptor;
   std::deque<PartitionExtent> extents;
-  uint64_t byte_count = 0;             // Of `extents`.
-  uint64_t byte_count_at_release = 0;  // Before extents were last dropped.
-  bool is_owner_running = false;       // In this server.
+  std::vector<PartitionExtent> staged_extents;  // Of a relocation that is not complete.
+  uint64_t byte_count = 0;                      // Of `extents`.
+  uint64_t byte_count_at_release = 0;           // Before extents were last dropped.
+  bool is_owner_running = false;                // In this server.
 };
 
 using PartitionsByTag = std::map<uint64_t, Partition>;

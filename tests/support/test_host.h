@@ -53,6 +53,7 @@ class TestServer final : private DiskExecutor {
   // Null if it does not run.
   Node* find_node(const std::string& path);
 
+  CommonLog& get_log() { return log_; }
   DiskScheduler& get_scheduler() { return scheduler_; }
   // Their I/O does not run.
   std::set<DiskTaskKind>& get_stalled_kinds() { return stalled_kinds_; }

@@ -1,5 +1,4 @@
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "support/test_host.h"
@@ -296,15 +295,62 @@ TEST_F(CommonLogTest, IdleNodeWithAFullDirectoryDoesNotPinTheLog) {
   expect_short_log();
 }
 
-// Expected to fail: see README.md#known-issues.
 TEST_F(CommonLogTest, UnwritableNodeWithALongLogDoesNotPinIt) {
   ASSERT_TRUE(server_->run_request(
       kSecond, make_write(3, {std::string(9 * options.max_segment_bytes, 'v')})));
   get_directory(kSecond).get_faults().is_full = true;
   write_many_segments();
-  EXPECT_NONFATAL_FAILURE(
-      EXPECT_LT(get_directory(kLogPath).count_used_bytes(), 48 * options.max_segment_bytes),
-      "count_used_bytes");
+  EXPECT_LT(get_directory(kLogPath).count_used_bytes(), 48 * options.max_segment_bytes);
+}
+
+TEST_F(CommonLogTest, RelocationThatFailsAtAnyOperationLosesNoWrite) {
+  constexpr uint64_t kLastIndex = 200;
+  write_entries(kSecond, 3, kLastIndex / 2);
+  server_.reset();
+  const auto old_directories = directories;
+  const auto old_markers = markers;
+  bool has_succeeded = false;
+  for (uint64_t operation_count = 0; !has_succeeded; ++operation_count) {
+    SCOPED_TRACE(operation_count);
+    ASSERT_LT(operation_count, 1000);
+    for (const bool is_retried : {false, true}) {
+      server_.reset();
+      directories = old_directories;
+      markers = old_markers;
+      restart_server();
+      load_node(kFirst);
+      load_node(kSecond);
+      write_entries(kSecond, kLastIndex / 2 + 1, kLastIndex - 1);
+      DataDirectory& directory = server_->find_node(kSecond)->directory;
+      get_directory(kLogPath).get_faults().remaining_operation_count = operation_count;
+      has_succeeded =
+          static_cast<bool>(relocate_writes(server_->get_log(), directory.plan_export()));
+      get_directory(kLogPath).get_faults() = {};
+      write_entries(kSecond, kLastIndex, kLastIndex);
+      if (is_retried) {
+        ASSERT_TRUE(relocate_writes(server_->get_log(), directory.plan_export()));
+      }
+      activate_checkpoint(kFirst, 2);
+
+      server_.reset();
+      get_directory(kLogPath).lose_power();
+      restart_server();
+      const RecordingLoader& loaded = load_node(kSecond);
+      ASSERT_EQ(loaded.contents.payloads.size(), kLastIndex);
+      ASSERT_EQ(loaded.trust, DiskTrust::kVerified);
+    }
+  }
+}
+
+TEST_F(CommonLogTest, CheckpointDuringAnExportRequiresNoFurtherCheckpoint) {
+  server_->get_stalled_kinds() = {DiskTaskKind::kExport};
+  write_many_segments();
+  ASSERT_EQ(server_->count_started_tasks(DiskTaskKind::kExport), 1);
+  activate_checkpoint(kSecond, 2);
+
+  server_->get_stalled_kinds().clear();
+  server_->run_until_idle();
+  EXPECT_FALSE(server_->find_node(kSecond)->queue.is_checkpoint_required());
 }
 
 TEST_F(CommonLogTest, CorruptWriteRequiresACheckpointThatReleasesIt) {
