@@ -17,4 +17,4 @@ removed, and it [closed recent subscribers](added-shard-closes-recent-subscriber
 **Cost.** `PUBLISH` on a new shard waits for its catalog, like a write. If the new shard has a message before its barrier, that closes a subscription that was made
 during the addition, while the witness was down, or before an addition during an upgrade. A change of a feed's dependencies carries about 12 bytes for each shard.
 
-**Tests.** `AddedShardTest` and `UpgradeAddedShardTest`. No test removes or recovers the witness.
+**Tests.** `AddedShardTest` and `UpgradeAddedShardTest`. No test recovers the witness.

@@ -331,6 +331,21 @@ TEST_F(AddedShardTest, OldMessageDoesNotArriveAfterAFailoverOfTheCatalogSender) 
   EXPECT_THAT(receive_messages(proxy), IsEmpty());
 }
 
+TEST_F(AddedShardTest, OldMessageDoesNotArriveAfterTheRemovalOfTheCatalogSender) {
+  publish_old_message(kSlowRates);
+  const Shard& sender = cluster.get_shards().back();
+  for (Machine* member : std::span(sender.machines).first(Cluster::kFounderCount)) {
+    member->kill_process();
+  }
+  for (Machine* member : uninformed_machines) {
+    member->post_input(
+        [id = sender.id](Node& node) { node.get_services().cluster_map.merge_shard_removal(id); });
+  }
+  world.run_for(100ms);
+  EXPECT_THAT(receive_messages(primary), IsEmpty());
+  EXPECT_EQ(primary.get_services().cluster_map.get_shards().size(), 2);
+}
+
 class UpgradeAddedShardTest : public AddedShardTest {
  protected:
   UpgradeAddedShardTest() : AddedShardTest(kFormatVersion4) { omits_dependencies = true; }
