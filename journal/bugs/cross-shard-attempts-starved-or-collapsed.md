@@ -16,8 +16,4 @@
 **Cost.** One proxy completes at most 2,048 parts for each commit of a shard. A request whose decider has moved runs alone in its pipeline.
 While proxies of 0.4.0 serve beside newer ones, they can select different deciders for two equally hot counters, and then conflict.
 
-**Open.** Counters of unequal popularity, or on different sets of shards, still get different deciders
-(`CheckoutsOnUnequallyPopularCountersShareTheirLocks`). Ranking all hot counters by their shard would give up the common decider of
-checkouts with one global counter. A complete fix needs a lock that several deciders can share. Cross-shard reads of such counters take
-read locks, which lowered 12,900 checkouts/s to between 2,700 and 4,000 on four loaded cores. Giving those reads the writers' decider
-changed little. They would have to share the writers' lock.
+[Counters of unequal popularity, and reads of them,](varying-counters-have-different-deciders.md) needed another fix.

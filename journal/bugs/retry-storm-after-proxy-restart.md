@@ -1,4 +1,4 @@
-# Checkouts with two hot counters stall after a proxy's restart (open)
+# Checkouts with two hot counters stall after a proxy's restart
 
 **Found by** `test_history_and_checkouts_have_no_violation`, whose longest stall was 3.7 to 5.4 s in some runs. No reply was wrong.
 
@@ -12,3 +12,6 @@ No lock was older than 0.6 s. In one stall the restarted proxy retried 2,150 tim
 
 **Probable cause.** A new `HotKeySketch` selects the other counter's shard as the decider until four listings have pinned one, and a retry keeps its
 first layout. So the backlog has both deciders, which conflict. Selecting again would make each request exclusive in its pipeline, and was not built.
+
+**Fix.** [A listing runs on a participant](listing-locks-hot-counter.md), so it no longer influences the choice of the decider, unless it covers a
+counter itself. The cause above was never confirmed, and the 25 runs were not repeated.

@@ -410,7 +410,9 @@ Admission Executor::log_prepare(const Unit& unit, uint64_t growth_bytes, Vote& v
                        growth_bytes,
                        part_keys_.list_locks(),
                        effects};
-  vote.is_read_only = record.is_read_only();
+  vote.is_read_only = effects.empty() &&
+                      std::ranges::none_of(vote.exports, &ExportedValue::is_writable) &&
+                      std::ranges::count(record.locks, LockMode::kWrite, &KeyLock::mode) == 0;
   keyspace_.change_transactions({std::move(record)});
   update_memory_budget();  // The rest of the batch must not use the reserved memory.
   return {};

@@ -35,7 +35,8 @@ struct TransactionPart {
   bool has_publication = false;  // Among its commands.
   std::vector<Vote> votes;
   const BorrowedKeys* borrowed_keys = nullptr;  // Null if the votes export no key.
-  Admission growth_admission;                   // OwnerRules points into both.
+  bool has_listing_lock = false;
+  Admission growth_admission;  // OwnerRules points into both.
   Admission write_admission;
 };
 

@@ -181,6 +181,19 @@ struct PendingRequest {
   bool bypasses_circuits() const {
     return cross_shard && cross_shard->skips_locks() && !is_exclusive;
   }
+  // Whether it may have run, or an attempt is running.
+  bool has_started() const {
+    return state != State::kWaiting ||
+           (cross_shard && cross_shard->get_phase() != CrossShardRequest::Phase::kIdle);
+  }
+  // Unlike `route`, it covers the participants.
+  template <typename Predicate>
+  bool has_key_slot_that(Predicate is_selected) const {
+    return route.has_slot_that(is_selected) ||
+           (cross_shard ? std::ranges::any_of(cross_shard->get_layout().keys, is_selected,
+                                              &KeyLayout::Key::slot)
+                        : std::ranges::any_of(cross_shard_trace->slots, is_selected));
+  }
   bool has_several_watches() const { return watch && ends_watch && watch->next; }
 };
 

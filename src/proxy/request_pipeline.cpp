@@ -92,8 +92,13 @@ void RequestPipeline::submit_request(std::unique_ptr<PendingRequest> request,
   if (added.tracking.is_allocated()) [[unlikely]] {
     record_tracked_request(added);
   }
-  const bool may_span_shards = !added.route.other_slots.empty() || added.has_several_watches();
-  if ((may_span_shards && convert_to_cross_shard(added)) || key_order_) [[unlikely]] {
+  const bool joins_counter_decider =
+      proxy_.cross_shard.deciders.counters.has_common_decider(proxy_.now) &&
+      must_join_counter_decider(added, key_hashes);
+  const bool may_span_shards =
+      !added.route.other_slots.empty() || added.has_several_watches() || joins_counter_decider;
+  if ((may_span_shards && convert_to_cross_shard(added, joins_counter_decider)) || key_order_)
+      [[unlikely]] {
     order_by_keys(added, key_hashes);
   }
   if (is_blocked_) {

@@ -3,6 +3,7 @@
 
 #include "execution/executor.h"
 #include "proxy/request_pipeline.h"
+#include "util/glob.h"
 
 namespace slotkv {
 namespace {
@@ -38,15 +39,32 @@ const RequestList& RequestPipeline::parse_queued_commands(const PendingRequest& 
   return requests;
 }
 
-bool RequestPipeline::convert_to_cross_shard(PendingRequest& request) {
+// On its own shard, a transaction would wait until a hot counter has no holder of its shared lock.
+bool RequestPipeline::must_join_counter_decider(const PendingRequest& request,
+                                                const KeyHashes* key_hashes) const {
+  const CounterDeciders& counters = proxy_.cross_shard.deciders.counters;
+  if (key_hashes == nullptr || !request.route.slot || !request.route.may_write ||
+      request.preceding_reply_count == 0 || request.route.may_use_undeclared_keys ||
+      request.route.may_publish || request.watch || request.capture != nullptr) {
+    return false;
+  }
+  return std::ranges::any_of(key_hashes->get_hashes(), [&](uint64_t hash) {
+    const std::optional<Slot> slot = counters.find_running_decider(hash, proxy_.now);
+    return slot && proxy_.routes.find_owner(*slot) != proxy_.routes.find_owner(*request.route.slot);
+  });
+}
+
+bool RequestPipeline::convert_to_cross_shard(PendingRequest& request, bool joins_counter_decider) {
   const RoutingTable& routes = proxy_.routes;
   const bool has_several_watches = request.has_several_watches();
-  if (request.route.other_slots.empty() && !has_several_watches) [[likely]] {
+  if (request.route.other_slots.empty() && !has_several_watches && !joins_counter_decider)
+      [[likely]] {
     return false;
   }
   const ShardLinks* shard = routes.find_owner(*request.route.slot);
   const auto is_foreign = [&](Slot slot) { return routes.find_owner(slot) != shard; };
-  if ((!has_several_watches && !request.route.has_slot_that(is_foreign)) ||
+  if ((!has_several_watches && !joins_counter_decider &&
+       !request.route.has_slot_that(is_foreign)) ||
       (request.may_block && !request.cross_shard_pop) ||
       request.route.has_slot_that([&](Slot slot) { return routes.find_owner(slot) == nullptr; })) {
     return false;
@@ -57,8 +75,11 @@ bool RequestPipeline::convert_to_cross_shard(PendingRequest& request) {
       std::ranges::none_of(requests.get_all_keys(), is_foreign, &SlotKey::get_slot)) {
     return false;
   }
-  std::optional<KeyLayout> layout =
-      KeyLayout::create_layout(requests, routes, *request.route.slot, proxy_.cross_shard.hot_keys);
+  std::optional<KeyLayout> layout = KeyLayout::create_layout(
+      requests, routes, *request.route.slot, proxy_.cross_shard.deciders,
+      {.now = proxy_.now,
+       .may_move_listing =
+           !request.watch && proxy_.now >= proxy_.cross_shard.tolerances.legacy_end_time});
   if (!layout) {
     return false;
   }
@@ -95,6 +116,9 @@ void RequestPipeline::order_by_keys(PendingRequest& request, const KeyHashes* ke
   }
   key_order_->remove_answered_uses(first_unanswered_number, request.number);
   Predecessors predecessors = record_key_uses(request, key_hashes);
+  if (request.route.may_write) {
+    order_with_scans(request, predecessors);
+  }
   dispatch_cache_.remove_answered_requests(predecessors);
   if (!predecessors.is_empty()) [[unlikely]] {
     request.predecessors.get_mutable() = std::move(predecessors);
@@ -137,24 +161,79 @@ Predecessors RequestPipeline::record_key_uses(const PendingRequest& request,
 void RequestPipeline::order_by_shard(PendingRequest& request, const ShardLinks& shard) {
   for (const PendingRequest* other = &dispatch_cache_.get_first_unanswered(); other != nullptr;
        other = other->next.get()) {
-    if (other == &request || !other->cross_shard || !has_cross_shard_key(*other, shard)) {
+    if (other == &request || !other->cross_shard || !has_key_on_shard(*other, shard)) {
       continue;
     }
     if (other->number < request.number) {
       request.predecessors.get_mutable().add_single(other->number);
-    } else if (other->state == PendingRequest::State::kWaiting &&
-               other->cross_shard->get_phase() != Phase::kIdle) {
+    } else if (other->state == PendingRequest::State::kWaiting && other->has_started()) {
       other->cross_shard->suspend_attempt();
     }
   }
 }
 
-bool RequestPipeline::has_cross_shard_key(const PendingRequest& request,
-                                          const ShardLinks& shard) const {
-  const auto is_owned = [&](Slot slot) { return proxy_.routes.find_owner(slot) == &shard; };
-  return request.cross_shard ? std::ranges::any_of(request.cross_shard->get_layout().keys, is_owned,
-                                                   &KeyLayout::Key::slot)
-                             : std::ranges::any_of(request.cross_shard_trace->slots, is_owned);
+bool RequestPipeline::has_key_on_shard(const PendingRequest& request,
+                                       const ShardLinks& shard) const {
+  return request.has_key_slot_that(
+      [&](Slot slot) { return proxy_.routes.get_owner_index(slot) == shard.index; });
+}
+
+void RequestPipeline::order_with_scans(const PendingRequest& request, Predecessors& predecessors) {
+  if (last_scan_number_ >= dispatch_cache_.get_first_unanswered_number()) [[unlikely]] {
+    request.has_key_slot_that([&](Slot slot) {
+      predecessors.add_single(get_state(proxy_.routes.get_owner_index(slot)).scan_number);
+      return false;
+    });
+  }
+  const KeyLayout* layout = request.cross_shard ? &request.cross_shard->get_layout() : nullptr;
+  if (layout == nullptr || !layout->remote_listing || !layout->remote_listing->is_scan) [[likely]] {
+    return;
+  }
+  const ShardLinks& shard = proxy_.routes.get_shard_at(layout->get_listing_index());
+  get_state(shard).scan_number = last_scan_number_ = request.number;
+  for (uint64_t number = dispatch_cache_.get_first_unanswered_number(); number < request.number;
+       number = dispatch_cache_.find_unanswered_number(number + 1)) {
+    if (const PendingRequest& earlier = *dispatch_cache_.get_entry(number).request;
+        earlier.route.may_write && has_key_on_shard(earlier, shard)) {
+      predecessors.add_single(number);
+    }
+  }
+}
+
+void RequestPipeline::suspend_later_attempts(const PendingRequest& request) {
+  for (const PendingRequest* later = request.next.get(); later != nullptr;
+       later = later->next.get()) {
+    if (later->state == PendingRequest::State::kWaiting && later->has_started()) {
+      later->cross_shard->suspend_attempt();
+    }
+  }
+}
+
+// The KeyOrder has ordered the requests that can reach undeclared keys of a participant.
+const PendingRequest* RequestPipeline::find_concurrent_writer(const PendingRequest& request,
+                                                              const ShardLinks& shard,
+                                                              std::optional<std::string_view> key,
+                                                              std::string_view pattern) const {
+  const std::optional<Slot> key_slot = key ? std::optional(compute_slot(*key)) : std::nullopt;
+  const auto is_listed_slot = [&](Slot slot) {
+    return key_slot ? slot == *key_slot : proxy_.routes.get_owner_index(slot) == shard.index;
+  };
+  const auto is_listed = [&](const SlotKey& other) {
+    return is_listed_slot(other.get_slot()) &&
+           (key ? other.get_name() == *key
+                : pattern.empty() || matches_glob(pattern, other.get_name()));
+  };
+  for (const PendingRequest* other = &dispatch_cache_.get_first_unanswered(); other != nullptr;
+       other = other->next.get()) {
+    const bool is_concurrent = other->number < request.number
+                                   ? other->state != PendingRequest::State::kAnswered
+                                   : other->state != PendingRequest::State::kWaiting;
+    if (is_concurrent && other->route.may_write && other->has_key_slot_that(is_listed_slot) &&
+        std::ranges::any_of(parse_queued_commands(*other, false).get_all_keys(), is_listed)) {
+      return other;
+    }
+  }
+  return nullptr;
 }
 
 bool RequestPipeline::is_ready_to_decide(const PendingRequest& request) {
@@ -308,8 +387,9 @@ const PendingRequest* RequestPipeline::find_overtaking_key_use(
         (later->shard->index == decider_index || later->route.has_slot_that(is_on_decider))) {
       return later;
     }
-    if ((is_on_used_shard || later->route.has_slot_that(has_slot)) &&
-        (later->route.reaches_unnamed_keys() ||
+    if ((later->route.reaches_unnamed_keys() &&
+         (is_on_used_shard || later->route.has_slot_that(has_slot))) ||
+        (later->has_key_slot_that(has_slot) &&
          std::ranges::any_of(parse_queued_commands(*later, false).get_all_keys(), has_key))) {
       return later;
     }

@@ -12,18 +12,12 @@ namespace {
 
 using State = PendingRequest::State;
 
-bool has_started(const PendingRequest& request) {
-  return request.state != State::kWaiting ||
-         (request.cross_shard &&
-          request.cross_shard->get_phase() != CrossShardRequest::Phase::kIdle);
-}
-
 // Whether no earlier read of any shard may run again, because `request` cannot follow it again.
 bool prevents_repetition(const PendingRequest& request) {
   if (request.cross_shard_pop || request.capture != nullptr) {
     return true;
   }
-  if (!has_started(request)) {
+  if (!request.has_started()) {
     return false;
   }
   return request.shard == nullptr || request.cross_shard ||
@@ -106,7 +100,7 @@ bool RequestPipeline::must_await_large_reads(const PendingRequest& request) cons
   return expected_bytes > kSmallBufferBytes &&
          expected_bytes * proxy_.clients.get_totals().client_count >
              proxy_.settings.common.clients.max_output_bytes / 2 &&
-         request.circuit_number == 0 && !has_started(request);
+         request.circuit_number == 0 && !request.has_started();
 }
 
 bool RequestPipeline::is_in_dispatch_window(const PendingRequest& request) {

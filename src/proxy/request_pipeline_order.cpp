@@ -62,12 +62,10 @@ const PendingRequest* RequestPipeline::find_overtaking_request(const PendingRequ
 // The use may have been on the slot's former owner, or in a part.
 const PendingRequest* RequestPipeline::find_later_slot_use(const PendingRequest& request,
                                                            const ShardLinks& shard) const {
-  const auto is_owned = [&](Slot slot) { return proxy_.routes.find_owner(slot) == &shard; };
   for (const PendingRequest* later = request.next.get(); later != nullptr;
        later = later->next.get()) {
     if ((later->shard != nullptr || later->cross_shard_trace.is_allocated()) &&
-        must_precede(request.route, later->route) &&
-        (later->route.has_slot_that(is_owned) || has_cross_shard_key(*later, shard))) {
+        must_precede(request.route, later->route) && has_key_on_shard(*later, shard)) {
       return later;
     }
   }
@@ -186,7 +184,10 @@ void RequestPipeline::dispatch_waiting_requests() {
   };
   for (uint64_t number = find_next_number(dispatch_cache_.get_first_unanswered_number());
        number <= last_request_number_ && !is_blocked_; number = find_next_number(number + 1)) {
+    // An entry does not depend on the routes of the participants.
     if (const CachedDispatch& cached = dispatch_cache_.get_entry(number);
+        (has_new_routes && key_order_ && cached.request->cross_shard &&
+         cached.request->cross_shard->has_outdated_owner()) ||
         !renew_reservation(cached, number)) {
       PendingRequest& request = *cached.request;
       is_blocked_ = request.state == State::kWaiting && !dispatch_request(request);

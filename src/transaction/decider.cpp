@@ -39,7 +39,7 @@ size_t collect_key_effects(std::string_view effects, LaterValues& values) {
   return found_count;
 }
 
-// Returns the values that the latest outcomes after the base of `vote` give to its writable
+// Returns the values that the latest outcomes after the base of `vote` give to its
 // exports. It passes over each outcome once.
 LaterValues find_later_values(const TransactionTable& table, const Vote& vote) {
   constexpr size_t kMaxSearchedNameCount = 4;  // For so few, a search is faster than decoding.
@@ -50,9 +50,7 @@ LaterValues find_later_values(const TransactionTable& table, const Vote& vote) {
   }
   LaterValues::sequence_type names;
   for (const ExportedValue& value : vote.exports) {
-    if (value.is_writable) {
-      names.emplace_back(value.name, std::string_view());
-    }
+    names.emplace_back(value.name, std::string_view());
   }
   values.adopt_sequence(std::move(names));
   size_t missing_count = values.size();

@@ -59,6 +59,8 @@ inline constexpr std::string_view kTimeSpreadRefusal = "TXSTALE the parts have t
 inline constexpr std::string_view kMalformedPartError = "ERR the arguments of TXN are malformed";
 // The exported values exceed kMaxExportBytes. Retry with this shard as the decider.
 inline constexpr std::string_view kExportLimitCode = "TXEXPORT";
+// A kPrepare cannot lock the result of its SCAN or RANDOMKEY. Retry with this shard as the decider.
+inline constexpr std::string_view kListingRefusal = "CROSSSLOT The listing must run on the decider";
 inline constexpr std::string_view kOvertakenError =
     "TRYAGAIN The request was not applied, and a later one of this connection may have been";
 
@@ -101,6 +103,8 @@ struct PartHeader {
   // A later request of the client has run on this shard, so any undeclared key gets
   // kOvertakenError.
   bool forbids_undeclared_keys = false;
+  // For kPrepare: an export that is not writable takes the shared lock of a writable one.
+  bool shares_read_exports = false;
 
   bool is_valid() const {
     return kind <= PartKind::kValidate && timeout.count() > 0 && timeout <= kMaxPrepareTimeout;

@@ -57,7 +57,7 @@ struct Vote {
   OutcomeSequence acknowledged_sequence;  // See TransactionTable::Peer.
   ExpiryDependency dependency;
   std::vector<ExportedValue> exports;
-  bool is_read_only = false;  // The prepare holds only read locks and has no effects.
+  bool is_read_only = false;  // The prepare has no effects, and its outcome can have none.
   // The participant's free memory for the exported keys. With `rules`, the prepare has reserved it.
   uint64_t max_growth_bytes = 0;
   static constexpr size_t kVersion4FieldCount = 11;

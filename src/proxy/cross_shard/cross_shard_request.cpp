@@ -36,7 +36,8 @@ CrossShardRequest::CrossShardRequest(ProxyServices& proxy, RequestPipeline& pipe
       layout_(std::move(layout)),
       plan_(layout_.create_plan(requests)),
       is_transaction_(std::exchange(request.preceding_reply_count, 0) > 0),
-      may_skip_locks_(!request.route.may_write && !layout_.reaches_whole_shard),
+      may_skip_locks_(!request.route.may_write && !layout_.reaches_whole_shard &&
+                      !layout_.shares_read_counters),
       start_time_(proxy.now),
       ticket_(proxy.cross_shard.attempts, pipeline, request.route.may_write),
       reservation_(proxy.reply_budget, pipeline),
@@ -47,6 +48,7 @@ CrossShardRequest::CrossShardRequest(ProxyServices& proxy, RequestPipeline& pipe
   }
   request.ends_watch = false;
   request.route.allows_replica = false;
+  request.route.is_keyspace_wide &= !layout_.remote_listing;
   set_route();
   ++proxy.statistics.cross_shard_request_count;
 }
@@ -65,16 +67,25 @@ void CrossShardRequest::set_route() {
   }
 }
 
+bool CrossShardRequest::has_outdated_owner() {
+  if (std::exchange(map_version_, proxy_.routes.get_version()) != map_version_) [[unlikely]] {
+    has_outdated_owner_ |= layout_.has_changed_owner(proxy_.routes);
+  }
+  return has_outdated_owner_;
+}
+
 void CrossShardRequest::update_plan() {
+  // Later requests must wait at once, although the present phase has to end first.
+  if (has_outdated_owner() && !request_.is_exclusive) [[unlikely]] {
+    make_exclusive();
+  }
   if (phase_ != Phase::kIdle && phase_ != Phase::kVoted) {
     return;
   }
-  if (std::exchange(map_version_, proxy_.routes.get_version()) != map_version_ &&
-      layout_.has_changed_owner(proxy_.routes)) [[unlikely]] {
+  if (std::exchange(has_outdated_owner_, false)) [[unlikely]] {
     end_attempt();
     layout_.update_owners(proxy_.routes);
     is_plan_outdated_ = true;
-    request_.is_exclusive = true;  // Its uses in the KeyOrder are outdated.
   }
   if (std::exchange(is_plan_outdated_, false)) [[unlikely]] {
     plan_ = layout_.create_plan(pipeline_.parse_queued_commands(request_, is_transaction_));
@@ -83,6 +94,11 @@ void CrossShardRequest::update_plan() {
   if (phase_ == Phase::kVoted && has_lost_watch(layout_.decider_index)) [[unlikely]] {
     fail_watch();
   }
+}
+
+void CrossShardRequest::make_exclusive() {
+  request_.is_exclusive = true;
+  pipeline_.suspend_later_attempts(request_);
 }
 
 bool CrossShardRequest::has_lost_watch(std::optional<ShardIndex> shard_index) const {
@@ -224,7 +240,8 @@ PartHeader CrossShardRequest::make_header(PartKind kind) const {
       .observes_watches = !watches_.empty(),
       .decider_has_first_key = layout_.keys.empty() ||
                                layout_.keys.front().placement.shard_index == layout_.decider_index,
-      .forbids_undeclared_keys = forbids_undeclared_keys_};
+      .forbids_undeclared_keys = forbids_undeclared_keys_,
+      .shares_read_exports = layout_.shares_read_counters};
 }
 
 void CrossShardRequest::add_votes(PartHeader& header) const {
@@ -307,6 +324,9 @@ void CrossShardRequest::advance_phase() {
     if (phase_ == Phase::kQueueing) {
       send_prepares();
     } else if (phase_ == Phase::kPreparing) {
+      if (layout_.remote_listing && !check_sample_order()) [[unlikely]] {
+        return;
+      }
       std::ranges::for_each(parts_, &PartCircuit::close_circuit);
       phase_ = Phase::kVoted;
       vote_time_ = proxy_.now;

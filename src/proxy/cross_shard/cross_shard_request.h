@@ -65,6 +65,8 @@ class CrossShardRequest final : public AutoUnlinkHook, private PartObserver {
   std::span<const std::shared_ptr<WatchState>> get_watches() const { return watches_; }
   std::string_view get_reply() const { return reply_.get_view(); }
 
+  // Whether a slot has moved, and update_plan has yet to follow it.
+  bool has_outdated_owner();
   // Adapts the plan and the request's route to the map and to the last attempt. It must precede
   // each start_attempt and encode_decision, and can end the present attempt.
   void update_plan();
@@ -98,6 +100,7 @@ class CrossShardRequest final : public AutoUnlinkHook, private PartObserver {
 
   // cross_shard_request.cpp
   void set_route();
+  void make_exclusive();  // Because its uses in the KeyOrder are outdated.
   bool has_lost_watch(std::optional<ShardIndex> shard_index = {}) const;
   PartHeader make_header(PartKind kind) const;
   void add_votes(PartHeader& header) const;
@@ -117,6 +120,13 @@ class CrossShardRequest final : public AutoUnlinkHook, private PartObserver {
   bool check_replies();
   void handle_failed_command(size_t part_index);
   void handle_export_limit(ShardIndex shard_index);
+  void handle_listing_refusal();
+  // Returns false if the pipeline may change the key of a remote RANDOMKEY out of order, after it
+  // has set the next phase.
+  bool check_sample_order();
+  void adopt_common_decider();
+  void change_decider();  // To that of `layout_`, from the next attempt on.
+  void record_large_exports(size_t part_index) const;
   void move_decider_to_expiring_copy();
   void share_allowance() const;
   void schedule_retry(ShardLinks& shard, std::string_view error);
@@ -144,11 +154,13 @@ class CrossShardRequest final : public AutoUnlinkHook, private PartObserver {
   RunningWrites::Member write_state_;
   std::optional<MonotonicTime> queue_time_;  // While it waits for its turn.
   uint64_t map_version_;                     // For which `layout_` has the owners.
+  bool has_outdated_owner_ = false;
   bool is_plan_outdated_ = false;
   bool is_contended_ = false;
   bool has_moved_decider_ = false;  // Because of kMaxExportBytes.
   bool forbids_undeclared_keys_ = false;
   uint8_t failed_read_count_ = 0;
+  uint8_t overtaken_sample_count_ = 0;
   uint32_t expired_vote_count_ = 0;
   std::optional<ShardIndex> contested_shard_index_;
   std::chrono::milliseconds timeout_ = kDefaultPrepareTimeout;

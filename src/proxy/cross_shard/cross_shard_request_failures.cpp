@@ -10,6 +10,7 @@ namespace {
 
 constexpr size_t kDeciderIndex = TransactionPlan::kDeciderIndex;
 constexpr Duration kRefusalRetryDelay = 2ms;
+constexpr uint8_t kMaxOvertakenSampleCount = 8;
 
 // If several parts fail, the first of these kinds decides.
 enum class FailureKind : uint8_t {
@@ -91,6 +92,9 @@ bool CrossShardRequest::check_replies() {
       }
       state.vote = get_bulk_text(rest);
       parts_[index].get_shard().is_down = false;
+      if (state.vote.size() >= LargeKeyTable::kMinKeyBytes) [[unlikely]] {
+        record_large_exports(index);
+      }
       if (!state.vote.empty()) {
         proxy_.cross_shard.priority_clock.observe_vote(parts_[index].get_shard().id, state.vote,
                                                        proxy_.now);
@@ -116,9 +120,16 @@ bool CrossShardRequest::check_replies() {
       handle_failed_command(part_index);
       break;
     case FailureKind::kFinalError:
-      fail_request(translate_error(part_index, part.get_reply()));
+      // A node of 0.4.0 has another message.
+      if (layout_.remote_listing && has_code(part.get_reply(), "CROSSSLOT") &&
+          part.get_shard().index == layout_.get_listing_index()) {
+        handle_listing_refusal();
+      } else {
+        fail_request(translate_error(part_index, part.get_reply()));
+      }
       break;
     case FailureKind::kExportLimit:
+      record_large_exports(part_index);
       handle_export_limit(part.get_shard().index);
       break;
     case FailureKind::kRetryable:
@@ -139,6 +150,9 @@ void CrossShardRequest::handle_failed_command(size_t part_index) {
   const size_t command_index =
       plan_.find_command_index(part_index, parse_failed_command(reply).first);
   command_error_ = translate_error(part_index, reply);
+  if (layout_.remote_listing && layout_.remote_listing->command_index == command_index) {
+    return handle_listing_refusal();
+  }
   // A CrossShardPop continues in the same way after any failed assertion.
   if (request_.cross_shard_pop && plan_.get_command(command_index).name == "assert") {
     return fail_request(command_error_);
@@ -171,9 +185,86 @@ void CrossShardRequest::handle_export_limit(ShardIndex shard_index) {
                                        kMaxExportBytes)));
   }
   end_attempt();
-  is_plan_outdated_ = true;
-  request_.is_exclusive = true;  // Its uses in the KeyOrder are outdated.
+  change_decider();
   ++proxy_.statistics.cross_shard_retry_count;
+}
+
+void CrossShardRequest::handle_listing_refusal() {
+  end_attempt();
+  // No later write on that shard has passed a SCAN.
+  request_.route.is_keyspace_wide = !layout_.remote_listing->is_scan;
+  layout_.pin_listing(proxy_.cross_shard.deciders.hot_keys);
+  change_decider();
+  ++proxy_.statistics.cross_shard_retry_count;
+}
+
+// The key is locked now, so a request that is not sent yet follows this one.
+bool CrossShardRequest::check_sample_order() {
+  const size_t part_index = plan_.add_part(layout_.get_listing_index());
+  if (layout_.remote_listing->is_scan || part_index == kDeciderIndex) {
+    return true;
+  }
+  const size_t command_index = layout_.remote_listing->command_index;
+  const std::string_view reply =
+      plan_.find_command_reply(command_index, part_states_[part_index].replies);
+  const bool has_sample = reply.starts_with('$') && !reply.starts_with("$-");
+  const std::string pattern(
+      has_sample ? std::string_view()
+                 : find_listing_pattern(
+                       pipeline_.parse_queued_commands(request_, true).get_request(command_index)));
+  const PendingRequest* writer = pipeline_.find_concurrent_writer(
+      request_, parts_[part_index].get_shard(),
+      has_sample ? std::optional(get_bulk_text(reply)) : std::nullopt, pattern);
+  if (writer == nullptr) [[likely]] {
+    return true;
+  }
+  if (writer->number < request_.number) {
+    request_.predecessors.get_mutable().add_single(writer->number);
+  } else if (++overtaken_sample_count_ == kMaxOvertakenSampleCount) {
+    fail_request(encode_error(kOvertakenError));
+    return false;
+  }
+  end_attempt();
+  ++proxy_.statistics.cross_shard_retry_count;
+  return false;
+}
+
+// Otherwise the requests from before its choice would keep conflicting with each other.
+void CrossShardRequest::adopt_common_decider() {
+  const KeyLayout::Counters counters = layout_.list_shared_counters();
+  const std::optional<Slot> slot = proxy_.cross_shard.deciders.counters.record_conflict(
+      {counters.data(), counters.size()}, proxy_.now);
+  if (slot && !layout_.is_decider_pinned && !layout_.remote_listing && !has_moved_decider_ &&
+      proxy_.routes.get_owner_index(*slot) != layout_.decider_index) {
+    layout_.decider_slot = *slot;
+    layout_.decider_index = proxy_.routes.get_owner_index(*slot);
+    change_decider();
+  }
+}
+
+void CrossShardRequest::change_decider() {
+  is_plan_outdated_ = true;
+  make_exclusive();
+}
+
+// Without a vote, any export may be the large one.
+void CrossShardRequest::record_large_exports(size_t part_index) const {
+  const auto record_size = [this](std::string_view name, size_t byte_count) {
+    if (byte_count >= LargeKeyTable::kMinKeyBytes) {
+      proxy_.cross_shard.deciders.large_keys.record_size(KeyHasher(0).make_key(name).get_hash(),
+                                                         byte_count, proxy_.now);
+    }
+  };
+  if (const std::optional<Vote> vote = decode_value<Vote>(part_states_[part_index].vote)) {
+    for (const ExportedValue& value : vote->exports) {
+      record_size(value.name, value.effects.size());
+    }
+    return;
+  }
+  const auto& keys = plan_.get_parts()[part_index].exported_keys;
+  for (const TransactionPlan::ExportedKey& key : keys) {
+    record_size(key.name, kMaxExportBytes / keys.size());
+  }
 }
 
 void CrossShardRequest::handle_refused_decision(std::string_view error) {
@@ -197,8 +288,7 @@ void CrossShardRequest::move_decider_to_expiring_copy() {
     }
   }
   if (shard_index && !has_moved_decider_ && layout_.move_decider(*shard_index)) {
-    is_plan_outdated_ = true;
-    request_.is_exclusive = true;  // Its uses in the KeyOrder are outdated.
+    change_decider();
   }
 }
 
@@ -248,6 +338,7 @@ void CrossShardRequest::schedule_retry(ShardLinks& shard, std::string_view error
   is_contended_ = is_contended;
   if (is_contended && has_code(error, kConflictCode)) {
     contested_shard_index_ = shard.index;
+    adopt_common_decider();
     failed_read_count_ += failed_read_count_ < UINT8_MAX ? 1 : 0;
     if (may_skip_locks_ && !plan_.has_exports() && failed_read_count_ == 1) {
       is_plan_outdated_ = layout_.move_decider(shard.index);

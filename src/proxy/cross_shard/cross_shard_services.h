@@ -16,13 +16,13 @@ inline constexpr std::string_view kUnfinishedUpgradeError =
 // What all cross-shard requests of a proxy share.
 struct CrossShardServices {
   CrossShardServices(const RoutingTable& routes, const MonotonicTime& now)
-      : releases(routes, now), attempts(routes) {}
+      : deciders{.counters = CounterDeciders(routes)}, releases(routes, now), attempts(routes) {}
 
   bool has_timers() const { return !running_requests.empty() || !releases.is_idle(); }
   void run_timers();
 
   TransactionId last_id;
-  HotKeySketch hot_keys;
+  DeciderHistory deciders;
   ToleranceHistory tolerances;
   ReleaseSender releases;
   AttemptScheduler attempts;

@@ -14,6 +14,8 @@ namespace slotkv {
 // shard should decide, because a decider takes no lock.
 class HotKeySketch {
  public:
+  static constexpr size_t kCounterCount = 4096;
+
   // Counts one transaction with the distinct `key_hashes`, and returns the hottest one if it is
   // hot. Among keys of similar rates, one that often pins the decider ranks first. Otherwise they
   // rank by their shards. So the transactions on the same shards get the same decider, on all
@@ -38,7 +40,7 @@ class HotKeySketch {
   // Returns an empty Counter while another key has it.
   Counter get_counter(uint64_t key_hash) const;
 
-  std::array<Counter, 4096> counters_{};
+  std::array<Counter, kCounterCount> counters_{};
   uint32_t transaction_count_ = 0;
 };
 

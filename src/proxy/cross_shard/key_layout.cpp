@@ -26,10 +26,42 @@ bool can_span_shards(const Request& request) {
          !(command.flags.is_pubsub && request.keys.size() > 1);
 }
 
-// Prefers `pinned_slot`, then the hottest written key, and then the first one.
-std::optional<Slot> select_decider_slot(const RequestList& requests, HotKeySketch& sketch,
-                                        const RoutingTable& routes, std::span<KeyLayout::Key> keys,
-                                        std::optional<Slot> pinned_slot) {
+// A read would stall the running transactions on its hot counters, unless it shares their locks.
+std::optional<Slot> join_counter_decider(KeyLayout& layout, const RoutingTable& routes,
+                                         const CounterDeciders& counters, MonotonicTime now) {
+  std::optional<Slot> decider_slot;
+  for (const KeyLayout::Key& key : layout.keys) {
+    if (const std::optional<Slot> slot = counters.find_running_decider(key.hash, now);
+        slot && routes.find_owner(*slot) != routes.find_owner(key.slot)) [[unlikely]] {
+      decider_slot = slot;
+    }
+  }
+  for (size_t index = 0; decider_slot && index < layout.keys.size(); ++index) {
+    KeyLayout::Key& key = layout.keys[index];
+    const std::optional<Slot> slot = counters.find_running_decider(key.hash, now);
+    key.is_shared = slot && routes.find_owner(*slot) == routes.find_owner(*decider_slot);
+    key.placement.runs_on_decider |= key.is_shared;
+  }
+  layout.shares_read_counters = decider_slot.has_value();
+  return decider_slot;
+}
+
+std::optional<Slot> find_largest_key_slot(const KeyLayout& layout, const LargeKeyTable& large_keys,
+                                          MonotonicTime now) {
+  const auto get_size = [&](const KeyLayout::Key& key) {
+    return large_keys.get_size(key.hash, now);
+  };
+  const auto largest = std::ranges::max_element(layout.keys, {}, get_size);
+  return largest != layout.keys.end() && get_size(*largest) > 0 ? std::optional(largest->slot)
+                                                                : std::nullopt;
+}
+
+// Prefers `pinned_slot`, the decider of its hot counters, a key that is expensive to copy, the
+// hottest written key, and then the first one. A hot key overrides a pin by `remote_listing`.
+std::optional<Slot> select_decider_slot(const RequestList& requests, DeciderHistory& history,
+                                        const RoutingTable& routes, KeyLayout& layout,
+                                        std::optional<Slot> pinned_slot, MonotonicTime now) {
+  auto& keys = layout.keys;
   std::optional<Slot> first_written_slot;
   boost::container::small_vector<uint64_t, 16> written_hashes;
   boost::container::small_vector<uint64_t, 4> counter_hashes;
@@ -44,36 +76,52 @@ std::optional<Slot> select_decider_slot(const RequestList& requests, HotKeySketc
       counter_hashes.push_back(written_hashes.back());
     }
   }
-  if (written_hashes.empty() || keys.size() > kMaxRecordedKeyCount) {
+  if (keys.size() > kMaxRecordedKeyCount || (written_hashes.empty() && pinned_slot)) {
     return pinned_slot ? pinned_slot : first_written_slot;
+  }
+  if (written_hashes.empty()) {
+    return join_counter_decider(layout, routes, history.counters, now);
   }
   std::ranges::sort(written_hashes);
   written_hashes.erase(std::ranges::unique(written_hashes).begin(), written_hashes.end());
   const auto get_slot = [&](uint64_t hash) {
     return std::ranges::find(keys, hash, &KeyLayout::Key::hash)->slot;
   };
+  HotKeySketch& sketch = history.hot_keys;
   const std::optional<uint64_t> hottest_hash = sketch.record_transaction(
       {written_hashes.data(), written_hashes.size()},
       [&](uint64_t hash) { return routes.find_owner(get_slot(hash))->id; });
+  if (hottest_hash) {
+    for (KeyLayout::Key& key : keys) {
+      key.is_shared = std::ranges::count(counter_hashes, key.hash) > 0 && sketch.is_hot(key.hash);
+      key.placement.runs_on_decider |= key.is_shared;
+    }
+  }
+  const bool is_pinned = pinned_slot && !(layout.remote_listing && hottest_hash);
+  std::optional<Slot> slot = is_pinned      ? pinned_slot
+                             : hottest_hash ? get_slot(*hottest_hash)
+                                            : first_written_slot;
+  if (!is_pinned && hottest_hash && std::ranges::count(counter_hashes, *hottest_hash) > 0) {
+    const KeyLayout::Counters counters = layout.list_shared_counters();
+    slot = history.counters.select_decider({counters.data(), counters.size()}, *slot, now);
+  } else if (const std::optional<Slot> large_slot =
+                 is_pinned ? std::nullopt
+                           : find_largest_key_slot(layout, history.large_keys, now)) {
+    slot = large_slot;
+  }
   if (pinned_slot == keys.front().slot &&
+      routes.find_owner(*slot) == routes.find_owner(*pinned_slot) &&
       std::ranges::binary_search(written_hashes, keys.front().hash)) {
     sketch.record_pinned_decider(keys.front().hash);
   }
-  if (!hottest_hash) {
-    return pinned_slot ? pinned_slot : first_written_slot;
-  }
-  for (KeyLayout::Key& key : keys) {
-    key.is_shared = std::ranges::count(counter_hashes, key.hash) > 0 && sketch.is_hot(key.hash);
-    key.placement.runs_on_decider |= key.is_shared;
-  }
-  return pinned_slot ? pinned_slot : get_slot(*hottest_hash);
+  return slot;
 }
 
 }  // namespace
 
 std::optional<KeyLayout> KeyLayout::create_layout(const RequestList& requests,
                                                   const RoutingTable& routes, Slot default_slot,
-                                                  HotKeySketch& sketch) {
+                                                  DeciderHistory& history, Conditions conditions) {
   std::optional<KeyLayout> layout(std::in_place);
   const std::span<const SlotKey> all_keys = requests.get_all_keys();
   const Slot first_slot = all_keys.empty() ? default_slot : all_keys.front().get_slot();
@@ -81,6 +129,7 @@ std::optional<KeyLayout> KeyLayout::create_layout(const RequestList& requests,
   std::optional<Slot> channel_slot;
   std::vector<Slot> pattern_slots;
   bool forbids_exports = false;
+  size_t whole_shard_count = 0;
   for (size_t index = 0; index < requests.size(); ++index) {
     const Request request = requests.get_request(index);
     const std::optional<Slot> slot = find_pinned_slot(request, first_slot);
@@ -97,7 +146,10 @@ std::optional<KeyLayout> KeyLayout::create_layout(const RequestList& requests,
     }
     // Only the decider can publish a script's messages, or serve its undeclared keys.
     const bool is_script = request.command->is_script();
-    layout->reaches_whole_shard |= is_script || slot.has_value();
+    whole_shard_count += is_script || slot ? 1 : 0;
+    if (has_listing_scope(*request.command)) {
+      layout->remote_listing = {index, request.command->name == "scan"};
+    }
     forbids_exports |= slot && !has_listing_scope(*request.command);
     layout->has_assertion |= request.command->name == "assert";
     layout->may_take_read_lock |= !request.keys.empty() && !request.command->is_write();
@@ -108,7 +160,10 @@ std::optional<KeyLayout> KeyLayout::create_layout(const RequestList& requests,
   // A participant must lock each key of a pattern and the channel of a message, so the first of
   // those selects the decider.
   forbids_exports |= !pattern_slots.empty() || channel_slot;
-  layout->reaches_whole_shard |= !pattern_slots.empty();
+  layout->reaches_whole_shard = whole_shard_count > 0 || !pattern_slots.empty();
+  if (whole_shard_count > 1 || forbids_exports || !conditions.may_move_listing) {
+    layout->remote_listing.reset();
+  }
   layout->is_decider_pinned = pinned_slot || !pattern_slots.empty();
   if (!pinned_slot) {
     pinned_slot = pattern_slots.empty() ? channel_slot : pattern_slots.front();
@@ -116,12 +171,16 @@ std::optional<KeyLayout> KeyLayout::create_layout(const RequestList& requests,
   layout->has_remote_pattern = std::ranges::any_of(pattern_slots, [&](Slot slot) {
     return routes.find_owner(slot) != routes.find_owner(*pinned_slot);
   });
-  const std::span keys(layout->keys.data(), layout->keys.size());
-  layout->decider_slot =
-      forbids_exports
-          ? *pinned_slot
-          : select_decider_slot(requests, sketch, routes, keys, pinned_slot).value_or(first_slot);
+  layout->decider_slot = forbids_exports ? *pinned_slot
+                                         : select_decider_slot(requests, history, routes, *layout,
+                                                               pinned_slot, conditions.now)
+                                               .value_or(first_slot);
   layout->update_owners(routes);
+  if (layout->remote_listing && routes.find_owner(first_slot)->index != layout->decider_index) {
+    layout->reaches_whole_shard = layout->is_decider_pinned = false;
+  } else {
+    layout->remote_listing.reset();
+  }
   return layout;
 }
 
@@ -145,6 +204,24 @@ bool KeyLayout::has_shared_export() const {
   });
 }
 
+KeyLayout::Counters KeyLayout::list_shared_counters() const {
+  Counters counters;
+  for (const Key& key : keys) {
+    if (key.is_shared &&
+        std::ranges::count(counters, key.hash, &CounterDeciders::Counter::hash) == 0) {
+      counters.push_back({key.hash, key.slot});
+    }
+  }
+  return counters;
+}
+
+void KeyLayout::pin_listing(HotKeySketch& sketch) {
+  move_decider(get_listing_index());
+  remote_listing.reset();
+  reaches_whole_shard = is_decider_pinned = true;
+  sketch.record_pinned_decider(keys.front().hash);
+}
+
 void KeyLayout::export_shard(ShardIndex shard_index) {
   for (Key& key : keys) {
     key.placement.runs_on_decider |= key.placement.shard_index == shard_index;
@@ -165,7 +242,10 @@ bool KeyLayout::move_decider(ShardIndex shard_index) {
 TransactionPlan KeyLayout::create_plan(const RequestList& requests) const {
   boost::container::small_vector<KeyPlacement, 32> placements;
   std::ranges::transform(keys, std::back_inserter(placements), &Key::placement);
-  return {requests, {placements.data(), placements.size()}, decider_index};
+  return {requests,
+          {placements.data(), placements.size()},
+          decider_index,
+          remote_listing ? get_listing_index() : decider_index};
 }
 
 void KeyLayout::record_uses(KeyOrder& order, KeyOrder::User& user, bool uses_circuit) const {

@@ -1,7 +1,9 @@
 #pragma once
 
+#include "proxy/cross_shard/counter_deciders.h"
 #include "proxy/cross_shard/hot_key_sketch.h"
 #include "proxy/cross_shard/key_order.h"
+#include "proxy/cross_shard/large_key_table.h"
 #include "proxy/cross_shard/transaction_plan.h"
 #include "proxy/routing_table.h"
 
@@ -9,6 +11,13 @@ namespace slotkv {
 
 // A request with more keys is neither in the HotKeySketch nor in a KeyOrder.
 inline constexpr size_t kMaxRecordedKeyCount = 256;
+
+// What a proxy has learned for the choice of deciders.
+struct DeciderHistory {
+  HotKeySketch hot_keys;
+  CounterDeciders counters;
+  LargeKeyTable large_keys;
+};
 
 // The keys of a cross-shard request, and the choice of its decider. It is the input of each
 // TransactionPlan of that request.
@@ -20,16 +29,30 @@ struct KeyLayout {
     // A hot counter. If it is exported, transactions with the same decider share its lock.
     bool is_shared = false;
   };
+  // The only SCAN or RANDOMKEY of a transaction. It covers the shard of the first key.
+  struct Listing {
+    size_t command_index = 0;
+    bool is_scan = false;
+  };
+  struct Conditions {
+    MonotonicTime now;
+    bool may_move_listing = false;
+  };
+  using Counters = boost::container::small_vector<CounterDeciders::Counter, 4>;
 
   // Returns nothing if `requests` have a command that cannot run beside another shard's. The slots
   // of `requests` must have owners. `default_slot` is that of the decider if they have no key.
   static std::optional<KeyLayout> create_layout(const RequestList& requests,
                                                 const RoutingTable& routes, Slot default_slot,
-                                                HotKeySketch& sketch);
+                                                DeciderHistory& history, Conditions conditions);
 
   bool has_changed_owner(const RoutingTable& routes) const;
   void update_owners(const RoutingTable& routes);
   bool has_shared_export() const;
+  Counters list_shared_counters() const;  // Each once.
+  ShardIndex get_listing_index() const { return keys.front().placement.shard_index; }
+  // Makes the shard of `remote_listing` the decider.
+  void pin_listing(HotKeySketch& sketch);
   // Makes all commands with a key of the shard run on the decider.
   void export_shard(ShardIndex shard_index);
   // Returns false if the decider is pinned, or if the shard has no key.
@@ -44,6 +67,8 @@ struct KeyLayout {
   bool is_decider_pinned = false;    // A command covers or names the decider's shard.
   bool reaches_whole_shard = false;  // A command can use keys of the decider that it does not name.
   bool has_remote_pattern = false;   // A SORT can do so on a participant.
+  std::optional<Listing> remote_listing;  // It need not run on the decider.
+  bool shares_read_counters = false;      // It only reads, and has shared keys.
   bool has_assertion = false;
   bool may_take_read_lock = false;  // A command with keys is no write.
 };

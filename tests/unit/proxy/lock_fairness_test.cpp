@@ -1,64 +1,8 @@
-#include <gtest/gtest-spi.h>
-
 #include "storage/transaction_table.h"
-#include "unit/proxy/proxy_fixture.h"
+#include "unit/proxy/transaction_load.h"
 
 namespace slotkv::simulation {
 namespace {
-
-// Clients of a proxy that run transactions without a pause, each with one in flight.
-class TransactionLoad {
- public:
-  using Generator = std::function<std::vector<Command>(uint64_t number)>;
-
-  TransactionLoad(World& world, ProxyMachine& proxy, size_t client_count, Generator generate)
-      : world_(world), generate_(std::move(generate)) {
-    for (size_t index = 0; index < client_count; ++index) {
-      clients_.push_back({proxy.connect()});
-    }
-  }
-
-  // It starts at most `max_start_count` transactions, which keeps the clients out of lockstep.
-  void advance_clients(size_t max_start_count = 1) {
-    for (Client& client : clients_) {
-      while (client.missing_reply_count > 0 && client.connection.has_reply()) {
-        const std::string reply = client.connection.receive_text();
-        if (--client.missing_reply_count == 0) {
-          EXPECT_THAT(reply, StartsWith("["));
-          max_latency = std::max(max_latency, world_.get_elapsed() - client.send_time);
-          ++commit_count;
-        }
-      }
-      if (client.missing_reply_count == 0 && max_start_count > 0) {
-        --max_start_count;
-        client.send_time = world_.get_elapsed();
-        client.missing_reply_count = send_transaction(client.connection, generate_(++last_number_));
-      }
-    }
-  }
-  // Returns the number of replies.
-  static size_t send_transaction(BlockingClient& client, const std::vector<Command>& commands) {
-    client.send_command({"MULTI"});
-    std::ranges::for_each(commands, [&](const Command& command) { client.send_command(command); });
-    client.send_command({"EXEC"});
-    return commands.size() + 2;
-  }
-
-  uint64_t commit_count = 0;
-  Duration max_latency{};
-
- private:
-  struct Client {
-    BlockingClient connection;
-    size_t missing_reply_count = 0;
-    Duration send_time{};
-  };
-
-  World& world_;
-  Generator generate_;
-  std::vector<Client> clients_;
-  uint64_t last_number_ = 0;
-};
 
 class LockFairnessTest : public ProxyTest {
  protected:
@@ -271,7 +215,6 @@ TEST_F(LockFairnessTest, CheckoutsOnEquallyPopularCountersShareTheirLocks) {
   EXPECT_GT(load->commit_count, 1000);
 }
 
-// See README.md#known-issues.
 TEST_F(LockFairnessTest, CheckoutsOnUnequallyPopularCountersShareTheirLocks) {
   // The hotter counter of a checkout is on either shard.
   const auto make_checkout = [](uint64_t number) -> std::vector<Command> {
@@ -282,8 +225,7 @@ TEST_F(LockFairnessTest, CheckoutsOnUnequallyPopularCountersShareTheirLocks) {
   run_load_for(500ms);
   const uint64_t old_retry_count = get_statistics().cross_shard_retry_count;
   run_load_for(200ms);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(get_statistics().cross_shard_retry_count, old_retry_count),
-                          "old_retry_count");
+  EXPECT_EQ(get_statistics().cross_shard_retry_count, old_retry_count);
 }
 
 TEST_F(LockFairnessTest, WrongClockOfAProxyGivesItsTransactionsNoPriority) {

@@ -1,4 +1,4 @@
-#include "unit/proxy/proxy_fixture.h"
+#include "unit/proxy/transaction_load.h"
 
 namespace slotkv::simulation {
 namespace {
@@ -377,6 +377,36 @@ TEST_F(MovedDeciderTest, ShardChannelDoesNotPinTheDecider) {
                 {{"EVAL", "return redis.call('APPEND', KEYS[2], 'x')", "2", third_key, large_key},
                  {"SPUBLISH", get_hash_tag(make_slot(1)), "message"}}),
             "[2000002, 0]");
+}
+
+// A cross-shard request awaits its participant on the third shard while a slot leaves the first.
+class MigrationDuringAttemptTest : public UndeclaredKeyOrderTest {
+ protected:
+  void pause_participant() {
+    ASSERT_EQ(cluster.connect_to(*cluster.get_shards()[2].machines[0])
+                  .run_command({"CLIENT", "PAUSE", "900", "WRITE"}),
+              "OK");
+  }
+
+  const std::string moved_key = get_hash_tag(make_slot(1));
+  const std::string kept_key = get_hash_tag(make_slot(2));
+};
+
+TEST_F(MigrationDuringAttemptTest, TransactionsThatShareACounterKeepTheirOrder) {
+  for (int index = 0; index < 20; ++index) {
+    application.run_transaction({{"INCR", moved_key}, {"INCR", kept_key}, {"GET", third_key}});
+    application.run_transaction({{"INCR", moved_key}, {"INCR", kept_key}, {"INCR", counter_key}});
+  }
+  pause_participant();
+  TransactionLoad::send_transaction(
+      application, {{"INCR", counter_key}, {"INCR", moved_key}, {"INCR", third_key}});
+  TransactionLoad::send_transaction(application, {{"INCR", counter_key}, {"INCR", kept_key}});
+  world.run_for(20ms);
+  start_migration();
+  for (const char* expected :
+       {"OK", "QUEUED", "QUEUED", "QUEUED", "[22, 41, 2]", "OK", "QUEUED", "QUEUED", "[23, 41]"}) {
+    EXPECT_EQ(application.receive_text(), expected);
+  }
 }
 
 }  // namespace

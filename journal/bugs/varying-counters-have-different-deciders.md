@@ -1,0 +1,28 @@
+# Checkouts on varying counters, or beside reads of them, collapsed
+
+**Found by** an independent tester (a model). Each checkout incremented three of several popular counters.
+
+**Cause.** Each preferred the shard of its own hottest counter, and only transactions with one decider share a lock. A cross-shard read drained
+those locks, failed its validation twice, and then took read locks.
+
+**Fix.** `CounterDeciders` gives a common decider to the counters whose transactions prefer several shards and often conflict. A request that
+conflicts adopts it, and so does a transaction on one shard. A read of counters that its proxy has written in the last 20 ms joins their decider,
+and shares the lock.
+
+| Option | Result |
+|---|---|
+| One fixed shard for all transactions with two hot counters | Not built: it limits unrelated events to one shard's rate, and its outage would stop them all |
+| The hottest counter of each connected set decides | Not built: proxies disagree whenever two rates are near the threshold |
+| The common decider for new requests only | About 80 checkouts/s for 1.2 s, until the earlier ones had ended, and then 6,000 |
+| **With the adoption by earlier and one-shard transactions** | 0.4 s, and then about 8,000 |
+
+The figures are from the simulator: six shards, two proxies and 96 clients that wait for their replies. Three fixed counters reach 9,000 there.
+
+**Cost.** One shard decides all transactions of such a set, and locks even their hottest counter. A read that joins takes two commits, and a forced
+recovery can list it as a broken transaction. A proxy takes 230 KiB more.
+
+**Open.** A user who may not write could not release a shared lock, and a proxy without checkouts does not know their decider. Their reads still take
+read locks.
+
+**Tests.** `CheckoutsOnUnequallyPopularCountersShareTheirLocks`, which was an expected failure, `CheckoutsOnVaryingCountersKeepTheirRate` and
+`CrossShardReadsShareTheLocksOfCheckouts`.
