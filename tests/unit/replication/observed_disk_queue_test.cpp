@@ -46,8 +46,9 @@ TEST_F(ObservedDiskQueueTest, ReportsACheckpointWriteAfterThirtySeconds) {
   run_for(30s - 1ms);
   EXPECT_THAT(list_problems(), IsEmpty());
   run_for(1ms);
-  EXPECT_THAT(list_problems(), ElementsAre(FieldsAre(HealthProblemKind::kCheckpoints,
-                                                     "a checkpoint write has stalled for 30 s")));
+  EXPECT_THAT(list_problems(),
+              ElementsAre(FieldsAre(HealthProblemKind::kCheckpoints,
+                                    "a checkpoint write has stalled for 30 s", IsEmpty())));
 
   // The time that the second request has spent in the queue does not count.
   queue.record_completion({DiskLane::kBulk, {}});
@@ -61,7 +62,8 @@ TEST_F(ObservedDiskQueueTest, ReportsTheFourthConsecutiveAttemptUntilItIsActivat
   run_request(FinishCheckpoint{});
   EXPECT_THAT(list_problems(),
               ElementsAre(FieldsAre(HealthProblemKind::kCheckpoints,
-                                    "4 consecutive checkpoints or snapshots have not finished")));
+                                    "4 consecutive checkpoints or snapshots have not finished",
+                                    IsEmpty())));
 
   run_request(ActivateCheckpoint{});
   abort_checkpoints(3);
