@@ -22,7 +22,8 @@ member to stop, and `/readyz` on one that names its own node. Two probes supply 
 | Rewrite the state files as the probe | That holds the node's log lane, so it would delay commits, and turn a stalled directory into a lagging member |
 | Probe only when `check` asks | Every `check` would wait for a sync and a timeout, and alerts would see nothing |
 
-**Cost.** Four small messages per node and second, and one sync per node every 5 s. A fault is reported after up to 1.5 s (clock), 6 s (link) or 15 s (directory), and
+**Cost.** Four small messages per node and second, and one sync per node every 5 s. With 36 shards at 144,000 operations/s and a shared disk, two runs each
+showed no difference beyond the noise: 15.4 and 16.8 µs per operation with the probes, and 18.6 and 18.1 without. The full on-sale was not measured. A fault is reported after up to 1.5 s (clock), 6 s (link) or 15 s (directory), and
 `check` can pass until then. Links and clock pairs are probed only once the shard has format 5. One stalled directory is also reported by the other nodes of its server.
 A node with a low disk or a wrong clock is not ready although it serves.
 
