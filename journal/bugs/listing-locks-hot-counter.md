@@ -12,7 +12,8 @@ and pattern, which the prepare stores as the read lock of a reserved name. So th
 **Wrong guess.** That a prepare can wait for the lock of its sample. The holder was often a later transaction of the same pipeline, which deadlocked for
 100 ms. It now draws again for 20 ms first.
 
-**Cost.** Writes of the scanned keys wait for two commits, which in a nearly empty shard are all that match. Each write is compared with the shard's
+**Cost.** Writes of the scanned keys wait for two commits, which in a nearly empty shard are all that match. A pipeline's `SCAN` waits for its earlier writes on
+that shard, and the later ones wait for it. Each write is compared with the shard's
 listing locks. `RANDOMKEY` gets `TRYAGAIN` if later requests of its pipeline have written eight of its draws.
 
 **Open.** `KEYS` and `DBSIZE` would lock the whole shard, and still pin the decider. So does a listing that covers an exported key, which the

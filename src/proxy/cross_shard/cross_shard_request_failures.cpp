@@ -193,7 +193,7 @@ void CrossShardRequest::handle_listing_refusal() {
   end_attempt();
   // No later write on that shard has passed a SCAN.
   request_.route.is_keyspace_wide = !layout_.remote_listing->is_scan;
-  layout_.pin_listing(proxy_.cross_shard.deciders.hot_keys);
+  layout_.pin_listing();
   change_decider();
   ++proxy_.statistics.cross_shard_retry_count;
 }

@@ -103,14 +103,19 @@ std::optional<Slot> select_decider_slot(const RequestList& requests, DeciderHist
                                             : first_written_slot;
   if (!is_pinned && hottest_hash && std::ranges::count(counter_hashes, *hottest_hash) > 0) {
     const KeyLayout::Counters counters = layout.list_shared_counters();
-    slot = history.counters.select_decider({counters.data(), counters.size()}, *slot, now);
+    const bool is_local_preference = std::ranges::any_of(counters, [&](const auto& counter) {
+      return sketch.outranks_by_pins(*hottest_hash, counter.hash) &&
+             routes.find_owner(counter.slot)->id < routes.find_owner(*slot)->id;
+    });
+    slot = history.counters.select_decider({counters.data(), counters.size()}, *slot,
+                                           is_local_preference, now);
   } else if (const std::optional<Slot> large_slot =
                  is_pinned ? std::nullopt
                            : find_largest_key_slot(layout, history.large_keys, now)) {
     slot = large_slot;
   }
+  // A listing is cheaper on the decider, so its key is preferred among those of a similar rate.
   if (pinned_slot == keys.front().slot &&
-      routes.find_owner(*slot) == routes.find_owner(*pinned_slot) &&
       std::ranges::binary_search(written_hashes, keys.front().hash)) {
     sketch.record_pinned_decider(keys.front().hash);
   }
@@ -215,11 +220,10 @@ KeyLayout::Counters KeyLayout::list_shared_counters() const {
   return counters;
 }
 
-void KeyLayout::pin_listing(HotKeySketch& sketch) {
+void KeyLayout::pin_listing() {
   move_decider(get_listing_index());
   remote_listing.reset();
   reaches_whole_shard = is_decider_pinned = true;
-  sketch.record_pinned_decider(keys.front().hash);
 }
 
 void KeyLayout::export_shard(ShardIndex shard_index) {

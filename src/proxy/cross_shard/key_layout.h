@@ -52,7 +52,7 @@ struct KeyLayout {
   Counters list_shared_counters() const;  // Each once.
   ShardIndex get_listing_index() const { return keys.front().placement.shard_index; }
   // Makes the shard of `remote_listing` the decider.
-  void pin_listing(HotKeySketch& sketch);
+  void pin_listing();
   // Makes all commands with a key of the shard run on the decider.
   void export_shard(ShardIndex shard_index);
   // Returns false if the decider is pinned, or if the shard has no key.

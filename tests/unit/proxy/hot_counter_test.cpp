@@ -138,6 +138,31 @@ TEST_F(HotCounterTest, ProxiesSelectTheSameDeciderIfOnlyOneGetsListings) {
   }
 }
 
+// A SCAN on a participant would wait for each earlier checkout of its pipeline.
+TEST_F(HotCounterTest, FirstOfTwoEquallyHotCountersDecidesBesideListings) {
+  // Both pairs are on the same two shards, in opposite orders.
+  for (const auto& indexes : {std::pair(0, 1), std::pair(7, 6)}) {
+    const size_t first = indexes.first;
+    const size_t second = indexes.second;
+    BlockingClient client = proxy.connect();
+    const std::vector<Command> commands = {{"INCR", make_counter_key(first)},
+                                           {"INCR", make_counter_key(second)},
+                                           {"SCAN", "0", "MATCH", "*cart"}};
+    for (int index = 0; index < 20; ++index) {
+      ASSERT_THAT(client.run_transaction(commands), StartsWith("["));
+    }
+    world.run_for(50ms);
+    TransactionLoad::send_transaction(client, commands);
+    const auto has_prepares = [&](size_t index) {
+      const Machine& owner = *cluster.find_owner(compute_slot(make_counter_key(index)));
+      return owner.get_services().keyspace.get_transactions().has_prepares();
+    };
+    ASSERT_TRUE(world.run_until([&] { return has_prepares(first) || has_prepares(second); }, 1s));
+    EXPECT_FALSE(has_prepares(first));
+    world.run_for(50ms);
+  }
+}
+
 // Each checkout adds one seat to one shard, and lists all of them.
 TEST_F(HotCounterTest, ScanOnAParticipantShowsExactlyTheEarlierCheckouts) {
   uint64_t seat_count = 0;
