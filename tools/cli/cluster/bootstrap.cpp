@@ -133,6 +133,13 @@ Result<std::vector<NodeRecord>> make_node_records(std::span<const NodeState> nod
       return make_error("{} has format_version={}; the nodes of a new shard must run this release",
                         format_address(node.address), node.format_version);
     }
+    // Each member writes the shard's first entry in its own format.
+    if (node.format_version != nodes.front().format_version) {
+      return make_error(
+          "{} has format_version={} and {} has {}; new nodes must run the same release",
+          format_address(node.address), node.format_version, format_address(nodes.front().address),
+          nodes.front().format_version);
+    }
     records.push_back(
         {.id = node.id, .address = node.address, .is_serving = false, .profile = node.profile});
   }
