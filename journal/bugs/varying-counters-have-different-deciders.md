@@ -16,7 +16,9 @@ and shares the lock.
 | The common decider for new requests only | About 80 checkouts/s for 1.2 s, until the earlier ones had ended, and then 6,000 |
 | **With the adoption by earlier and one-shard transactions** | 0.4 s, and then about 8,000 |
 
-The figures are from the simulator: six shards, two proxies and 96 clients that wait for their replies. Three fixed counters reach 9,000 there.
+The figures are from the simulator: six shards, two proxies and 96 clients that wait for their replies. Without the fix, they reach 130. Three fixed
+counters reach 8,000 to 9,000 there, and one hash tag 16,000 to 27,000, so the target of half is not met: those clients wait for two commits instead of
+one. Four readers had slowed the checkouts by only 12% there, but finished few reads. Overload and real processes were not measured.
 
 **Cost.** One shard decides all transactions of such a set, and locks even their hottest counter. A read that joins takes two commits, and a forced
 recovery can list it as a broken transaction. A proxy takes 230 KiB more.
