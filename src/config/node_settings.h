@@ -105,6 +105,7 @@ struct NodeSettings {
   bool is_mirror_incomplete = false;
   std::string mirror_owner;
 
+  size_t max_command_element_count = kMaxCollectedElementCount;
   MemoryLimits memory;
   // While false, the import budget is a quarter of max_memory_bytes.
   bool has_explicit_import_budget = false;

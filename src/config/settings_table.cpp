@@ -370,6 +370,9 @@ std::vector<SettingSpec> build_settings_table() {
 
       define_setting<DurationCodec>("execution-timeout-ms", kRuntime, FIELD(execution_timeout),
           "A transaction, pattern search or set operation is rolled back after running this long"),
+      define_setting<IntegerCodec<size_t, 1024, kMaxCollectedElementCount>>("max-command-elements",
+          kRuntime, FIELD(max_command_element_count),
+          "Limit on the elements that one sort, set operation, search or sample collects"),
       define_setting<DurationCodec>("script-timeout-ms", kRuntime, FIELD(scripts.timeout),
           "A script rolls back after this time, or after execution-timeout-ms if that is less"),
       define_setting<SizeCodec<kMiB, 256 * kMiB>>("max-script-memory", kRuntime,

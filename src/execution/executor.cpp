@@ -116,6 +116,7 @@ void Executor::begin_batch() {
   const bool logs_fast_units = threshold >= Duration{} && threshold < kMaxFastUnitDuration;
   max_untimed_bytes_ = logs_fast_units ? 0 : kMaxFastUnitBytes;
 
+  work_limiter_.set_max_element_count(node_.settings.max_command_element_count);
   transactions_.expire_drains(shard_time_);
   read_validations_.remove_expired_reads(node_.now.monotonic);
   writer_.reset();

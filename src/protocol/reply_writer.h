@@ -91,8 +91,8 @@ class ReplyWriter {
   }
   // `format` has three characters.
   void write_verbatim_text(std::string_view text, std::string_view format = "txt");
-  void write_null() { is_resp3() ? output_.append("_\r\n") : output_.append("$-1\r\n"); }
-  void write_null_array() { is_resp3() ? output_.append("_\r\n") : output_.append("*-1\r\n"); }
+  void write_null() { is_resp3() ? write_encoded("_\r\n") : write_encoded("$-1\r\n"); }
+  void write_null_array() { is_resp3() ? write_encoded("_\r\n") : write_encoded("*-1\r\n"); }
   void write_array_header(size_t element_count) {
     write_header('*', static_cast<int64_t>(element_count));
   }

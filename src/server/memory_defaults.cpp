@@ -5,8 +5,9 @@
 
 namespace slotkv {
 
-// The data gets 60% and the buffers 30%. The rest is for fragmentation, code and sockets.
-NodeSettings fit_defaults_to_memory(uint64_t available_bytes) {
+// The data gets 60%, the buffers 30%, one command 5% and what the buffers leave, and one script 2%.
+// The rest is for fragmentation, code and sockets.
+NodeSettings fit_defaults_to_memory(uint64_t available_bytes, size_t server_node_count) {
   NodeSettings settings;
   MemoryLimits& memory = settings.memory;
   memory.max_memory_bytes = std::clamp(available_bytes / 10 * 6, kMiB, memory.max_memory_bytes);
@@ -30,6 +31,16 @@ NodeSettings fit_defaults_to_memory(uint64_t available_bytes) {
   for (size_t* limit : buffer_limits) {
     *limit = *limit / kMiB * bytes_per_mebibyte;
   }
+
+  constexpr uint64_t kMaxBytesPerElement = 100;
+  constexpr uint64_t kMinElementCount = 1024;
+  const uint64_t command_bytes =
+      subtract_saturating(available_bytes / 100 * 35, total_mebibytes * bytes_per_mebibyte);
+  settings.max_command_element_count =
+      std::clamp<uint64_t>(command_bytes / kMaxBytesPerElement * server_node_count,
+                           kMinElementCount, settings.max_command_element_count);
+  settings.scripts.max_memory_bytes =
+      std::clamp<uint64_t>(available_bytes / 50, kMiB, settings.scripts.max_memory_bytes);
   return settings;
 }
 

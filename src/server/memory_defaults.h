@@ -5,6 +5,7 @@
 namespace slotkv {
 
 // Returns the default settings, with memory limits whose sum stays within `available_bytes`.
-NodeSettings fit_defaults_to_memory(uint64_t available_bytes);
+// The nodes of a server run one command at a time, so `server_node_count` of them share its memory.
+NodeSettings fit_defaults_to_memory(uint64_t available_bytes, size_t server_node_count = 1);
 
 }  // namespace slotkv

@@ -3,6 +3,7 @@
 #include "config/settings_table.h"
 #include "launch/local_node.h"
 #include "runtime/cgroup_limits.h"
+#include "runtime/cpu_control.h"
 #include "runtime/socket/tcp_socket.h"
 #include "server/credential_files.h"
 #include "server/memory_defaults.h"
@@ -72,7 +73,10 @@ Status apply_config_file(const std::string& path, NodeSettings& settings) {
 Result<NodeSettings> load_settings(const ServerArguments& arguments) {
   SLOTKV_ASSIGN_OR_RETURN(NodeSettings settings, apply_arguments(arguments, {}));
   if (const std::optional<uint64_t> limit = read_cgroup_memory_limit()) {
-    NodeSettings defaults = fit_defaults_to_memory(*limit / count_cgroup_nodes(settings));
+    // An agent starts at most one server for each core by default.
+    const size_t node_count = count_cgroup_nodes(settings);
+    NodeSettings defaults = fit_defaults_to_memory(
+        *limit / node_count, std::max<size_t>(node_count / count_permitted_cores(), 1));
     // An explicit import-budget must not become invalid by a lower default of maxmemory.
     if (settings.has_explicit_import_budget) {
       defaults.memory.max_memory_bytes =

@@ -53,6 +53,12 @@ class KeyReader {
     }
   }
 
+  // The most elements that a command may collect in its working memory.
+  size_t get_max_element_count() const {
+    return work_limiter_ != nullptr ? work_limiter_->get_max_element_count()
+                                    : kMaxCollectedElementCount;
+  }
+
   // Returns null if the key is absent or expired.
   const Entry* find_key(const SlotKey& key) {
     const Entry* entry = find_stored_entry(key);

@@ -6,6 +6,9 @@
 
 namespace slotkv {
 
+// The most elements that one command can be allowed to collect in its working memory.
+inline constexpr size_t kMaxCollectedElementCount = size_t{1} << 23;
+
 struct MemoryLimits {
   uint64_t max_memory_bytes = 4 * kGiB;
   uint64_t import_budget_bytes = kGiB;  // Set aside from max_memory_bytes.

@@ -4,11 +4,13 @@
 #include <functional>
 #include <stdexcept>
 
+#include "util/memory_limits.h"
 #include "util/result.h"
 
 namespace slotkv {
 
-// Ends a computation that runs too long, and reads no clock for a short one.
+// Ends a computation that runs too long, and reads no clock for a short one. Also holds the limit
+// on its working memory.
 class WorkLimiter {
  public:
   // A step is a table lookup, or the processing of kBytesPerStep bytes.
@@ -17,6 +19,9 @@ class WorkLimiter {
 
   // `check_time` fails once the present computation must end.
   explicit WorkLimiter(std::function<Status()> check_time) : check_time_(std::move(check_time)) {}
+
+  size_t get_max_element_count() const { return max_element_count_; }
+  void set_max_element_count(size_t count) { max_element_count_ = count; }
 
   void reset_steps() { step_count_ = 0; }
   // Must be called within run_within_limit, from which it may unwind.
@@ -47,6 +52,7 @@ class WorkLimiter {
 
   std::function<Status()> check_time_;
   size_t step_count_ = 0;  // Since the last check.
+  size_t max_element_count_ = kMaxCollectedElementCount;
 };
 
 }  // namespace slotkv

@@ -104,7 +104,30 @@ def test_script_cannot_fill_the_disk_with_log_lines(start_cluster):
     assert len(primary.read_log()) < 2_000_000
 
 
-@pytest.mark.xfail(strict=True, reason="see README.md#known-issues")
+def test_commands_collect_no_more_than_the_configured_elements(shard):
+    client = shard.wait_for_primary().connect()
+    client.execute("RPUSH", "{s}list", *[1] * 1025)
+    client.execute("SADD", "{s}set", *range(1025))
+    client.execute("ZADD", "{s}sorted", *(part for index in range(1025) for part in (1, index)))
+    commands = [
+        ["SORT_RO", "{s}list"],
+        ["LPOS", "{s}list", 1, "COUNT", 0],
+        ["SUNION", "{s}set", "{s}set"],
+        ["SINTER", "{s}set", "{s}set"],
+        ["SDIFF", "{s}set", "{s}absent"],
+        ["SRANDMEMBER", "{s}set", 1000],
+        ["ZRANDMEMBER", "{s}sorted", 1000],
+        ["ZRANGESTORE", "{s}copy", "{s}sorted", 0, -1],
+    ]
+
+    client.execute("CONFIG", "SET", "max-command-elements", 1024)
+    for command in commands:
+        assert "1024 elements (max-command-elements)" in str(client.try_execute(*command)), command
+    client.execute("CONFIG", "SET", "max-command-elements", 1025)
+    for command in commands:
+        assert client.execute(*command)
+
+
 def test_sort_whose_nulls_exceed_the_reply_limit_is_refused(shard):
     client = shard.wait_for_primary().connect()
     client.execute("RPUSH", "{s}list", *range(1000))

@@ -270,7 +270,8 @@ Result<std::vector<GeoMatch>> find_matches(const KeyReader& reader, const Entry*
       if (matches.size() / 2 > query.max_count) {
         keep_first_matches(query, matches, /*sorts_result=*/false);
       }
-      SLOTKV_RETURN_IF_ERROR(check_collected_count(std::min(matches.size(), query.max_count)));
+      SLOTKV_RETURN_IF_ERROR(check_collected_count(std::min(matches.size(), query.max_count),
+                                                   reader.get_max_element_count()));
     }
   }
   keep_first_matches(query, matches,

@@ -232,7 +232,7 @@ Result<std::vector<HashField>> sample_fields(const HashView& hash, const SampleR
     return hash.sample_field(random);
   };
   return draw_samples<HashField>({hash.count_fields(), draw_field, list_fields, &HashField::name},
-                                 request, random);
+                                 request, random, reader);
 }
 
 // HRANDFIELD key [count [WITHVALUES]]

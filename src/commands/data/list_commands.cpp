@@ -49,8 +49,9 @@ struct ItemSearch {
 };
 
 // Returns the indexes of the items equal to `target`, in the order of the search. Stops once
-// they exceed kMaxCollectedElementCount.
-std::vector<size_t> find_items(const ListView& list, std::string_view target, ItemSearch search) {
+// they exceed the element limit of `reader`.
+std::vector<size_t> find_items(const KeyReader& reader, const ListView& list,
+                               std::string_view target, ItemSearch search) {
   const IndexRange range =
       get_leading_range(search.order, search.max_examined_count, list.count_items());
   std::vector<size_t> indexes;
@@ -61,7 +62,7 @@ std::vector<size_t> find_items(const ListView& list, std::string_view target, It
       indexes.push_back(range.get_part(search.order, examined_count, 1).first);
     }
     ++examined_count;
-    return indexes.size() < std::min(search.max_match_count, kMaxCollectedElementCount + 1);
+    return indexes.size() < std::min(search.max_match_count, reader.get_max_element_count() + 1);
   });
   return indexes;
 }
@@ -202,7 +203,8 @@ void execute_linsert(WriteContext& context, ReplyWriter& reply) {
   if (entry == nullptr) {
     return reply.write_integer(0);
   }
-  const std::vector<size_t> indexes = find_items(entry->get_list(), context.arguments[3], {});
+  const std::vector<size_t> indexes =
+      find_items(context.writer, entry->get_list(), context.arguments[3], {});
   if (indexes.empty()) {
     return reply.write_integer(-1);
   }
@@ -238,8 +240,10 @@ void execute_lrem(WriteContext& context, ReplyWriter& reply) {
   }
   const ItemSearch search{.order = count < 0 ? kRight : kLeft,
                           .max_match_count = convert_zero_to_unlimited(std::abs(count))};
-  std::vector<size_t> indexes = find_items(entry->get_list(), context.arguments[3], search);
-  SLOTKV_REPLY_IF_ERROR(check_collected_count(indexes.size()), reply);
+  std::vector<size_t> indexes =
+      find_items(context.writer, entry->get_list(), context.arguments[3], search);
+  SLOTKV_REPLY_IF_ERROR(
+      check_collected_count(indexes.size(), context.writer.get_max_element_count()), reply);
   std::ranges::sort(indexes, std::greater());  // Erasing shifts the later indexes.
   // Adjacent items share one effect and one undo record.
   size_t run_length = 0;
@@ -342,12 +346,13 @@ void execute_lpos(ReadContext& context, ReplyWriter& reply) {
   SLOTKV_ASSIGN_OR_REPLY(const Entry* entry, find_list(context), reply);
   std::vector<size_t> indexes;
   if (entry != nullptr) {
-    indexes = find_items(entry->get_list(), context.arguments[2], query.search);
+    indexes = find_items(context.reader, entry->get_list(), context.arguments[2], query.search);
   }
   if (!query.returns_array) {
     return indexes.empty() ? reply.write_null() : reply.write_count(indexes[0]);
   }
-  SLOTKV_REPLY_IF_ERROR(check_collected_count(indexes.size()), reply);
+  SLOTKV_REPLY_IF_ERROR(
+      check_collected_count(indexes.size(), context.reader.get_max_element_count()), reply);
   reply.write_array_header(indexes.size());
   for (const size_t index : indexes) {
     reply.write_count(index);

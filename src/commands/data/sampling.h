@@ -38,11 +38,12 @@ struct SampleSource {
 // Takes expected time proportional to the size of the result.
 template <typename Element>
 Result<std::vector<Element>> draw_samples(const SampleSource<Element>& source,
-                                          const SampleRequest& request, Random& random) {
+                                          const SampleRequest& request, Random& random,
+                                          const KeyReader& reader) {
   // Rejection sampling slows down as the sample approaches the whole collection.
   const bool lists_elements = !request.allows_repeats && request.count > source.element_count / 3;
-  SLOTKV_RETURN_IF_ERROR(
-      check_collected_count(lists_elements ? source.element_count : request.count));
+  SLOTKV_RETURN_IF_ERROR(check_collected_count(
+      lists_elements ? source.element_count : request.count, reader.get_max_element_count()));
   if (lists_elements) {
     std::vector<Element> elements = source.list_elements();
     while (elements.size() > request.count) {

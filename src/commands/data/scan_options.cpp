@@ -87,6 +87,7 @@ Result<CollectionScan> prepare_collection_scan(ReadContext& context, ValueType t
   SLOTKV_ASSIGN_OR_RETURN(scan.entry, find_typed_key(context.reader, context.keys[0], type));
   if (scan.entry != nullptr) {
     SLOTKV_ASSIGN_OR_RETURN(scan.options, parse_scan_options(context.arguments, 3, type));
+    scan.options.count = std::min(scan.options.count, context.reader.get_max_element_count());
     scan.cursor = kElementCursorCodec.decode_cursor(context.reader, scan.cursor);
   }
   return scan;

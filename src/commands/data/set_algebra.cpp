@@ -82,7 +82,7 @@ struct MemberHash {
   KeyHasher hasher;
 };
 
-// This and the other compute functions may stop once the result exceeds kMaxCollectedElementCount.
+// This and the other compute functions may stop once the result exceeds the element limit.
 std::vector<ScoredMember> compute_union(const SetExpression& expression, const KeyReader& reader) {
   std::vector<ScoredMember> members;
   boost::unordered_flat_map<std::string_view, size_t, MemberHash> member_indexes(
@@ -91,13 +91,13 @@ std::vector<ScoredMember> compute_union(const SetExpression& expression, const K
   for (const SetOperand& operand : expression.operands) {
     // Sequential insertions would overflow the first buckets of a map that is still growing.
     if (const size_t count =
-            std::min(members.size() + count_members(operand), kMaxCollectedElementCount + 1);
+            std::min(members.size() + count_members(operand), reader.get_max_element_count() + 1);
         count > member_indexes.max_load()) {
       member_indexes.reserve(count);
     }
     scan_members(operand, 0, SIZE_MAX, [&](ScoredMember member) {
       reader.report_work(1, member.name.size());
-      if (members.size() > kMaxCollectedElementCount) {
+      if (members.size() > reader.get_max_element_count()) {
         return;
       }
       member.score = replace_nan(member.score * operand.weight);
@@ -109,7 +109,7 @@ std::vector<ScoredMember> compute_union(const SetExpression& expression, const K
         total = aggregate_scores(expression.aggregate, total, member.score);
       }
     });
-    if (members.size() > kMaxCollectedElementCount) {
+    if (members.size() > reader.get_max_element_count()) {
       break;
     }
   }
@@ -165,7 +165,7 @@ size_t visit_intersection(const SetExpression& expression, const KeyReader& read
 
 std::vector<ScoredMember> compute_intersection(SetExpression expression, const KeyReader& reader) {
   expression.max_member_count =
-      std::min(expression.max_member_count, kMaxCollectedElementCount + 1);
+      std::min(expression.max_member_count, reader.get_max_element_count() + 1);
   std::vector<ScoredMember> members;
   visit_intersection(expression, reader,
                      [&members](ScoredMember member) { members.push_back(member); });
@@ -180,7 +180,7 @@ std::vector<ScoredMember> compute_difference(std::span<const SetOperand> operand
     });
   };
   std::vector<ScoredMember> members;
-  filter_members(operands, kMaxCollectedElementCount + 1, is_exclusive,
+  filter_members(operands, reader.get_max_element_count() + 1, is_exclusive,
                  [&members](ScoredMember member) { members.push_back(member); });
   return members;
 }
@@ -192,7 +192,7 @@ std::vector<ScoredMember> compute_union_by_lookup(std::span<const SetOperand> op
   for (; operands.size() > 1; operands = operands.subspan(1)) {
     const std::vector<ScoredMember> difference = compute_difference(operands, reader);
     members.insert(members.end(), difference.begin(), difference.end());
-    if (members.size() > kMaxCollectedElementCount) {
+    if (members.size() > reader.get_max_element_count()) {
       return members;
     }
   }
@@ -212,7 +212,8 @@ Result<std::vector<ScoredMember>> compute_members(SetExpression expression,
   if (expression.operation == SetOperation::kIntersection) {
     return compute_intersection(std::move(expression), reader);
   }
-  SLOTKV_RETURN_IF_ERROR(check_collected_count(count_members(expression.operands.back())));
+  SLOTKV_RETURN_IF_ERROR(check_collected_count(count_members(expression.operands.back()),
+                                               reader.get_max_element_count()));
   return !expression.needs_scores && expression.operands.size() <= kMaxLookupUnionOperandCount
              ? compute_union_by_lookup(expression.operands, reader)
              : compute_union(expression, reader);
@@ -224,7 +225,7 @@ Result<std::vector<ScoredMember>> evaluate_expression(SetExpression expression,
                                                       const KeyReader& reader) {
   SLOTKV_ASSIGN_OR_RETURN(std::vector<ScoredMember> members,
                           compute_members(std::move(expression), reader));
-  SLOTKV_RETURN_IF_ERROR(check_collected_count(members.size()));
+  SLOTKV_RETURN_IF_ERROR(check_collected_count(members.size(), reader.get_max_element_count()));
   return members;
 }
 

@@ -27,7 +27,7 @@ struct SetExpression {
 };
 
 // Returns the members in no particular order. Their names point into the operands.
-// Fails beyond kMaxCollectedElementCount.
+// Fails beyond KeyReader::get_max_element_count.
 Result<std::vector<ScoredMember>> evaluate_expression(SetExpression expression,
                                                       const KeyReader& reader);
 size_t count_intersection(SetExpression expression, const KeyReader& reader);

@@ -38,7 +38,7 @@ Result<std::vector<std::string_view>> sample_members(const Entry* entry,
     return set.sample_member(random);
   };
   return draw_samples<std::string_view>(
-      {set.count_members(), draw_member, list_members, std::identity()}, request, random);
+      {set.count_members(), draw_member, list_members, std::identity()}, request, random, reader);
 }
 
 void write_names(std::span<const std::string_view> names, ReplyWriter& reply) {

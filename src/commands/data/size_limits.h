@@ -8,12 +8,11 @@
 
 namespace slotkv {
 
-// The most elements that one command collects in its working memory, at 24 bytes each.
-inline constexpr size_t kMaxCollectedElementCount = size_t{1} << 23;
-
-inline Status check_collected_count(size_t element_count) {
-  if (element_count > kMaxCollectedElementCount) {
-    return make_error("ERR the result exceeds the limit of {} elements", kMaxCollectedElementCount);
+// `max_count` is normally KeyReader::get_max_element_count.
+inline Status check_collected_count(size_t element_count, size_t max_count) {
+  if (element_count > max_count) {
+    return make_error("ERR the result exceeds the limit of {} elements (max-command-elements)",
+                      max_count);
   }
   return {};
 }

@@ -114,13 +114,13 @@ OptionalText resolve_pattern(KeyReader& reader, std::string_view pattern,
   return field ? OptionalText(field->value) : std::nullopt;
 }
 
-Result<std::vector<SortItem>> collect_items(const Entry& entry) {
+Result<std::vector<SortItem>> collect_items(const Entry& entry, size_t max_count) {
   const ValueType type = entry.get_type();
   if (type != ValueType::kList && type != ValueType::kSet && type != ValueType::kSortedSet) {
     return make_error(kWrongTypeError);
   }
   const size_t count = count_collection_elements(entry);
-  SLOTKV_RETURN_IF_ERROR(check_collected_count(count));
+  SLOTKV_RETURN_IF_ERROR(check_collected_count(count, max_count));
   std::vector<SortItem> items;
   items.reserve(count);
   const auto add_item = [&items](std::string_view element) {
@@ -172,7 +172,8 @@ Result<std::vector<OptionalText>> evaluate_sort(KeyReader& reader, const SlotKey
   if (entry == nullptr) {
     return values;
   }
-  SLOTKV_ASSIGN_OR_RETURN(std::vector<SortItem> items, collect_items(*entry));
+  SLOTKV_ASSIGN_OR_RETURN(std::vector<SortItem> items,
+                          collect_items(*entry, reader.get_max_element_count()));
   const size_t first = std::min<size_t>(std::max<int64_t>(options.offset, 0), items.size());
   const size_t count = std::min(static_cast<size_t>(options.max_count), items.size() - first);
   if (options.keeps_order && entry->get_type() == ValueType::kSet) {
@@ -189,7 +190,9 @@ Result<std::vector<OptionalText>> evaluate_sort(KeyReader& reader, const SlotKey
   if (options.output_patterns.empty()) {
     options.output_patterns = {"#"};
   }
-  SLOTKV_RETURN_IF_ERROR(check_collected_count(count * options.output_patterns.size()));
+  const size_t value_count = count * options.output_patterns.size();
+  SLOTKV_RETURN_IF_ERROR(check_collected_count(value_count, reader.get_max_element_count()));
+  values.reserve(value_count);
   for (const SortItem& item : std::span(items).subspan(first, count)) {
     for (const std::string_view pattern : options.output_patterns) {
       values.push_back(resolve_pattern(reader, pattern, item.element));
@@ -258,8 +261,9 @@ constexpr auto kCommands = std::to_array<CommandSpec>({
 void visit_pattern_keys(KeyReader& reader, const Request& request,
                         const std::function<bool(const SlotKey&)>& visitor) {
   const Entry* entry = reader.find_key(request.keys.front());
+  // The handler may run on another shard, whose limit may be higher than that of `reader`.
   const Result<std::vector<SortItem>> items =
-      entry != nullptr ? collect_items(*entry) : std::vector<SortItem>();
+      entry != nullptr ? collect_items(*entry, kMaxCollectedElementCount) : std::vector<SortItem>();
   for (const std::string_view pattern : request.arguments.subspan(2)) {
     // In the other cases, the handler reads no key or fails.
     if (!items || pattern.find('*') == std::string_view::npos ||

@@ -204,11 +204,13 @@ void execute_zscan(ReadContext& context, ReplyWriter& reply) {
 }
 
 Result<std::vector<ScoredMember>> sample_members(const SortedSetView& set,
-                                                 const SampleRequest& request, Random& random) {
+                                                 const SampleRequest& request, Random& random,
+                                                 const KeyReader& reader) {
   const auto list_members = [&set] { return list_scored_members(set, {0, set.count_members()}); };
   const auto draw_member = [&] { return set.sample_member(random); };
   return draw_samples<ScoredMember>(
-      {set.count_members(), draw_member, list_members, &ScoredMember::name}, request, random);
+      {set.count_members(), draw_member, list_members, &ScoredMember::name}, request, random,
+      reader);
 }
 
 // ZRANDMEMBER key [count [WITHSCORES]]
@@ -225,8 +227,9 @@ void execute_zrandmember(ReadContext& context, ReplyWriter& reply) {
   if (entry == nullptr) {
     return reply.write_array_header(0);
   }
-  SLOTKV_ASSIGN_OR_REPLY(const std::vector<ScoredMember> members,
-                         sample_members(entry->get_sorted_set(), request, context.random), reply);
+  SLOTKV_ASSIGN_OR_REPLY(
+      const std::vector<ScoredMember> members,
+      sample_members(entry->get_sorted_set(), request, context.random, context.reader), reply);
   write_scored_members(members, request.includes_values, reply);
 }
 

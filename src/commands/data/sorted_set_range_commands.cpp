@@ -149,7 +149,8 @@ KeyEvent get_pop_event(VisitOrder order) {
 void execute_zrangestore(WriteContext& context, ReplyWriter& reply) {
   SLOTKV_ASSIGN_OR_REPLY(const Selection selection, select_range(context, {.is_stored = true}),
                          reply);
-  SLOTKV_REPLY_IF_ERROR(check_collected_count(selection.ranks.count), reply);
+  SLOTKV_REPLY_IF_ERROR(
+      check_collected_count(selection.ranks.count, context.writer.get_max_element_count()), reply);
   std::vector<ScoredMember> members;
   if (selection.entry != nullptr) {
     members = list_scored_members(selection.entry->get_sorted_set(), selection.ranks);

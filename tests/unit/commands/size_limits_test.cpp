@@ -89,7 +89,8 @@ TEST_F(SizeLimitsTest, UnionEndsAtTheElementLimit) {
 
   run_command(line);
 
-  EXPECT_EQ(output.get_view(), "-ERR the result exceeds the limit of 8388608 elements\r\n");
+  EXPECT_EQ(output.get_view(),
+            "-ERR the result exceeds the limit of 8388608 elements (max-command-elements)\r\n");
 }
 
 TEST_F(SizeLimitsTest, CollectingTooManyMatchesFails) {
@@ -102,7 +103,8 @@ TEST_F(SizeLimitsTest, CollectingTooManyMatchesFails) {
   }
   for (const std::string line : {"LPOS list x COUNT 0", "LREM list 0 x"}) {
     run_command(line);
-    EXPECT_EQ(output.get_view(), "-ERR the result exceeds the limit of 8388608 elements\r\n");
+    EXPECT_EQ(output.get_view(),
+              "-ERR the result exceeds the limit of 8388608 elements (max-command-elements)\r\n");
   }
   run_command("LREM list 100000 x");
   EXPECT_EQ(output.get_view(), ":100000\r\n");

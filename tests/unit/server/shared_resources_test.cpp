@@ -74,6 +74,16 @@ TEST(MemoryDefaultsTest, LimitsSumToLessThanTheAvailableMemory) {
   }
 }
 
+TEST(MemoryDefaultsTest, WorkingMemoryShrinksWithTheAvailableMemory) {
+  for (const uint64_t available_bytes : {128 * kMiB, kGiB}) {
+    const NodeSettings settings = fit_defaults_to_memory(available_bytes);
+    EXPECT_LT(100 * settings.max_command_element_count + settings.scripts.max_memory_bytes,
+              available_bytes / 10);
+    EXPECT_EQ(fit_defaults_to_memory(available_bytes, 4).max_command_element_count,
+              4 * settings.max_command_element_count);
+  }
+}
+
 TEST(MemoryDefaultsTest, AmpleMemoryChangesNoDefault) {
   const NodeSettings settings = fit_defaults_to_memory(7 * kGiB);
   for (const SettingSpec& setting : get_settings_table()) {
