@@ -15,7 +15,7 @@ For plain writes, a primary notes when each entry commits, which is between its 
 round trips, and a restore, like a position of the mirror, ends all shards at one such instant. A logical clock in requests would miss clients that use no proxy. Barriers
 prove a cut only while no write commits between them, and a follower must not delay writes.
 
-**Limit.** The conversion errs by up to half a round trip for each shard, and by a millisecond for entries that are read after a failover. It reorders
+**Limit.** The conversion errs by up to half a round trip for each shard. It reorders
 two writes only if that exceeds a commit plus the client's round trip. Streams of 0.4.0 have no commit times.
 `ClockMappingTest.OneWayDelayToAShardKeepsTheOrderOfWrites` shows the first as an expected failure.
 
@@ -34,6 +34,14 @@ A cut could still move back to a gap between writes that exceeds the uncertainty
 | 10,000 | 0.1 ms | Over 5 s | Over 5 s |
 
 Under load it finds a gap only where the error is already below a commit's latency. On an idle cluster it would work, and would drop acknowledged writes from before the chosen time. It was not built.
+
+**The proof does not cover failovers**, as a review by a developer (a model) found. A new primary estimated the commit times of its predecessor's entries from their shard times and its
+own shard clock at the time of the read. Any correction of that clock in between displaced them: after one of 8 ms, 22 of 25 restores were wrong. While changes are retained, a replica now notes when
+each entry arrives, which for a prompt replica is between the request and the reply. It subtracts the delay that its shard clock shows beyond a millisecond. That costs it a clock read for each
+request and a map node for each entry. The estimate remains for an entry that has arrived during a pause or before a restart, and a lagging replica errs by up to 2 ms plus its round trip.
+Exact times for those would have to be in the log, and its header has no space for them. The tests are `CommitTimeOnANewPrimaryDoesNotDependOnItsShardClock` and `ChangeHistoryTest`.
+
+The proof also assumes direct connections. A proxy could order its own clients' writes with a logical clock in every request and entry, but not those of a client that uses two proxies.
 
 **Cost.** About 10 bytes for each entry, and two requests for each chunk. A shard whose clock is behind ends earlier, by the offset.
 

@@ -2,6 +2,7 @@
 
 #include <deque>
 #include <functional>
+#include <map>
 #include <optional>
 
 #include "wal/log_entry.h"
@@ -14,7 +15,8 @@ class ChangeHistory {
  public:
   struct Change {
     LogEntry entry;
-    std::optional<MonotonicTime> commit_time;  // Known if this process has proposed the entry.
+    // See MarkDetails. Known if this process has proposed the entry, or has recorded its receipt.
+    std::optional<MonotonicTime> commit_time;
   };
 
   struct AppendOptions {
@@ -26,6 +28,8 @@ class ChangeHistory {
   explicit ChangeHistory(std::function<MonotonicTime()> read_clock)
       : read_clock_(std::move(read_clock)) {}
 
+  // See StateMachine::record_receipt.
+  void record_receipt(std::span<const LogEntry> entries, UnixTime shard_time);
   // Takes every committed entry, in index order.
   void append_entry(const LogEntry& entry, const AppendOptions& options);
   // Discards all entries. The next one follows `base`.
@@ -45,11 +49,13 @@ class ChangeHistory {
  private:
   static constexpr LogIndex kNoReaderIndex{UINT64_MAX};
 
+  std::optional<MonotonicTime> take_receipt_time(LogPosition position);
   bool must_drop_first_entry(const AppendOptions& options) const;
   void count_entry(const LogEntry& entry, int change);
 
   std::function<MonotonicTime()> read_clock_;
   std::deque<Change> changes_;
+  std::map<LogPosition, MonotonicTime> receipt_times_;  // Of uncommitted entries.
   LogPosition base_;  // Of the entry before `changes_`.
   LogIndex reader_index_ = kNoReaderIndex;
   uint64_t byte_count_ = 0;

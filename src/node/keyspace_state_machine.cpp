@@ -46,6 +46,12 @@ void KeyspaceStateMachine::record_change(const LogEntry& entry, bool is_own_prop
               .max_bytes = config_.max_backlog_bytes});
 }
 
+void KeyspaceStateMachine::record_receipt(std::span<const LogEntry> entries, UnixTime shard_time) {
+  if (keyspace_.get_records().contains(kRetainedChangesRecordName)) [[unlikely]] {
+    changes_.record_receipt(entries, shard_time);
+  }
+}
+
 void KeyspaceStateMachine::confirm_proposal(const LogEntry& entry) {
   record_change(entry, /*is_own_proposal=*/true);
   keyspace_.confirm_oldest_batch();

@@ -35,6 +35,7 @@ class KeyspaceStateMachine : public StateMachine {
   void confirm_proposal(const LogEntry& entry) override;
   Status apply_entry(const LogEntry& entry) override;
   void prepare_for_entry() override;
+  void record_receipt(std::span<const LogEntry> entries, UnixTime shard_time) override;
   bool requires_sync(const LogEntry& entry) const override;
   void discard_replies() override { pipeline_.handle_skipped_entries(); }
   void roll_back_proposals() override;

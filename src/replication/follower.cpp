@@ -131,6 +131,9 @@ void RaftFollower::handle_leader_activity() {
 
 void RaftFollower::accept_entries(const AppendRequest& request, std::span<LogEntry> entries,
                                   bool is_serving) {
+  if (!entries.empty() && shard_clock_.is_synchronized()) {
+    log_.record_receipt(entries, shard_clock_.get_time());
+  }
   if (log_.merge_entries(request.previous, entries)) {
     session_.match_index = std::max(session_.match_index, request.previous.index + entries.size());
     if (is_serving) {

@@ -95,6 +95,9 @@ class LocalLog {
   void adopt_commit(LogPosition position);
   void roll_back_proposals();
   void discard_replies() { state_machine_.discard_replies(); }
+  void record_receipt(std::span<const LogEntry> entries, UnixTime shard_time) {
+    state_machine_.record_receipt(entries, shard_time);
+  }
   bool has_proposals() const { return !proposals_.empty(); }
 
   // False from the start of a snapshot transfer until one is installed. The log and the commit

@@ -35,6 +35,8 @@ class StateMachine {
   virtual Status apply_entry(const LogEntry& entry) = 0;
   // Precedes either. The log is then consistent with the state, and may be read but not changed.
   virtual void prepare_for_entry() {}
+  // The leader's `entries` have just arrived, and its clock has reached `shard_time`.
+  virtual void record_receipt(std::span<const LogEntry> /*entries*/, UnixTime /*shard_time*/) {}
 
   // Whether writing `entry` needs WriteLog::requires_sync.
   virtual bool requires_sync(const LogEntry& /*entry*/) const { return false; }

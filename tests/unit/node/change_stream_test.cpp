@@ -1,4 +1,5 @@
 #include "cli/backup/effect_splitter.h"
+#include "commands/change_history.h"
 #include "commands/stream_records.h"
 #include "unit/node/shard_fixture.h"
 
@@ -30,6 +31,7 @@ class ChangeStreamTest : public ShardTest {
     const auto handle_effect = [&](const Effect& effect, std::string_view /*bytes*/) {
       if (const std::optional<StreamMark> mark = decode_stream_mark(effect)) {
         position = mark->details.value().position.value_or(position);
+        commit_times.resize(values.size(), mark->details.value().commit_time);
       } else if (effect.kind == EffectKind::kSetString) {
         values.emplace_back(effect.value);
       }
@@ -50,6 +52,7 @@ class ChangeStreamTest : public ShardTest {
   }
 
   LogPosition position;
+  std::vector<MonotonicTime> commit_times;  // Of the values of the last read_stream.
 };
 
 TEST_F(ChangeStreamTest, NewPrimaryContinuesWithExactlyTheCommittedWrites) {
@@ -62,6 +65,49 @@ TEST_F(ChangeStreamTest, NewPrimaryContinuesWithExactlyTheCommittedWrites) {
   ASSERT_NE(resume_stream(reader), "nil");
 
   EXPECT_THAT(read_stream(reader), testing::ElementsAre("committed", "later"));
+}
+
+TEST_F(ChangeStreamTest, CommitTimeOnANewPrimaryDoesNotDependOnItsShardClock) {
+  std::map<const Machine*, MonotonicTime> request_times;
+  for (Machine* machine : {&replica, &other_replica}) {
+    const std::string reply = cluster.connect_to(*machine).run_command({"BACKUP", "CLOCK"});
+    request_times[machine] = MonotonicTime(Duration(parse_int64(reply).value()));
+  }
+  ASSERT_EQ(client.run_command({"SET", key, "value"}), "OK");
+  primary.kill_process();
+  Machine& new_primary = wait_for_new_primary();
+  replica.set_wall_clock_error(-40ms);
+  other_replica.set_wall_clock_error(-40ms);
+  world.run_for(20s);
+  BlockingClient reader = cluster.connect_to(new_primary);
+
+  ASSERT_NE(resume_stream(reader), "nil");
+
+  ASSERT_THAT(read_stream(reader), testing::ElementsAre("value"));
+  const Duration delay = commit_times.at(0) - request_times.at(&new_primary);
+  EXPECT_GT(delay, 0ms);
+  EXPECT_LT(delay, 5ms);
+}
+
+TEST(ChangeHistoryTest, CommitTimeOfAReplicaIsItsFirstReceiptWithoutTheDelay) {
+  MonotonicTime now(1000ms);
+  ChangeHistory history([&] { return now; });
+  const auto make_entry = [](uint64_t term, uint64_t index, int64_t time_ms) {
+    return LogEntry(
+        {.position = {Term{term}, LogIndex{index}}, .shard_time = make_unix_time(time_ms)}, "");
+  };
+  const std::array entries{make_entry(1, 1, 100), make_entry(1, 2, 600), make_entry(1, 3, 600)};
+  history.record_receipt(entries, make_unix_time(601));
+  now += 1s;
+  history.record_receipt(entries, make_unix_time(1601));
+
+  for (const LogEntry& entry : {entries[0], entries[1], make_entry(2, 3, 2000)}) {
+    history.append_entry(entry, {.is_retained = true, .max_bytes = kMiB});
+  }
+
+  EXPECT_EQ(history.get_change(LogIndex{1}).commit_time, MonotonicTime(500ms));
+  EXPECT_EQ(history.get_change(LogIndex{2}).commit_time, MonotonicTime(1000ms));
+  EXPECT_EQ(history.get_change(LogIndex{3}).commit_time, std::nullopt);
 }
 
 TEST_F(ChangeStreamTest, PositionOutsideTheHistoryIsRefused) {
