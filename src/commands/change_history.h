@@ -56,7 +56,7 @@ class ChangeHistory {
   std::function<MonotonicTime()> read_clock_;
   std::deque<Change> changes_;
   std::map<LogPosition, MonotonicTime> receipt_times_;  // Of uncommitted entries.
-  LogPosition base_;  // Of the entry before `changes_`.
+  LogPosition base_;                                    // Of the entry before `changes_`.
   LogIndex reader_index_ = kNoReaderIndex;
   uint64_t byte_count_ = 0;
   uint64_t large_entry_bytes_ = 0;

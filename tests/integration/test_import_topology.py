@@ -53,6 +53,26 @@ def test_fence_and_unfence_hold_across_a_sentinel_failover(cluster, monitored_so
     assert primary.execute("CONFIG", "GET", "min-replicas-to-write")[1] == "0"
 
 
+def test_primary_that_sentinel_has_deposed_is_refused_without_follow(cluster, monitored_source):
+    primary, replica, sentinel = monitored_source
+    run_import(cluster, replica.url, "--dry-run")
+    # Sentinel would make it a replica after some seconds.
+    primary.execute("ACL", "SETUSER", "default", "-slaveof", "-replicaof")
+    wait_until(lambda: sentinel.execute("SENTINEL", "FAILOVER", "shop"), "the failover starts")
+    wait_until(
+        lambda: (
+            sentinel.execute("SENTINEL", "GET-MASTER-ADDR-BY-NAME", "shop")[1] == str(replica.port)
+        ),
+        "Sentinel names the new primary",
+    )
+    replica.execute("SET", "seat", "sold")
+
+    assert f"names the primary {replica.address}" in run_failing_import(cluster, primary.url)
+
+    run_import(cluster, replica.url)
+    assert cluster.execute("GET", "seat") == "sold"
+
+
 def test_link_of_an_import_is_no_replica_of_a_sentinel(
     cluster, monitored_source, start_following, cutover_path
 ):

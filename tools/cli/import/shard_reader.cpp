@@ -165,10 +165,10 @@ Status ShardReader::check_topology() {
 // A primary that is cut off does not know of its replica's promotion. After CLUSTER FAILOVER
 // TAKEOVER it can even report cluster_state:ok, so each replica must answer.
 Status ShardReader::check_not_replaced() {
-  if (shard_.primary_id.empty()) {
-    return {};
-  }
   const std::scoped_lock lock(node_mutex_);
+  if (shard_.primary_id.empty()) {
+    return check_sentinel_primary();
+  }
   SLOTKV_ASSIGN_OR_RETURN(const auto nodes, node_.fetch_cluster_nodes());
   client::ConnectionOptions options = connection_options_;
   options.reply_timeout = kReplicaReplyTimeout;
@@ -188,6 +188,34 @@ Status ShardReader::check_not_replaced() {
     }
   }
   return {};
+}
+
+// A deposed primary keeps its role until Sentinel reconfigures it, which takes 8 s or more. A
+// source that cannot be checked passes, since its user may lack permissions or be behind a port
+// mapping.
+Status ShardReader::check_sentinel_primary() {
+  const Result<std::optional<Endpoint>> primary = fetch_sentinel_primary(node_);
+  if (primary && !*primary) {
+    return {};
+  }
+  client::ConnectionOptions options = connection_options_;
+  options.reply_timeout = kReplicaReplyTimeout;
+  const client::Command command{"INFO", "replication"};
+  const Result<client::Reply> primary_info =
+      primary ? SourceNode(**primary, options).run_checked_command(command) : primary.get_error();
+  if (!primary_info) {
+    print_warning("cannot verify that no Sentinel has replaced the source: {}",
+                  sanitize_text(primary_info.get_error().message));
+    return {};
+  }
+  SLOTKV_ASSIGN_OR_RETURN(const client::Reply info, node_.run_checked_command(command));
+  if (client::find_info_field(info.text, "master_replid") ==
+      client::find_info_field(primary_info->text, "master_replid")) {
+    return {};
+  }
+  return context_.report_incomplete(
+      format_text("the source has failed over: its Sentinel names the primary {}. Import from that",
+                  sanitize_text(format_endpoint(**primary))));
 }
 
 Status ShardReader::check_follow_support() {

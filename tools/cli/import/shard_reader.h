@@ -61,6 +61,7 @@ class ShardReader {
   Status check_topology();
   // A cut-over has the stricter SourceMembers::verify_topology instead.
   Status check_not_replaced();
+  Status check_sentinel_primary();
   Status check_follow_support();
   bool is_source_fenced();
   Result<int64_t> fetch_write_call_count();

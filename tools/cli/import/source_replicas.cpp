@@ -255,6 +255,15 @@ std::string_view find_statistics_gap(std::string_view info, int64_t client_id) {
              : "";
 }
 
+Result<std::optional<Endpoint>> fetch_sentinel_primary(SourceNode& node) {
+  SLOTKV_ASSIGN_OR_RETURN(const bool has_sentinel, detect_sentinel(node));
+  if (!has_sentinel) {
+    return std::optional<Endpoint>();
+  }
+  SLOTKV_ASSIGN_OR_RETURN(const SentinelAnnouncement announcement, receive_announcement(node));
+  return std::optional(announcement.primary);
+}
+
 Result<std::set<Endpoint>> fetch_sentinel_servers(SourceNode& node) {
   SLOTKV_ASSIGN_OR_RETURN(const bool has_sentinel, detect_sentinel(node));
   if (!has_sentinel) {

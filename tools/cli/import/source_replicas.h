@@ -39,6 +39,8 @@ int64_t count_write_calls(std::string_view info);
 // or an empty text. `client_id` is that of a new connection that has preceded `info`, or zero.
 std::string_view find_statistics_gap(std::string_view info, int64_t client_id);
 
+// Returns the primary that a Sentinel of `node` announces within about 2 s, if `node` has one.
+Result<std::optional<Endpoint>> fetch_sentinel_primary(SourceNode& node);
 // Returns the primary and the replicas, even disconnected ones, that a Sentinel of `node` knows.
 // Returns none if no Sentinel monitors `node`. Otherwise it waits about 2 s for an announcement.
 // Fails if the Sentinel knows a replica that is neither announced nor connected.
