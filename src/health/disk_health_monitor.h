@@ -41,6 +41,9 @@ class DiskHealthMonitor {
   // False after a failed log write, and while the log lane has stalled for `stall_timeout`.
   bool is_healthy() const { return !has_failed_write_ && get_log_wait() < stall_timeout_; }
   bool has_failed_write() const { return has_failed_write_; }
+  // A probe of the data directory has failed or stalled, so the node could store no vote or epoch.
+  void set_directory_fault(bool has_fault) { has_directory_fault_ = has_fault; }
+  bool has_directory_fault() const { return has_directory_fault_; }
   // The duration of the last or the present log write, less what its size explains.
   Duration get_sync_delay() const;
   void collect_problems(std::vector<HealthProblem>& problems) const;
@@ -83,6 +86,7 @@ class DiskHealthMonitor {
   Duration last_sync_delay_{};
   MonotonicTime last_sync_time_;
   bool has_failed_write_ = false;
+  bool has_directory_fault_ = false;
   TermSamples term_;
 
   // The rest is only for collect_problems.

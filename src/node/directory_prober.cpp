@@ -25,6 +25,7 @@ void DirectoryProber::run_timers(MonotonicTime now, bool is_serving) {
   const bool has_progress =
       std::exchange(server_probe_count_, state.server_probe_count) != state.server_probe_count;
   stall_time_ = state.is_pending && !has_progress ? stall_time_ + kSampleInterval : Duration{};
+  has_fault_ = stall_time_ >= stall_timeout_ || !state.status;
   idle_time_ += kSampleInterval;
   if (!state.is_pending && ((is_serving && idle_time_ >= kProbeInterval) || !state.status)) {
     idle_time_ = {};

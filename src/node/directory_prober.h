@@ -15,6 +15,8 @@ class DirectoryProber {
 
   // The log's wake-ups suffice for it. A node that is not serving only repeats failed probes.
   void run_timers(MonotonicTime now, bool is_serving);
+  // As of the last sample.
+  bool has_fault() const { return has_fault_; }
   // Empty unless the last probe has failed, or the present one has stalled.
   std::string describe_problem() const;
 
@@ -26,6 +28,7 @@ class DirectoryProber {
   Duration idle_time_{};
   Duration stall_time_{};
   uint64_t server_probe_count_ = 0;
+  bool has_fault_ = false;
 };
 
 }  // namespace slotkv

@@ -74,6 +74,7 @@ void ShardManager::run_before_requests() {
   health_.sample_write_capacity(now);
   member_prober_.run_timers();
   directory_prober_.run_timers(now, is_serving_state(node_.serving_state));
+  log_.set_directory_fault(directory_prober_.has_fault());
 }
 
 void ShardManager::sample_disk_space() {

@@ -209,7 +209,8 @@ void RaftFollower::flush_output(bool is_serving) {
       .is_disk_space_low = budget_.is_low(),
       .is_disk_space_critical = budget_.is_critical(),
       .log_space = budget_.get_log_space(),
-      .is_unconfirmed = !evidence_.is_confirmed};
+      .is_unconfirmed = !evidence_.is_confirmed,
+      .has_directory_fault = disk_health_.has_directory_fault()};
   messenger_.send_message(session_.leader, reply);
 }
 

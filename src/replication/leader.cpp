@@ -497,7 +497,7 @@ bool RaftLeader::is_eligible_successor(const Replicator& replicator) const {
   const NodeId id = get_member_id(replicator);
   return log_.get_committed_membership().has_voter(id) &&
          log_.get_latest_membership().has_voter(id) && replicator.is_serving() &&
-         replicator.get_last_reply()->is_disk_healthy;
+         replicator.is_usable();
 }
 
 std::vector<SuccessorCandidate> RaftLeader::list_successor_candidates() const {
@@ -574,7 +574,9 @@ bool RaftLeader::needs_disk_probe() const {
 }
 
 Impairment RaftLeader::get_own_impairment() const {
-  if (has_failed_disk()) {
+  // With a fault of its directory, this node cannot vote for its successor.
+  if (has_failed_disk() || (disk_health_.has_directory_fault() &&
+                            has_quorum(log_, [&](NodeId id) { return is_member_usable(id); }))) {
     return Impairment::kFailedDisk;
   }
   return shard_clock_.is_too_slow_to_lead()

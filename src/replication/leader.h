@@ -80,6 +80,12 @@ class RaftLeader {
     return id == log_.get_node_id() || get_replicator(id).can_acknowledge();
   }
 
+  // See Replicator::is_usable.
+  bool is_member_usable(NodeId id) const {
+    return id == log_.get_node_id() ? !disk_health_.has_directory_fault()
+                                    : get_replicator(id).is_usable();
+  }
+
   // `successor_id` zero selects the best voter.
   Status request_leadership_transfer(NodeId successor_id);
   // The membership once the requested change, if any, is made.

@@ -81,6 +81,7 @@ struct AppendReply {
   static constexpr size_t kVersion4FieldCount = 23;
   std::optional<LogSpace> log_space;  // Absent if it is ample.
   bool is_unconfirmed = false;        // See MembershipEvidence.
+  bool has_directory_fault = false;   // See DiskHealthMonitor.
 
   bool is_valid() const;
 };

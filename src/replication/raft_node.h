@@ -79,6 +79,7 @@ class RaftNode {
   ObserverClock& get_clock() { return clock_; }
   const ObservedDiskQueue& get_disk() const { return disk_; }
   const DiskHealthMonitor& get_disk_health() const { return disk_health_; }
+  void set_directory_fault(bool has_fault) { disk_health_.set_directory_fault(has_fault); }
   HealthExchange& get_health() { return health_; }
   LocalLog& get_log() { return log_; }
   ShardClock& get_shard_clock() { return shard_clock_; }

@@ -357,6 +357,8 @@ void ReplicatedLog::query_member_at(NodeId id, const Endpoint& endpoint) {
 
 void ReplicatedLog::request_checkpoint() { node_->get_checkpointer().request_checkpoint(); }
 
+void ReplicatedLog::set_directory_fault(bool has_fault) { node_->set_directory_fault(has_fault); }
+
 void ReplicatedLog::set_profile(const NodeProfile& profile) {
   node_->get_resources().profile = profile;
 }

@@ -178,6 +178,8 @@ class ReplicatedLog : public StoredStateLoader {
   void record_free_disk_bytes(uint64_t byte_count, uint64_t min_free_bytes);
   // Whether no checkpoints can raise the free space above `min_free_bytes` plus their own space.
   bool is_disk_space_low() const;
+  // See DiskHealthMonitor.
+  void set_directory_fault(bool has_fault);
   // Sets the profile that this node reports to its primary.
   void set_profile(const NodeProfile& profile);
   // See SecondZoneRule.

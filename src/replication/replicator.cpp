@@ -41,7 +41,8 @@ SnapshotSender* Replicator::find_snapshot_sender() const {
 
 bool Replicator::has_failed() const {
   const Duration fault_duration = clock_.get_time() - disk_fault_time_.value_or(clock_.get_time());
-  return std::max(detector_.get_silence(), fault_duration) >= detector_.get_response_timeout();
+  return std::max(detector_.get_silence(), fault_duration) >= detector_.get_response_timeout() ||
+         (last_reply_ && last_reply_->has_directory_fault);
 }
 
 bool Replicator::is_lagging() const {

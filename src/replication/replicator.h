@@ -48,8 +48,11 @@ class Replicator {
   bool can_acknowledge() const {
     return is_responsive() && last_reply_ && last_reply_->is_disk_healthy;
   }
+  // Whether it could also store a vote, or the epoch of a member that has restarted.
+  bool is_usable() const { return can_acknowledge() && !last_reply_->has_directory_fault; }
   bool has_disk_fault() const { return disk_fault_time_.has_value(); }
-  // Whether it has been silent, or has reported an unhealthy disk, for a response timeout.
+  // Whether it has been silent, or has reported an unhealthy disk, for a response timeout, or has
+  // reported a fault of its data directory.
   bool has_failed() const;
   bool is_replicating() const {
     return std::holds_alternative<ReplicateState>(progress_) && is_responsive();

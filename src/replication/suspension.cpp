@@ -21,7 +21,7 @@ bool do_other_voters_satisfy(const LocalLog& log, NodeId excluded_id, const Pred
 
 bool are_other_voters_serving(const RaftLeader& leader, const LocalLog& log, NodeId excluded_id) {
   return do_other_voters_satisfy(log, excluded_id, [&](NodeId id) {
-    return leader.is_member_serving(id) && leader.can_acknowledge(id);
+    return leader.is_member_serving(id) && leader.is_member_usable(id);
   });
 }
 
@@ -81,7 +81,8 @@ void advance_suspension(RaftLeader& leader, const LocalLog& log) {
   if (!membership.suspension || !can_change_membership(leader)) [[likely]] {
     return;
   }
-  if (leader.can_acknowledge(membership.suspension->voter_id)) {
+  if (leader.is_member_usable(membership.suspension->voter_id) ||
+      membership.suspension->voter_id == log.get_node_id()) {
     set_suspension(leader, std::nullopt);
   } else if (find_decisions(log.get_survivor_decisions(), *membership.suspension)
                  .count_decisions(*membership.suspension) > 0) {

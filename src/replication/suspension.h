@@ -19,7 +19,7 @@ void request_suspension(RaftLeader& leader, const LocalLog& log,
 // it lifts the suspension, so that another can follow.
 void renew_suspension(RaftLeader& leader, const LocalLog& log,
                       std::vector<SuspensionWitness> witnesses);
-// Lifts the suspension once its voter can acknowledge, and renews one that has a survivor.
+// Lifts the suspension once its voter is usable, and renews one that has a survivor.
 void advance_suspension(RaftLeader& leader, const LocalLog& log);
 // Returns the required voter of `membership` with which the shard could continue after the other
 // one has failed, or zero. `is_probed`: a member is recovering. Requires a suspension.

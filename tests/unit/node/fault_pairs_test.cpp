@@ -85,6 +85,71 @@ INSTANTIATE_TEST_SUITE_P(All, FaultPairTest,
                                           testing::Bool(), testing::Values(1ms, 4s)),
                          format_fault_pair);
 
+// The index of the faulty machine, and whether its disk stalls instead of failing.
+using DirectoryFault = std::tuple<size_t, bool>;
+
+class IdleShardTest : public ShardTest, public testing::WithParamInterface<DirectoryFault> {};
+
+TEST_P(IdleShardTest, WritesResumeAfterAResetBesideAFailedDisk) {
+  const auto [faulty_index, is_stalled] = GetParam();
+  world.run_for(20s);
+  if (is_stalled) {
+    shard.machines[faulty_index]->stall_disk(3600s);
+  } else {
+    shard.machines[faulty_index]->get_disk().get_faults().error_probability = 1;
+  }
+  world.run_for(12s);
+
+  replica.lose_power();
+  replica.start_process();
+
+  EXPECT_TRUE(wait_for_write(cluster, shard, kMaxOutage));
+}
+
+INSTANTIATE_TEST_SUITE_P(All, IdleShardTest,
+                         testing::Combine(testing::Values(0, 2), testing::Bool()));
+
+// The server's log has its own directory, and still works.
+class StalledDirectoryTest : public testing::Test {
+ protected:
+  void stall_directory(Machine& machine) {
+    for (const DiskTaskKind kind :
+         {DiskTaskKind::kState, DiskTaskKind::kCheckpoint, DiskTaskKind::kExport}) {
+      machine.get_host().stall_disk_tasks(kind, 3600s);
+    }
+    for (int second = 0; second < 12; ++second) {
+      ASSERT_TRUE(wait_for_write(cluster, shard, kMaxOutage));
+      cluster.get_world().run_for(1s);
+    }
+  }
+  // A write that precedes the probes of `machine` would prove nothing.
+  void reset_and_expect_write(Machine& machine) {
+    machine.lose_power();
+    machine.start_process();
+    cluster.get_world().run_for(kMaxOutage / 4);
+    EXPECT_TRUE(wait_for_write(cluster, shard, kMaxOutage * 3 / 4));
+  }
+
+  Cluster cluster{{.shard_count = 2, .shared_host_count = 6}};
+  const Shard& shard = cluster.get_shards()[0];
+};
+
+TEST_F(StalledDirectoryTest, PrimaryResetsBesideAStalledReplica) {
+  ASSERT_NO_FATAL_FAILURE(stall_directory(*shard.machines[2]));
+  reset_and_expect_write(*Cluster::find_primary(shard));
+}
+
+TEST_F(StalledDirectoryTest, ReplicaResetsBesideAStalledPrimary) {
+  ASSERT_NO_FATAL_FAILURE(stall_directory(*shard.machines[0]));
+  reset_and_expect_write(*shard.machines[1]);
+}
+
+TEST_F(StalledDirectoryTest, StalledReplicaAcknowledgesAfterTheOtherHasDied) {
+  ASSERT_NO_FATAL_FAILURE(stall_directory(*shard.machines[2]));
+  shard.machines[1]->lose_power();
+  EXPECT_TRUE(wait_for_write(cluster, shard, kMaxOutage));
+}
+
 // The parameter is the index of the machine whose disk stalls.
 class SnapshotRecipientTest : public ShardTest, public testing::WithParamInterface<size_t> {
  protected:
