@@ -11,7 +11,8 @@
 namespace slotkv {
 namespace {
 
-// After this much of one pass, the stream readers get ordinary turns. Each has a reply of any size.
+// After this much of one pass, other clients overtake the stream readers, whose replies have any
+// size.
 constexpr Duration kMaxPassDuration = 10ms;
 
 size_t count_poppable_elements(const Entry* entry) {
@@ -175,7 +176,8 @@ void RequestRunner::resume_delayed_prepares() {
 void RequestRunner::resume_waiter(ClientConnection& connection, Duration end_time) {
   if (connection.session.blocked->wait.is_ready != nullptr &&
       executor_.get_last_batch_duration() >= end_time) [[unlikely]] {
-    return clients_.wake_connection(connection);
+    clients_.wake_connection(connection);
+    return scheduler_.postpone_connection(connection, /*expected_duration=*/{});
   }
   run_waiter(connection);
 }

@@ -137,14 +137,35 @@ void DiskBudget::update_progress(const DiskDemand& old_total) {
       total_.log_bytes < old_total.log_bytes) {
     progress_time_ = now;
   }
+  if (total_.log_bytes < old_total.log_bytes || total_.replaced_bytes < old_total.replaced_bytes) {
+    removal_end_time_ = now + 2 * kPotentialPeriod;
+  }
+  const bool is_removing = now < removal_end_time_;
+  const int64_t spare_bytes = to_signed(free_bytes_) - to_signed(total_.compute_reserve());
+  // No checkpoint can begin until space is freed, so no writer must wait for one.
+  if (spare_bytes < 0 && !is_removing && total_.replaced_bytes == 0 && !is_file_open() &&
+      total_.copied_bytes == old_total.copied_bytes && !has_room_for_checkpoint()) {
+    progress_time_ = std::min(progress_time_, now - kProgressTimeout);
+  }
+
+  // Released files cannot explain a greater loss than this. Another program has taken the space.
+  const uint64_t max_loss_bytes =
+      get_margin_bytes() +
+      (is_removing
+           ? std::max(potential_.log_bytes, previous_potential_.log_bytes) + total_.state_bytes
+           : 0);
+  const int64_t potential_bytes = spare_bytes + to_signed(total_.log_bytes);
+  for (Potential* peak : {&potential_, &previous_potential_}) {
+    if (peak->spare_bytes > potential_bytes + to_signed(max_loss_bytes)) {
+      peak->spare_bytes = potential_bytes;
+    }
+  }
   if (now >= period_end_time_) {
     period_end_time_ = now + kPotentialPeriod;
     previous_potential_ = std::exchange(potential_, {});
   }
   potential_.log_bytes = std::max(potential_.log_bytes, total_.log_bytes);
-  potential_.spare_bytes =
-      std::max(potential_.spare_bytes, to_signed(free_bytes_) + to_signed(total_.log_bytes) -
-                                           to_signed(total_.compute_reserve()));
+  potential_.spare_bytes = std::max(potential_.spare_bytes, potential_bytes);
 }
 
 // The headroom is what writes that add data may take. Other entries may also take the part of

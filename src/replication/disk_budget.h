@@ -88,6 +88,7 @@ class DiskBudget {
 
   // The last time at which checkpoints advanced, or none was due.
   MonotonicTime progress_time_ = clock_.get_time();
+  MonotonicTime removal_end_time_ = MonotonicTime::min();  // Of the files that were last released.
   // Logs shrink before their files are removed, so the peaks of two periods count.
   struct Potential {
     int64_t spare_bytes = INT64_MIN;  // Beyond the reserve, after a checkpoint of each node.

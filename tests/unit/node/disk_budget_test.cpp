@@ -136,6 +136,30 @@ class DiskBudgetTest : public testing::TestWithParam<size_t> {
     }
   }
 
+  // Returns the longest gap between the writes of any shard, while another program takes all but
+  // `free_bytes` of the first host's disk. The logs have about `log_bytes` by then.
+  Duration measure_gap_after_fill(uint64_t log_bytes, uint64_t free_bytes) {
+    leave_free_bytes(hosts, 16 * kGiB);
+    start_writers(make_set_command);
+    write_until("OK", log_bytes);
+    EXPECT_TRUE(wait_until_all_members_are_current());
+    world.run_for(1s);
+    hosts[0]->set_disk_capacity(hosts[0]->count_used_disk_bytes() + free_bytes - 1);
+    Duration max_gap{};
+    for (const Duration end_time = world.get_elapsed() + 4s; world.get_elapsed() < end_time;) {
+      world.run_for(50ms);
+      for (const Shard& shard : cluster.get_shards()) {
+        const Duration start_time = world.get_elapsed();
+        while (run_on_primary(shard, {"SET", make_key(shard, 0), "v"}) != "OK" &&
+               world.get_elapsed() < start_time + 20s) {
+          world.run_for(10ms);
+        }
+        max_gap = std::max(max_gap, world.get_elapsed() - start_time);
+      }
+    }
+    return max_gap;
+  }
+
   Cluster cluster{make_options()};
   World& world = cluster.get_world();
   const std::array<Host*, 3> hosts{&cluster.get_hosts()[0], &cluster.get_hosts()[1],
@@ -249,6 +273,18 @@ TEST_P(DiskBudgetTest, MemberWithoutRoomForACheckpointReturnsOnceKeysAreDeleted)
     ASSERT_EQ(run_on_primary(shard, {"FLUSHALL"}), "OK");
   }
   EXPECT_TRUE(wait_until_all_members_are_current());
+}
+
+TEST_P(DiskBudgetTest, OneFullDiskWithShortLogsStopsNoWrites) {
+  EXPECT_LT(measure_gap_after_fill(kDataBytes / 10, /*free_bytes=*/0), 300ms);
+}
+
+TEST_P(DiskBudgetTest, OneFullDiskWithLongLogsStopsNoWrites) {
+  EXPECT_LT(measure_gap_after_fill(3 * kDataBytes, /*free_bytes=*/0), 300ms);
+}
+
+TEST_P(DiskBudgetTest, OneLowDiskStopsNoWrites) {
+  EXPECT_LT(measure_gap_after_fill(kDataBytes / 10, kMinFreeBytes * 3 / 4), 300ms);
 }
 
 INSTANTIATE_TEST_SUITE_P(ShardCounts, DiskBudgetTest, testing::Values(1, 6));

@@ -1,7 +1,5 @@
 // One write with many waiters or tracking clients.
 
-#include <gtest/gtest-spi.h>
-
 #include "unit/node/shard_fixture.h"
 
 namespace slotkv::simulation {
@@ -36,7 +34,6 @@ TEST_F(FanOutTest, WokenStreamReadersDelayNoOtherClient) {
   }
 }
 
-// Expected to fail: see README.md#known-issues.
 TEST_F(FanOutTest, WokenStreamReadersWithLargeRepliesDelayNoNewClient) {
   const std::vector<BlockingClient> readers = start_stream_readers();
   world.run_for(100ms);
@@ -48,8 +45,7 @@ TEST_F(FanOutTest, WokenStreamReadersWithLargeRepliesDelayNoNewClient) {
 
   ASSERT_EQ(cluster.connect_to(primary).run_command({"PING"}), "PONG");
 
-  const Duration latency = world.get_elapsed() - start_time;
-  EXPECT_NONFATAL_FAILURE(EXPECT_LT(latency, 200ms), "latency");
+  EXPECT_LT(world.get_elapsed() - start_time, 200ms);
 }
 
 TEST_F(FanOutTest, PendingInvalidationsOfAllClientsAreBounded) {
