@@ -11,7 +11,7 @@ lasted until the timeout of 10 s, although no checkpoint fitted.
 All simulated gaps are below 300 ms. With one node on each host, the real runs had no gap of 150 ms.
 
 **Still open.** If the member's checkpoints can regain the space, writers still wait for them. With three nodes on a host and values of 20 KB, gaps of 0.5 to 1.7 s remained
-in about half of the runs, on a machine with a load of over 100.
+in seven of nine runs, on a machine with a load of over 100.
 
 **Tried.** Not awaiting a member from such a loss until it has headroom again shortened most of those gaps, but one of 1.5 s remained. It also gave `OOM` in
 `HostThatRestartsInTwoServersUnderWritesCatchesUp`, probably because a growing reserve looks like such a loss. It was removed.
