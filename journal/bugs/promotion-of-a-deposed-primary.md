@@ -14,6 +14,9 @@ writing without advancing its metric.
 **Cost.** A replica that was detached on purpose blocks the metric and the promotion until it is stopped, attached again, or unfenced and restarted empty. An unreachable server delays the mirror by up to 1 s
 every 30 s, and each check of `promote` by its timeout.
 
-**Limit.** A promoted server that the mirror has never fenced is not asked.
+**Second round.** Another tester (a model) restarted the former primary and the mirror, which moved back to it. The real primary was exempt, because the check took a server that was
+recorded as a primary for a harmless former one: 101 of 1,101 keys remained. The exemption is gone: any second primary that has the token, or that the cluster or a Sentinel lists,
+fails the check. That also covers the listed servers that the mirror has never fenced. A former primary that returns now blocks the metric and the promotion until it is a replica, and
+`promote` waits up to 2 s for a Sentinel before it stops the source, instead of afterwards.
 
-**Tests.** `test_deposed_primary_is_not_promoted`, `test_deposed_cluster_primary_is_not_promoted` and `test_promotion_waits_for_a_stalled_replica`.
+**Tests.** `test_restarted_former_primary_is_not_promoted`, `test_promoted_server_that_only_sentinel_knows_is_asked`, `test_deposed_primary_is_not_promoted`, `test_deposed_cluster_primary_is_not_promoted` and `test_promotion_waits_for_a_stalled_replica`.

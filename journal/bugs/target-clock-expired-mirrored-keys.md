@@ -6,9 +6,12 @@
 
 **Cause.** The target expired the keys, and the mirror's digests said that it had them. Nothing compared the clocks.
 
-**Fix.** A clock that is over 5 s ahead of the source's is one of the target's limits. Keys with deadlines then count as refused, and each change of a limit already sends all keys
-again. Checks can miss a short step, so a planned switch also repeats the keys with deadlines before it stops the source's writes, and checks the clock once more after the drain.
-An unplanned one is refused while the target is ahead of the host.
+**Fix.** While the target's clock is over 5 s ahead, `mirror` and `promote` store its time in the file `early-expiry`. Only keys with earlier deadlines can be missing, so `promote` fails
+until that time has passed, or a mirror has stored all keys again with a correct clock. Checks can miss a short step, so a planned switch also repeats the keys with deadlines before it
+stops the source's writes.
+
+**First fix, replaced.** Keys with deadlines counted as refused while the clock was ahead. A second tester (a model) showed that this was stored only with a position: a mirror without
+its source and a refused `promote` both forgot the error, and a repeated planned switch did not check. After a lead of 7 s, `--skip-refused` also deleted 1,000 intact keys.
 
 **Rejected.** The target's `expired_keys` cannot tell an early expiry from a due one. Comparing key counts would need every deadline in memory, and would miss fields.
 

@@ -1,5 +1,6 @@
 """A promotion lacks no key that the wrong clock of a Redis target has expired."""
 
+import fcntl
 import signal
 
 import pytest
@@ -10,7 +11,7 @@ from harness.programs import LIBFAKETIME_PATH
 
 @pytest.fixture
 def mirrored_hold(start_cluster, start_reference, start_mirror, monkeypatch, tmp_path):
-    """A target with a key that expires in 600 s, its mirror, and a function that sets its clock."""
+    """A source with a key that expires in 600 s, the target, the mirror, and the clock's setter."""
     offset_path = tmp_path / "clock_offset"
 
     def set_clock_offset(offset_seconds):
@@ -29,7 +30,7 @@ def mirrored_hold(start_cluster, start_reference, start_mirror, monkeypatch, tmp
     source.execute("SET", "hold", "fan", "EX", 600)
     mirror = start_mirror(source, server)
     mirror.wait_until_current()
-    return server, mirror, set_clock_offset
+    return source, server, mirror, set_clock_offset
 
 
 def expire_hold(server, set_clock_offset):
@@ -38,7 +39,7 @@ def expire_hold(server, set_clock_offset):
 
 
 def test_keys_are_sent_again_once_the_clock_is_correct(mirrored_hold):
-    server, mirror, set_clock_offset = mirrored_hold
+    _, server, mirror, set_clock_offset = mirrored_hold
     expire_hold(server, set_clock_offset)
     wait_until(lambda: "clock is ahead" in mirror.read_output(), "the mirror refuses the key")
 
@@ -48,7 +49,7 @@ def test_keys_are_sent_again_once_the_clock_is_correct(mirrored_hold):
 
 
 def test_planned_switch_restores_the_keys_of_an_unobserved_step(mirrored_hold):
-    server, mirror, set_clock_offset = mirrored_hold
+    _, server, mirror, set_clock_offset = mirrored_hold
     mirror.process.send_signal(signal.SIGSTOP)
     expire_hold(server, set_clock_offset)
     set_clock_offset(0)
@@ -60,7 +61,7 @@ def test_planned_switch_restores_the_keys_of_an_unobserved_step(mirrored_hold):
 
 
 def test_unplanned_promotion_is_refused_while_the_clock_is_ahead(mirrored_hold):
-    server, mirror, set_clock_offset = mirrored_hold
+    _, server, mirror, set_clock_offset = mirrored_hold
     mirror.terminate()
     expire_hold(server, set_clock_offset)
 
@@ -68,3 +69,57 @@ def test_unplanned_promotion_is_refused_while_the_clock_is_ahead(mirrored_hold):
 
     assert result.returncode == 1 and "clock is ahead" in result.stderr
     mirror.run_promote("--source-fenced", "--skip-refused")
+
+
+def test_refusal_outlasts_the_error_until_a_mirror_has_sent_the_keys(mirrored_hold):
+    _, server, mirror, set_clock_offset = mirrored_hold
+    mirror.terminate()
+    expire_hold(server, set_clock_offset)
+    assert mirror.run_promote("--source-fenced", check=False).returncode == 1
+    set_clock_offset(0)
+
+    result = mirror.run_promote("--source-fenced", check=False)
+
+    assert result.returncode == 1 and "clock is ahead" in result.stderr
+    mirror.start()
+    mirror.wait_until_current()
+    mirror.promote_unplanned()
+    assert server.execute("GET", "hold") == "fan"
+
+
+def test_mirror_without_its_source_stores_the_error(mirrored_hold):
+    source, server, mirror, set_clock_offset = mirrored_hold
+    for node in source.nodes:
+        node.kill()
+    expire_hold(server, set_clock_offset)
+    wait_until(lambda: "clock is ahead" in mirror.read_output(), "the mirror reports the error")
+    set_clock_offset(0)
+
+    result = mirror.run_promote("--source-fenced", check=False)
+
+    assert result.returncode == 1 and "clock is ahead" in result.stderr
+
+
+def test_repeated_planned_switch_is_refused_while_the_clock_is_ahead(mirrored_hold):
+    _, server, mirror, set_clock_offset = mirrored_hold
+    with (mirror.directory / "drain-request").open("w") as request:
+        fcntl.flock(request, fcntl.LOCK_EX)
+        print("1", end="", file=request, flush=True)
+        assert mirror.process.wait(120) == 0
+    expire_hold(server, set_clock_offset)
+
+    result = mirror.run_promote(check=False)
+
+    assert result.returncode == 1 and "clock is ahead" in result.stderr
+
+
+def test_promotion_keeps_the_keys_with_later_deadlines(mirrored_hold):
+    _, server, mirror, set_clock_offset = mirrored_hold
+    set_clock_offset(100)
+    wait_until(lambda: "clock is ahead" in mirror.read_output(), "the mirror reports the error")
+    mirror.terminate()
+    set_clock_offset(0)
+
+    mirror.run_promote("--source-fenced", "--skip-refused")
+
+    assert server.execute("GET", "hold") == "fan"

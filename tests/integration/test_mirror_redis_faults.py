@@ -8,6 +8,7 @@ import pytest
 from harness import get_error_code, wait_until
 from harness.command_relay import run_relay
 from harness.imports import run_failing_import, run_import, unfence_source
+from harness.ports import HOST
 from harness.programs import run_program
 from harness.reference_servers import REFERENCE_NAMES, form_reference_cluster
 
@@ -340,6 +341,95 @@ def test_deposed_primary_is_not_promoted(replicated_target):
     mirror.wait_until_current()
     mirror.promote_planned()
     assert replica.execute("GET", "order") == "1"
+
+
+def test_restarted_former_primary_is_not_promoted(replicated_target):
+    source, primary, replica, mirror = replicated_target
+    wait_until(lambda: replica.execute("FUNCTION", "LIST"), "the replica has the marker")
+    primary.kill()
+    replica.execute("REPLICAOF", "NO", "ONE")
+    source.execute("SET", "seat", "sold")
+    wait_until(lambda: replica.execute("GET", "seat") == "sold", "the mirror follows")
+    mirror.terminate()
+    primary.restart()
+    mirror.start()
+    wait_until(lambda: primary.execute("GET", "seat") == "sold", "the mirror has moved back")
+
+    result = mirror.run_promote(check=False)
+
+    assert result.returncode == 1 and f"{replica.address} has been promoted" in result.stderr
+
+
+def start_sentinel(start_reference, directory, primary, replica):
+    """Returns once it knows `replica`. It lacks the quorum for a failover of its own."""
+    config_path = directory / "sentinel.conf"
+    config_path.write_text(f"sentinel monitor shop {HOST} {primary.port} 2\n")
+    sentinel = start_reference("valkey", config_path, "--sentinel")
+    wait_until(
+        lambda: replica.address in str(sentinel.execute("SENTINEL", "REPLICAS", "shop")),
+        "Sentinel knows the replica",
+    )
+    return sentinel
+
+
+def test_dead_former_primary_that_sentinel_lists_only_causes_a_warning(
+    replicated_target, start_reference, tmp_path
+):
+    source, primary, replica, mirror = replicated_target
+    sentinel = start_sentinel(start_reference, tmp_path, primary, replica)
+    wait_until(lambda: replica.execute("FUNCTION", "LIST"), "the replica has the marker")
+    wait_until(lambda: sentinel.execute("SENTINEL", "FAILOVER", "shop"), "the failover starts")
+    wait_until(
+        lambda: primary.address in str(sentinel.execute("SENTINEL", "REPLICAS", "shop")),
+        "the failover has ended",
+    )
+    primary.kill()
+    source.execute("SET", "seat", "sold")
+    wait_until(lambda: replica.execute("GET", "seat") == "sold", "the mirror follows")
+    mirror.set_target_address(replica.address)
+    mirror.wait_until_current()
+
+    assert f"{primary.address} stays fenced" in mirror.run_promote().stderr
+
+
+def test_promoted_server_that_only_sentinel_knows_is_asked(
+    replicated_target, start_reference, tmp_path
+):
+    _, primary, _, mirror = replicated_target
+    mirror.terminate()
+    new_replica = start_reference("valkey")
+    new_replica.replicate_from(primary)
+    start_sentinel(start_reference, tmp_path, primary, new_replica)
+    new_replica.execute_script("ACL SETUSER default -slaveof -failover; REPLICAOF NO ONE")
+    new_replica.execute("ACL", "SETUSER", "default", "-replicaof")  # Sentinel cannot undo that.
+    wait_until(lambda: "connected_slaves:1" in primary.execute("INFO"), "it is not listed")
+
+    result = mirror.run_promote("--source-fenced", check=False)
+
+    assert result.returncode == 1 and f"{new_replica.address} has been promoted" in result.stderr
+
+
+def test_dead_replica_of_another_shard_does_not_stop_the_mirror(
+    start_cluster, start_reference, start_mirror
+):
+    source = start_cluster(1)
+    first, second, replica = (
+        start_reference("valkey", "--cluster-enabled", "yes") for _ in range(3)
+    )
+    form_reference_cluster([first, second])
+    replica.replicate_from(second)
+    replica_id, second_id = (server.execute("CLUSTER", "MYID") for server in (replica, second))
+    wait_until(
+        lambda: replica_id in str(first.execute("CLUSTER", "REPLICAS", second_id)),
+        "the first shard knows the replica",
+    )
+    start_mirror(source, first).wait_until_current()
+    replica.kill()
+    first.restart()
+
+    source.execute("SET", "b", 1)  # Slot 3300 is in the first shard.
+
+    wait_until(lambda: first.execute("DBSIZE") == 1, "the mirror continues")
 
 
 def test_deposed_cluster_primary_is_not_promoted(one_shard_target):

@@ -48,9 +48,6 @@ std::vector<client::Command> encode_elements(const std::string& key, const Entry
 
 Result<std::vector<client::Command>> encode_entry(KeyReader& reader, const std::string& key,
                                                   const Entry& entry, const TargetLimits& limits) {
-  if (limits.is_clock_ahead && has_deadline(entry)) {
-    return Error{"the target's clock is ahead of the source's, so the key would expire early"};
-  }
   const UnixTime deadline = entry.get_key_deadline();
   std::vector<client::Command> commands;
   if (entry.get_type() == ValueType::kString) {

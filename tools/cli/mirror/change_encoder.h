@@ -26,6 +26,7 @@ class ChangeEncoder {
   // Makes the next result repeat the keys with deadlines in its changed slots. Returns false if no
   // key has ever had one.
   bool repeat_expiring_keys() { return repeats_expiring_keys_ = has_encoded_deadline_; }
+  bool has_encoded_deadline() const { return has_encoded_deadline_; }
   // Returns the keys whose present values exceed the limits. The target may have earlier values.
   std::vector<RefusedKey> list_refused_keys() const;
 

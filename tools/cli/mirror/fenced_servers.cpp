@@ -1,6 +1,7 @@
 #include "cli/mirror/fenced_servers.h"
 
 #include <algorithm>
+#include <ranges>
 
 #include "cli/console.h"
 #include "cli/import/source_fence.h"
@@ -35,10 +36,10 @@ const std::string* find_primary_info(const FencedServers::PrimaryInfos& primarie
   return nullptr;
 }
 
-// `is_fenced_replica`: the server was recorded as a replica, and has the token. A former standalone
-// primary returns in that role too, until it is made a replica.
-bool is_promoted(bool is_fenced_replica, const SourceTopology& topology,
-                 const FencedServers::PrimaryInfos& primaries) {
+// `is_member`: the server has the token, or a Sentinel lists it. A former standalone primary that
+// has returned in that role counts too, because no server knows which of the two the clients use.
+bool is_other_primary(bool is_member, const SourceTopology& topology,
+                      const FencedServers::PrimaryInfos& primaries) {
   const std::string_view info = topology.info;
   if (get_info_text(info, "role") != "master" ||
       find_primary_info(primaries, "run_id", get_info_text(info, "run_id")) != nullptr) {
@@ -47,8 +48,21 @@ bool is_promoted(bool is_fenced_replica, const SourceTopology& topology,
   if (!topology.nodes.empty()) {
     return !topology.nodes.front().slots.is_empty();
   }
-  return is_fenced_replica || find_primary_info(primaries, "master_replid",
-                                                get_info_text(info, "master_replid2")) != nullptr;
+  return is_member || find_primary_info(primaries, "master_replid",
+                                        get_info_text(info, "master_replid2")) != nullptr;
+}
+
+// `nodes` is what a primary reports, with itself first. A failed-over node has no primary there.
+bool is_in_other_shard(const FencedServer& server, const std::vector<SourceClusterNode>& nodes,
+                       const FencedServers::PrimaryInfos& other_primaries) {
+  const auto node = std::ranges::find(nodes, server.endpoint, &SourceClusterNode::endpoint);
+  if (node == nodes.end()) {
+    return false;
+  }
+  const auto primary = std::ranges::find(nodes, node->primary_id, &SourceClusterNode::id);
+  return primary != nodes.end() ? other_primaries.contains(primary->endpoint)
+                                : find_primary_info(other_primaries, "master_replid2",
+                                                    server.replication_id) != nullptr;
 }
 
 }  // namespace
@@ -103,7 +117,9 @@ bool FencedServers::has_marked_history(SourceNode& primary, std::string_view inf
          });
 }
 
-Result<bool> FencedServers::verify_primary(SourceNode& primary, std::string_view info) const {
+Result<bool> FencedServers::verify_primary(SourceNode& primary,
+                                           const PrimaryInfos& primaries) const {
+  const std::string_view info = primaries.at(primary.get_endpoint());
   SLOTKV_ASSIGN_OR_RETURN(const bool is_recorded, has_recorded_history(primary, info));
   if (is_recorded || servers_.empty()) {
     return true;
@@ -114,6 +130,9 @@ Result<bool> FencedServers::verify_primary(SourceNode& primary, std::string_view
       has_marked_history(primary, info) &&
       (is_cluster_node(info) || servers_.front().endpoint == primary.get_endpoint() ||
        std::ranges::count(servers_, get_info_text(info, "run_id"), &FencedServer::run_id) > 0);
+  SLOTKV_ASSIGN_OR_RETURN(const SourceTopology own_topology, primary.fetch_unchecked_topology());
+  PrimaryInfos other_primaries = primaries;
+  other_primaries.erase(primary.get_endpoint());
   Result<bool> verdict = true;
   for (const FencedServer& server : servers_) {
     if (server.endpoint == primary.get_endpoint()) {
@@ -128,7 +147,7 @@ Result<bool> FencedServers::verify_primary(SourceNode& primary, std::string_view
     if (token && get_info_text(topology->info, "run_id") == server.run_id) {
       return false;
     }
-    if (!is_direct_successor) {
+    if (!is_direct_successor && !is_in_other_shard(server, own_topology.nodes, other_primaries)) {
       verdict = make_error(
           "the primary {} may have replicated newer writes from {}, which does not confirm this "
           "mirror's fence. A mirror with a new --dir and --replace overwrites them",
@@ -139,31 +158,44 @@ Result<bool> FencedServers::verify_primary(SourceNode& primary, std::string_view
   return verdict;
 }
 
-Status FencedServers::check_not_replaced(const PrimaryInfos& primaries, bool asks_all_servers) {
-  client::ConnectionOptions options = options_;
-  std::set<Endpoint> connected_replicas;
-  if (!asks_all_servers) {
-    options.connect_timeout = options.reply_timeout = kProbeTimeout;
-    for (const auto& [endpoint, info] : primaries) {
-      connected_replicas.merge(list_unlisted_replicas({.info = info}));
+Status FencedServers::check_not_replaced(const PrimaryInfos& primaries,
+                                         const std::set<Endpoint>& members, bool asks_all_servers) {
+  std::set<Endpoint> endpoints = members;
+  for (const FencedServer& server : servers_) {
+    endpoints.insert(server.endpoint);
+  }
+  for (const auto& [primary, info] : primaries) {
+    endpoints.erase(primary);
+    for (const Endpoint& replica :
+         asks_all_servers ? std::set<Endpoint>() : list_unlisted_replicas({.info = info})) {
+      endpoints.erase(replica);
     }
   }
-  for (const FencedServer& server : servers_) {
-    if (primaries.contains(server.endpoint) || connected_replicas.contains(server.endpoint) ||
-        (!asks_all_servers && read_monotonic_clock() < retry_times_[server.endpoint])) {
+  for (const Endpoint& endpoint : endpoints) {
+    const bool was_unreachable = retry_times_.contains(endpoint);
+    if (!asks_all_servers && was_unreachable &&
+        read_monotonic_clock() < retry_times_.at(endpoint)) {
       continue;
     }
-    SourceNode node(server.endpoint, options);
+    client::ConnectionOptions options = options_;
+    if (!asks_all_servers || was_unreachable) {
+      options.connect_timeout = options.reply_timeout = kProbeTimeout;
+    }
+    SourceNode node(endpoint, options);
     const Result<SourceTopology> topology = node.fetch_unchecked_topology();
-    const Result<int64_t> token = topology ? fetch_fence_token(node) : topology.get_error();
-    if (!token) {
-      retry_times_[server.endpoint] = read_monotonic_clock() + kProbeRetryInterval;
-    } else if (is_promoted(server.replication_id.empty() && *token == token_, *topology,
-                           primaries)) {
+    if (!topology) {
+      retry_times_[endpoint] = read_monotonic_clock() + kProbeRetryInterval;
+      continue;
+    }
+    retry_times_.erase(endpoint);
+    const Result<int64_t> token = fetch_fence_token(node);
+    if (is_other_primary(members.contains(endpoint) || (token && *token == token_), *topology,
+                         primaries)) {
       return make_error(
-          "the target's server {} has been promoted, so the mirror's primary may have been "
+          "the target's server {} has been promoted or has restarted as a primary, so the mirror's "
+          "primary may have been "
           "replaced. Make one of them a replica of the other",
-          sanitize_text(format_endpoint(server.endpoint)));
+          sanitize_text(format_endpoint(endpoint)));
     }
   }
   return {};
@@ -171,6 +203,9 @@ Status FencedServers::check_not_replaced(const PrimaryInfos& primaries, bool ask
 
 Status FencedServers::wait_for_replicas(const PrimaryInfos& primaries, Duration timeout) const {
   for (const FencedServer& server : servers_) {
+    if (retry_times_.contains(server.endpoint)) {
+      continue;
+    }
     SourceNode node(server.endpoint, options_);
     const auto check_offset = [&]() -> Status {
       const Result<client::Reply> info = node.run_checked_command({"INFO", "replication"});
@@ -194,14 +229,22 @@ Status FencedServers::wait_for_replicas(const PrimaryInfos& primaries, Duration 
   return {};
 }
 
-Status FencedServers::unfence_servers(bool skips_unreachable) const {
+Status FencedServers::unfence_servers(const std::set<Endpoint>& members,
+                                      bool skips_unreachable) const {
+  std::vector<FencedServer> servers = servers_;
+  for (const Endpoint& member : members) {  // An import may have fenced it.
+    if (std::ranges::count(servers_, member, &FencedServer::endpoint) == 0) {
+      servers.push_back({.endpoint = member});
+    }
+  }
   Status result;
-  for (size_t index = 1; index < servers_.size(); ++index) {
-    const FencedServer& server = servers_[index];
+  for (const FencedServer& server : servers | std::views::drop(1)) {
     SourceNode node(server.endpoint, options_);
     const auto unfence_server = [&]() -> Status {
       SLOTKV_ASSIGN_OR_RETURN(const int64_t token, fetch_fence_token(node));
-      return token == token_ ? unfence_node(node, /*may_have_mirror=*/false) : Status{};
+      return token == token_ || (members.contains(server.endpoint) && is_node_fenced(node))
+                 ? unfence_node(node, /*may_have_mirror=*/false)
+                 : Status{};
     };
     if (const Status status = unfence_server(); !status) {
       print_warning("{} stays fenced until it gets `slotkv unfence`: {}",

@@ -4,6 +4,7 @@
 // keeps the token when the fence is lifted. Nothing else lists a disconnected standalone server.
 
 #include <map>
+#include <set>
 
 #include "cli/import/source_node.h"
 #include "cli/mirror/target_identity.h"
@@ -26,16 +27,19 @@ class FencedServers {
 
   // `primary` has the token. Returns false if the fence was lifted on another server, whose writes
   // `primary` may have replicated. Fails while that is unknown.
-  Result<bool> verify_primary(SourceNode& primary, std::string_view info) const;
-  // Fails if another server has been promoted, of which a deposed primary knows nothing. Ignores
-  // the unreachable ones. Unless `asks_all_servers`, it also omits the connected replicas, and
-  // those that were recently unreachable.
-  Status check_not_replaced(const PrimaryInfos& primaries, bool asks_all_servers);
-  // Waits until each reachable replica has the offset that its primary has reported.
+  Result<bool> verify_primary(SourceNode& primary, const PrimaryInfos& primaries) const;
+  // Fails if another server is a primary too, of which a deposed one knows nothing. `members` are
+  // those that the cluster or a Sentinel lists. Ignores the unreachable servers. Unless
+  // `asks_all_servers`, it also omits the connected replicas, and those that were recently
+  // unreachable.
+  Status check_not_replaced(const PrimaryInfos& primaries, const std::set<Endpoint>& members,
+                            bool asks_all_servers);
+  // Follows check_not_replaced. Waits until each replica that has answered there has the offset
+  // that its primary has reported.
   Status wait_for_replicas(const PrimaryInfos& primaries, Duration timeout) const;
-  // Lifts the fence of each standalone server other than the primary that still has the token.
-  // Fails for an unreachable replica, unless `skips_unreachable`.
-  Status unfence_servers(bool skips_unreachable) const;
+  // Lifts the fence of each standalone server other than the primary that still has the token, and
+  // of the unrecorded `members`. Fails for an unreachable replica, unless `skips_unreachable`.
+  Status unfence_servers(const std::set<Endpoint>& members, bool skips_unreachable) const;
 
  private:
   // Whether `primary` is a recorded primary, and has replicated from no server since then.
@@ -49,7 +53,8 @@ class FencedServers {
   // What each primary had received as a replica, by run ID. While it is unchanged, so are its
   // writers, unless the server has ever run CONFIG RESETSTAT.
   std::map<std::string, std::string> replicated_bytes_;
-  std::map<Endpoint, MonotonicTime> retry_times_;  // Of check_not_replaced.
+  // Of the servers that did not answer the last request of check_not_replaced.
+  std::map<Endpoint, MonotonicTime> retry_times_;
 };
 
 }  // namespace slotkv::cli

@@ -11,6 +11,7 @@ namespace slotkv::cli {
 namespace {
 
 constexpr CheckedFile kMirrorStateFile{"mirror-state", "SKVMIRR1"};
+constexpr CheckedFile kEarlyExpiryFile{"early-expiry", "SKVMEXP1"};
 constexpr const char* kMirrorMetricsName = "mirror.prom";
 constexpr const char* kDrainRefusalName = "drain-refusal";
 
@@ -32,6 +33,23 @@ Result<std::optional<MirrorState>> read_mirror_state(const std::filesystem::path
 
 Status write_mirror_state(FileSystem& directory, const MirrorState& state) {
   return kMirrorStateFile.write_value(directory, state);
+}
+
+Result<UnixTime> read_early_expiry_time(const std::filesystem::path& directory) {
+  if (std::error_code error;
+      !std::filesystem::exists(directory / kEarlyExpiryFile.name, error) && !error) {
+    return UnixTime{};
+  }
+  return kEarlyExpiryFile.read_value<UnixTime>(directory, "a mirror");
+}
+
+Status write_early_expiry_time(FileSystem& directory, UnixTime time) {
+  return kEarlyExpiryFile.write_value(directory, time);
+}
+
+UnixTime estimate_source_time(const MirrorState& state) {
+  return std::max(std::chrono::floor<Milliseconds>(read_clocks().wall),
+                  state.time.value_or(UnixTime{}));
 }
 
 Status write_mirror_metrics(const std::filesystem::path& directory, UnixTime position_time) {

@@ -64,6 +64,12 @@ struct MirrorState {
 Result<std::optional<MirrorState>> read_mirror_state(const std::filesystem::path& directory);
 // Atomic and durable.
 Status write_mirror_state(FileSystem& directory, const MirrorState& state);
+// The *early expiry time* is the latest that the target's clock has shown while it was ahead. The
+// target may lack the keys and fields with earlier deadlines. It is zero if none is stored.
+Result<UnixTime> read_early_expiry_time(const std::filesystem::path& directory);
+Status write_early_expiry_time(FileSystem& directory, UnixTime time);
+// Estimates the source's present time without asking it.
+UnixTime estimate_source_time(const MirrorState& state);
 // Writes the file for the textfile collector of Prometheus's node exporter.
 Status write_mirror_metrics(const std::filesystem::path& directory, UnixTime position_time);
 bool has_mirror_metrics(const std::filesystem::path& directory);

@@ -22,11 +22,11 @@ class MirrorTarget {
 
   // Also finds the primaries, which the other functions require.
   virtual Result<TargetIdentity> refresh_identity() = 0;
-  virtual Status set_fenced(bool is_fenced) = 0;
+  virtual Status set_fence() = 0;
   // Replaces TargetIdentity::fenced_servers, which refresh_identity then extends.
   virtual void set_fenced_servers(const std::vector<FencedServer>& /*servers*/) {}
-  // Follows set_fenced(false). See FencedServers::unfence_servers.
-  virtual Status unfence_disconnected_servers(bool /*skips_unreachable*/) { return {}; }
+  // Fails if a replica stays fenced, unless `skips_unreachable` and the target is standalone.
+  virtual Status lift_fence(bool skips_unreachable) = 0;
   // Makes this mirror the only one that may write to the fenced target, until the fence is lifted.
   virtual Status store_fence_owner() = 0;
   // Follows a refresh_identity that shows this mirror as the owner. See fence_marker.h.

@@ -140,17 +140,18 @@ class RedisTarget final : public MirrorTarget {
   }
 
   Status check_not_replaced(bool asks_all_servers) override {
-    return fenced_servers_.check_not_replaced(primary_infos_, asks_all_servers);
+    std::set<Endpoint> members;
+    if (asks_all_servers) {
+      members = is_cluster_ ? std::set(members_.begin(), members_.end()) : fetch_sentinel_members();
+    }
+    return fenced_servers_.check_not_replaced(primary_infos_, members, asks_all_servers);
   }
 
   Status wait_for_replicas(Duration timeout) override {
     return fenced_servers_.wait_for_replicas(primary_infos_, timeout);
   }
 
-  Status set_fenced(bool is_fenced) override {
-    if (!is_fenced) {
-      return unfence_source(get_node(primaries_.begin()->first));
-    }
+  Status set_fence() override {
     for (const Endpoint& endpoint : std::views::keys(primaries_)) {
       SLOTKV_RETURN_IF_ERROR(check_other_databases_empty(get_node(endpoint), database_index_));
     }
@@ -165,14 +166,34 @@ class RedisTarget final : public MirrorTarget {
     sync_history_.clear();
   }
 
-  Status unfence_disconnected_servers(bool skips_unreachable) override {
-    // A cluster lists its disconnected nodes, so set_fenced has covered them.
-    return is_cluster_ ? Status{} : fenced_servers_.unfence_servers(skips_unreachable);
+  Status lift_fence(bool skips_unreachable) override {
+    SLOTKV_RETURN_IF_ERROR(unfence_source(get_node(primaries_.begin()->first)));
+    // A cluster lists its disconnected nodes, so the traversal has covered them.
+    return is_cluster_
+               ? Status{}
+               : fenced_servers_.unfence_servers(fetch_sentinel_members(), skips_unreachable);
   }
 
  private:
   SourceNode& get_node(const Endpoint& endpoint) {
     return nodes_.try_emplace(endpoint, endpoint, options_).first->second;
+  }
+
+  // Returns the servers that a Sentinel of the target knows. Only the first call asks, because it
+  // waits for an announcement.
+  const std::set<Endpoint>& fetch_sentinel_members() {
+    if (!sentinel_members_) {
+      Result<std::set<Endpoint>> servers =
+          fetch_sentinel_servers(get_node(primaries_.begin()->first));
+      if (!servers) {
+        print_warning(
+            "a disconnected server may stay fenced or have been promoted, since Sentinel cannot be "
+            "asked: {}",
+            servers.get_error().message);
+      }
+      sentinel_members_ = servers ? *std::move(servers) : std::set<Endpoint>();
+    }
+    return *sentinel_members_;
   }
 
   bool has_own_token(SourceNode& node) const {
@@ -194,9 +215,9 @@ class RedisTarget final : public MirrorTarget {
 
   // All primaries have the token. Makes `identity` foreign if it is stale on one of them.
   Status verify_primaries(TargetIdentity& identity) {
-    for (const auto& [endpoint, info] : primary_infos_) {
+    for (const Endpoint& endpoint : std::views::keys(primary_infos_)) {
       SLOTKV_ASSIGN_OR_RETURN(const bool is_token_valid,
-                              fenced_servers_.verify_primary(get_node(endpoint), info));
+                              fenced_servers_.verify_primary(get_node(endpoint), primary_infos_));
       if (!is_token_valid) {
         identity.foreign_count = std::exchange(identity.owned_count, 0);
         return {};
@@ -218,6 +239,13 @@ class RedisTarget final : public MirrorTarget {
     candidates.insert(candidates.end(), fenced_members_.begin(), fenced_members_.end());
     for (auto member = candidates.begin(); !topology && member != candidates.end(); ++member) {
       topology = get_node(seed_ = *member).fetch_unchecked_topology();
+    }
+    // A replica that was promoted before its primary failed is no longer among those members.
+    for (const FencedServer& server : fenced_servers_.get_servers()) {
+      if (!topology && std::ranges::count(candidates, server.endpoint) == 0 &&
+          has_own_token(get_node(server.endpoint))) {
+        topology = get_node(seed_ = server.endpoint).fetch_unchecked_topology();
+      }
     }
     if (topology && topology->nodes.empty()) {
       if (const std::optional<Endpoint> upstream = parse_upstream(topology->info);
@@ -382,6 +410,7 @@ class RedisTarget final : public MirrorTarget {
   FencedServers fenced_servers_;
   bool is_cluster_ = false;
   std::vector<Endpoint> members_;
+  std::optional<std::set<Endpoint>> sentinel_members_;
   FencedServers::PrimaryInfos primary_infos_;  // From refresh_identity.
   std::map<Endpoint, std::string> loaded_markers_;
   bool has_reported_marker_refusal_ = false;

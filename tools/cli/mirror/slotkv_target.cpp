@@ -85,9 +85,10 @@ class SlotkvTarget final : public MirrorTarget {
   // One primary stores a library on every shard.
   std::vector<Endpoint> list_library_nodes() const override { return {primaries_.begin()->first}; }
 
-  Status set_fenced(bool is_fenced) override {
-    return is_fenced ? run_config_set(cluster_, {"read-only", "yes"})
-                     : run_config_unset(cluster_, {"read-only"});
+  Status set_fence() override { return run_config_set(cluster_, {"read-only", "yes"}); }
+
+  Status lift_fence(bool /*skips_unreachable*/) override {
+    return run_config_unset(cluster_, {"read-only"});
   }
 
  private:

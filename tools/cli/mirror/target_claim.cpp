@@ -28,7 +28,7 @@ Status claim_target(MirrorTarget& target, MirrorState& state, FileSystem& direct
           key_count);
     }
     if (!identity.is_fenced()) {
-      SLOTKV_RETURN_IF_ERROR(target.set_fenced(true));
+      SLOTKV_RETURN_IF_ERROR(target.set_fence());
       SLOTKV_RETURN_IF_ERROR(retry_until_success(timeout, inspect_target));
     }
     // A service that restarts with --replace in its command line must not use it a second time.

@@ -24,8 +24,14 @@ struct ShardPosition {
   uint64_t get_position_number() const { return value >> kAttemptBitCount; }
 };
 
-// A Redis target whose clock is further ahead of the source's gets no deadline.
+// A Redis target whose clock is further ahead of the source's expires keys early.
 inline constexpr Duration kMaxTargetClockLead = 5s;
+
+// `clock_offset` is a Unix time minus the local monotonic time.
+inline UnixTime compute_present_time(Duration clock_offset) {
+  return UnixTime(
+      std::chrono::floor<Milliseconds>(read_monotonic_clock().time_since_epoch() + clock_offset));
+}
 
 struct TargetLimits {
   // Its RESTORE accepts slotkv's payload of a hash with field deadlines, and limits the size of its
@@ -33,7 +39,6 @@ struct TargetLimits {
   bool is_slotkv = false;
   size_t max_argument_bytes = SIZE_MAX;
   bool has_field_deadlines = true;
-  bool is_clock_ahead = false;  // Of the source's, so it would delete keys before their deadlines.
   UnixTime max_field_deadline = UnixTime::max();
   SlotSet compact_slots;  // Their primaries need BackLengthWidth::kCompact.
 

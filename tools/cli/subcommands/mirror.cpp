@@ -18,7 +18,7 @@ namespace slotkv::cli {
 namespace {
 
 constexpr Duration kMirrorStepInterval = 20ms;
-constexpr Duration kTargetCheckInterval = 1s;
+constexpr Milliseconds kTargetCheckInterval = 1s;
 constexpr Duration kRefusedKeyRetryInterval = 200ms;
 
 enum class SourceFence : uint8_t { kUnset, kSet, kRefused };
@@ -26,13 +26,14 @@ enum class SourceFence : uint8_t { kUnset, kSet, kRefused };
 class Mirror {
  public:
   Mirror(ClusterClient& source, const MirrorOptions& options, MirrorTarget& target,
-         FileSystem& directory, MirrorState state)
+         FileSystem& directory, MirrorState state, UnixTime early_expiry_time)
       : options_(options),
         target_(target),
         directory_(directory),
         state_(std::move(state)),
         credentials_(source.get_connections().get_options().credentials),
-        feed_(source) {}
+        feed_(source),
+        early_expiry_time_(early_expiry_time) {}
 
   // Returns after a stop signal, a request of `promote`, or an error that a retry cannot resolve.
   Status follow_source() {
@@ -75,12 +76,32 @@ class Mirror {
 
   // The result changes back only at half the limit, because each change sends all keys again.
   bool is_target_clock_ahead() const {
-    const std::optional<Duration> source_offset = feed_.estimate_clock_offset();
-    const bool was_ahead = encoder_ && encoder_->get_limits().is_clock_ahead;
-    if (!source_offset || !target_clock_offset_) {
-      return was_ahead;
+    if (!target_clock_offset_) {
+      return false;
     }
-    return *target_clock_offset_ - *source_offset > kMaxTargetClockLead / (was_ahead ? 2 : 1);
+    const std::optional<Duration> source_offset = feed_.estimate_clock_offset();
+    const UnixTime source_time =
+        source_offset ? compute_present_time(*source_offset) : estimate_source_time(state_);
+    return compute_present_time(*target_clock_offset_) - source_time >
+           kMaxTargetClockLead / (is_clock_ahead_ ? 2 : 1);
+  }
+
+  bool is_expiring_keys_early() const {
+    return is_clock_ahead_ && (!is_copy_stored_ || encoder_->has_encoded_deadline());
+  }
+
+  // Needs no position, because the source may be lost.
+  Status store_early_expiry_time() {
+    if (!is_expiring_keys_early()) {
+      return {};
+    }
+    is_target_current_ = false;
+    print_new_warning("the target's clock is ahead of the source's, so it expires keys early");
+    const UnixTime time = compute_present_time(target_clock_offset_.value_or(Duration()));
+    return time > early_expiry_time_
+               ? write_early_expiry_time(directory_,
+                                         early_expiry_time_ = time + kTargetCheckInterval)
+               : Status{};
   }
 
   // Returns whether `status` is a success. Otherwise the next step checks the target again.
@@ -95,8 +116,7 @@ class Mirror {
 
   // Returns false if the target is unavailable.
   Result<bool> check_target() {
-    if (read_monotonic_clock() < next_check_time_ &&
-        is_target_clock_ahead() == encoder_->get_limits().is_clock_ahead) {
+    if (read_monotonic_clock() < next_check_time_ && is_target_clock_ahead() == is_clock_ahead_) {
       return true;
     }
     Result<TargetIdentity> identity = target_.refresh_identity();
@@ -108,18 +128,20 @@ class Mirror {
       return Error{"the target is no longer fenced for this mirror, so it may have other writes"};
     }
     state_.fenced_servers = identity->fenced_servers;
+    target_clock_offset_ = identity->clock_offset;
+    const bool was_clock_ahead = std::exchange(is_clock_ahead_, is_target_clock_ahead());
+    needs_copy_ |= was_clock_ahead && !is_clock_ahead_;
+    SLOTKV_RETURN_IF_ERROR(store_early_expiry_time());
     if (!record_target_status(target_.store_fence_markers())) {
       return false;
     }
-    target_clock_offset_ = identity->clock_offset;
-    identity->limits.is_clock_ahead = is_target_clock_ahead();
     primary_status_ = target_.check_not_replaced(/*asks_all_servers=*/false);
     is_target_current_ &= static_cast<bool>(primary_status_);
     const bool has_lost_writes = !has_acknowledged_writes(state_, *identity);
     if (has_lost_writes) {
       SLOTKV_RETURN_IF_ERROR(write_mirror_metrics(options_.directory, {}));
     }
-    if (!encoder_ || has_lost_writes || encoder_->get_limits() != identity->limits) {
+    if (needs_copy_ || has_lost_writes || encoder_->get_limits() != identity->limits) {
       const Result<std::vector<std::string>> keys = target_.list_keys();
       if (!keys) {
         return record_target_status(keys.get_error());
@@ -140,6 +162,8 @@ class Mirror {
     state_.shard_positions = identity.shard_positions;
     state_.position_number = std::max(state_.position_number, find_max_position_number(identity));
     state_.commands = {};
+    needs_copy_ = false;
+    is_copy_stored_ = false;
     is_first_position_ = true;
     is_position_pending_ = false;
     is_target_current_ = false;
@@ -174,7 +198,12 @@ class Mirror {
     state_.source_endpoints = is_final ? list_endpoints(*feed_.get_map()) : std::vector<Endpoint>();
     is_position_pending_ = true;
     is_target_current_ = false;
-    return write_mirror_state(directory_, state_);
+    const bool has_all_keys = !std::exchange(is_copy_stored_, true);
+    SLOTKV_RETURN_IF_ERROR(store_early_expiry_time());
+    SLOTKV_RETURN_IF_ERROR(write_mirror_state(directory_, state_));
+    return has_all_keys && !is_expiring_keys_early() && early_expiry_time_ != UnixTime{}
+               ? write_early_expiry_time(directory_, early_expiry_time_ = {})
+               : Status{};
   }
 
   // The feed advances concurrently, until the function returns.
@@ -187,6 +216,9 @@ class Mirror {
     is_position_pending_ = !state_.commands.empty();
     if (is_position_pending_) {
       next_apply_time_ = read_monotonic_clock() + kRefusedKeyRetryInterval;
+    }
+    if (is_expiring_keys_early()) {
+      return {};
     }
     if (!refused_keys.empty()) {
       print_new_warning("the target is incomplete while it refuses keys, such as " +
@@ -267,8 +299,12 @@ class Mirror {
   MirrorState state_;  // Unlike the stored state, it omits the commands that are applied.
   const client::Credentials credentials_;
   ClusterFeed feed_;
+  UnixTime early_expiry_time_;  // The stored one.
 
   std::optional<ChangeEncoder> encoder_;
+  bool needs_copy_ = true;
+  bool is_copy_stored_ = false;       // A position of `encoder_` is.
+  bool is_clock_ahead_ = false;       // Of the target, at the last check.
   bool is_first_position_ = true;     // Of `encoder_`.
   bool is_position_pending_ = false;  // The target has yet to apply `state_`.
   bool is_target_current_ = false;    // It has all keys of `state_`.
@@ -314,8 +350,10 @@ Status run_mirror(ClusterClient& source, const MirrorOptions& options) {
   if (!state.time || !has_mirror_metrics(options.directory)) {
     SLOTKV_RETURN_IF_ERROR(write_mirror_metrics(options.directory, {}));
   }
+  SLOTKV_ASSIGN_OR_RETURN(const UnixTime early_expiry_time,
+                          read_early_expiry_time(options.directory));
   client::install_stop_signal_handler();
-  Mirror mirror(source, options, *target, *directory, std::move(state));
+  Mirror mirror(source, options, *target, *directory, std::move(state), early_expiry_time);
   Status status = mirror.follow_source();
   directory.reset();  // `promote` need not wait for the threads that read a silent source.
   return status;

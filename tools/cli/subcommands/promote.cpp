@@ -51,6 +51,7 @@ class Promotion {
     // Neither a wrong --to nor a stalled replica may stop the source's writes.
     SLOTKV_RETURN_IF_ERROR(verify_target());
     SLOTKV_RETURN_IF_ERROR(wait_for_replicas());
+    initial_clock_offset_ = identity_.clock_offset;
     SLOTKV_RETURN_IF_ERROR(end_mirror());
     SLOTKV_ASSIGN_OR_RETURN(state_, read_existing_mirror_state(options_.directory));
     target_.set_fenced_servers(state_.fenced_servers);
@@ -113,7 +114,9 @@ class Promotion {
     const auto run_attempt = [&]() -> Status {
       SLOTKV_ASSIGN_OR_RETURN(identity_, target_.refresh_identity());
       verdict = check_promotable(state_, identity_, /*is_mirror_running=*/!directory_);
-      return verdict ? action() : verdict;
+      SLOTKV_RETURN_IF_ERROR(verdict);
+      SLOTKV_RETURN_IF_ERROR(store_early_expiry_time());
+      return action();
     };
     return retry_until_success(timeout_, run_attempt, [&] { return verdict; });
   }
@@ -131,14 +134,47 @@ class Promotion {
                : target_.wait_for_replicas(timeout_);
   }
 
-  // A planned switch needs no such check, because its mirror has compared the source's clock.
-  bool is_target_clock_ahead() const {
-    const ClockReading now = read_clocks();
-    const Duration source_time = std::max<Duration>(
-        now.wall.time_since_epoch(), state_.time.value_or(UnixTime{}).time_since_epoch());
-    return options_.is_source_fenced && identity_.clock_offset &&
-           now.monotonic.time_since_epoch() + *identity_.clock_offset >
-               source_time + kMaxTargetClockLead;
+  bool is_ahead_of_source(UnixTime time) const {
+    UnixTime source_time = estimate_source_time(state_);
+    // The mirror has compared that offset with the source's clock, from which this host's may
+    // differ.
+    if (state_.drain_request_id == request_id_ && initial_clock_offset_) {
+      source_time = std::max(source_time, compute_present_time(*initial_clock_offset_));
+    }
+    return time > source_time + kMaxTargetClockLead;
+  }
+
+  // A correction of the clock restores no key, so a repeated command must know of the error.
+  Status store_early_expiry_time() {
+    if (!directory_ || !identity_.clock_offset || state_.stage == MirrorStage::kPromoted) {
+      return {};
+    }
+    const UnixTime time = compute_present_time(*identity_.clock_offset);
+    SLOTKV_ASSIGN_OR_RETURN(const UnixTime stored_time, read_early_expiry_time(options_.directory));
+    return is_ahead_of_source(time) && time > stored_time
+               ? write_early_expiry_time(*directory_, time)
+               : Status{};
+  }
+
+  // The keys that have expired early stop mattering once the source's time reaches their deadlines.
+  Status check_no_early_expiry() const {
+    SLOTKV_ASSIGN_OR_RETURN(const UnixTime time, read_early_expiry_time(options_.directory));
+    if (!is_ahead_of_source(time)) {
+      return {};
+    }
+    const std::string message = format_text(
+        "the target may lack the keys with deadlines before {}, because its clock is ahead or has "
+        "been",
+        describe_restore_time(time));
+    if (options_.skips_refused) {
+      print_warning("{}", message);
+      return {};
+    }
+    return make_error(
+        "{}. Correct the clock and let `slotkv mirror` send them again, or wait until that time, "
+        "or "
+        "pass --source-fenced and --skip-refused to promote without them. {}",
+        message, options_.is_source_fenced ? "Nothing was promoted" : kReadOnlySourceAdvice);
   }
 
   bool is_source_drained() const {
@@ -229,9 +265,6 @@ class Promotion {
     if (!state_.reserved_slots.is_empty()) {
       refusals.push_back(state_.describe_reserved_slots());
     }
-    if (is_target_clock_ahead()) {
-      refusals.emplace_back("keys with deadlines, because its clock is ahead of this host's");
-    }
     std::vector<client::Command> deletions;  // A refused key may have an earlier value.
     for (const RefusedKey& key : refused_keys) {
       refusals.push_back(key.describe_refusal());
@@ -261,11 +294,12 @@ class Promotion {
     SLOTKV_RETURN_IF_ERROR(verify_target());
     SLOTKV_RETURN_IF_ERROR(wait_for_replicas());
     SLOTKV_RETURN_IF_ERROR(verify_source());
+    SLOTKV_RETURN_IF_ERROR(check_no_early_expiry());
     state_.fenced_servers = identity_.fenced_servers;
     SLOTKV_RETURN_IF_ERROR(store_stage(MirrorStage::kPromoting));
     SLOTKV_RETURN_IF_ERROR(verify_target());  // The source may have taken long to answer.
-    SLOTKV_RETURN_IF_ERROR(target_.set_fenced(false));
-    SLOTKV_RETURN_IF_ERROR(target_.unfence_disconnected_servers(options_.skips_refused));
+    SLOTKV_RETURN_IF_ERROR(options_.skips_refused ? Status{} : check_no_early_expiry());
+    SLOTKV_RETURN_IF_ERROR(target_.lift_fence(options_.skips_refused));
     if (!state_.has_fence_owner) {  // Release 0.4.0 has begun, which loaded the libraries last.
       SLOTKV_ASSIGN_OR_RETURN(const auto refusals, load_libraries(/*passes_fence=*/false));
       SLOTKV_RETURN_IF_ERROR(report_refusals(refusals));
@@ -295,6 +329,7 @@ class Promotion {
       std::to_string(draw_random_id()) + (options_.replaces_keys ? kReplaceRequestSuffix : "");
   std::unique_ptr<FileSystem> directory_;             // Null until the mirror has ended.
   std::optional<MonotonicTime> mirror_running_time_;  // The last at which it had not ended.
+  std::optional<Duration> initial_clock_offset_;      // Of the target, before the mirror has ended.
   TargetIdentity identity_;                           // The last one read.
 };
 

@@ -135,6 +135,7 @@ Status run_config_unset(ClusterClient& cluster, const std::vector<std::string>& 
 Status run_import(ClusterClient& cluster, const ImportOptions& options);
 // Lets every node of the source at `url` accept writes again after `import --follow`.
 Status run_unfence(const std::string& url, const client::CredentialOptions& credential_options);
+// For a promotion. Omits the standalone servers that only a Sentinel lists.
 Status unfence_source(const SourceNode& seed);
 
 Status run_mirror(ClusterClient& source, const MirrorOptions& options);

@@ -27,8 +27,8 @@ std::set<std::string> list_source_ids(const SourceTopology& topology) {
 // Traverses the source from any of its nodes, since the primary may have changed since the fence.
 class SourceUnfencer {
  public:
-  SourceUnfencer(client::ConnectionOptions options, bool may_have_mirror)
-      : options_(std::move(options)), may_have_mirror_(may_have_mirror) {}
+  SourceUnfencer(client::ConnectionOptions options, bool is_promotion)
+      : options_(std::move(options)), is_promotion_(is_promotion) {}
 
   Status unfence_source(const Endpoint& seed) {
     add_node(seed, /*is_known_member=*/true);
@@ -77,9 +77,9 @@ class SourceUnfencer {
     if (upstream && topology.nodes.empty()) {
       add_node(*upstream);
     }
-    SLOTKV_RETURN_IF_ERROR(unfence_node(node, may_have_mirror_));
+    SLOTKV_RETURN_IF_ERROR(unfence_node(node, /*may_have_mirror=*/!is_promotion_));
     print_line("Unfenced {}", sanitize_text(format_endpoint(endpoint)));
-    if (topology.nodes.empty() && run_ids_.size() == 1) {
+    if (!is_promotion_ && topology.nodes.empty() && run_ids_.size() == 1) {
       add_sentinel_servers(node);
     }
     return {};
@@ -99,7 +99,7 @@ class SourceUnfencer {
   }
 
   client::ConnectionOptions options_;
-  bool may_have_mirror_;  // See unfence_node.
+  bool is_promotion_;  // It has ended its mirror, and covers the disconnected servers itself.
   std::deque<Endpoint> pending_endpoints_;
   std::map<Endpoint, bool> is_known_member_;  // Otherwise the server's own report decides.
   std::set<std::string> source_ids_;
@@ -112,12 +112,12 @@ class SourceUnfencer {
 
 Status run_unfence(const std::string& url, const client::CredentialOptions& credential_options) {
   SLOTKV_ASSIGN_OR_RETURN(const SourceNode seed, SourceNode::parse_url(url, credential_options));
-  return SourceUnfencer(seed.get_options(), /*may_have_mirror=*/true)
+  return SourceUnfencer(seed.get_options(), /*is_promotion=*/false)
       .unfence_source(seed.get_endpoint());
 }
 
 Status unfence_source(const SourceNode& seed) {
-  return SourceUnfencer(seed.get_options(), /*may_have_mirror=*/false)
+  return SourceUnfencer(seed.get_options(), /*is_promotion=*/true)
       .unfence_source(seed.get_endpoint());
 }
 
