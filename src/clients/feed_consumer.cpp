@@ -94,16 +94,13 @@ void FeedConsumer::handle_response(FeedResponse response) {
                       feed.dependencies.handoffs.end());
     }
     feed.dependencies = *std::move(response.dependencies);
-    adopt_witness(feed);
     for (const MessageDependency& handoff : feed.dependencies.handoffs) {
       ensure_feed(handoff.source_id);
     }
+    adopt_witness(feed);
     for (const ShardId removed_id : feed.dependencies.removed_shard_ids) {
       ensure_feed(removed_id);
     }
-  }
-  if (response.barrier_time > old_barrier_time) {
-    feed.other_starts.clear();
   }
   if (response.has_gap) {
     feed.deliveries.push_back(
@@ -256,7 +253,14 @@ void FeedConsumer::add_feed(FeedSource source) {
   const MonotonicTime time =
       source.scope == FeedScope::kClusterMessages ? *cluster_open_time_ : *open_time_;
   Feed feed{.reader = {context_, std::move(source), time}, .progress_time = context_.now};
-  for (const auto& [other_key, other] : feeds_) {
+  // Once every feed has a start of its own, no chain of witnesses needs the earlier additions.
+  const bool are_all_started = std::ranges::all_of(feeds_, [](const auto& entry) {
+    return entry.second.has_ended || entry.second.start_time >= entry.second.reader.get_open_time();
+  });
+  for (auto& [other_key, other] : feeds_) {
+    if (are_all_started) {
+      other.other_starts.clear();
+    }
     if (const MonotonicTime start_time = std::min(other.start_time, context_.confirmed_time);
         start_time >= time && other_key.second != FeedScope::kRegistration) {
       feed.other_starts[other_key.first] = {start_time,
@@ -266,16 +270,23 @@ void FeedConsumer::add_feed(FeedSource source) {
   feeds_.emplace(key, std::move(feed));
 }
 
-// After a later forced recovery, the witness may no longer have named the shard.
+// A subscription that has preceded the witness has preceded the shard too, so the witness's own
+// witness follows in the list, and so on. After a later forced recovery, a witness may no longer
+// have named its shard.
 void FeedConsumer::adopt_witness(Feed& feed) {
-  std::erase_if(feed.dependencies.handoffs, [&](const MessageDependency& dependency) {
-    if (const auto start = feed.other_starts.find(dependency.source_id);
-        dependency.is_witness() && start != feed.other_starts.end() &&
+  const Feed* named_feed = &feed;
+  for (const MessageDependency& dependency : feed.dependencies.handoffs) {
+    if (!dependency.is_witness() || named_feed == nullptr) {
+      continue;
+    }
+    if (const auto start = named_feed->other_starts.find(dependency.source_id);
+        start != named_feed->other_starts.end() &&
         start->second.epoch <= get_source_cursor(dependency).epoch) {
       feed.start_time = std::max(feed.start_time, start->second.time);
     }
-    return dependency.is_witness();
-  });
+    named_feed = find_feed(dependency.source_id);
+  }
+  std::erase_if(feed.dependencies.handoffs, std::mem_fn(&MessageDependency::is_witness));
 }
 
 void FeedConsumer::ensure_feed(ShardId shard_id) {

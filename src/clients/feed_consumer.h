@@ -72,7 +72,7 @@ class FeedConsumer {
   };
   struct Feed {
     FeedReader reader;
-    // Of the other shards, when this one became known. Kept until the first barrier.
+    // Of the other shards, when this one became known.
     std::map<ShardId, FeedStart> other_starts;
     LogIndex first_index;  // The entries through it have preceded every confirmation.
     std::deque<Delivery> deliveries;

@@ -4,6 +4,7 @@
 
 #include "commands/scripts/script_catalog.h"
 #include "topology/cluster_map.h"
+#include "topology/message_dependency.h"
 
 namespace slotkv {
 
@@ -49,8 +50,9 @@ struct CatalogMessage {
     std::vector<CatalogEntry> entries;
     bool is_complete = false;  // The sender has no kIncompleteCatalogRecordName.
     static constexpr size_t kVersion4FieldCount = 3;
-    uint64_t witness_term =
-        0;  // Zero unless all of its members name shards. See kWitnessRecordName.
+    // The sender, its own witness, and so on. Empty unless all of the sender's members name shards.
+    // See kWitnessRecordName.
+    MessageDependencies witnesses;
   };
   // For a spare, which has no log.
   struct SettingsUpdate {

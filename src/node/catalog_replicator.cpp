@@ -176,7 +176,12 @@ void CatalogReplicator::handle_body(const Route& sender,
   }
   CatalogMessage::PullReply reply{node_.log.get_shard_id(), {}, is_complete()};
   if (kMessageOrderFeature.is_enabled(node_.log.get_format_version())) {
-    reply.witness_term = node_.log.get_term().value;
+    reply.witnesses = read_dependencies(keyspace_.get_records(), kWitnessRecordName);
+    const auto first_removed = std::ranges::find_if(
+        reply.witnesses, [this](ShardId id) { return node_.cluster_map.is_shard_removed(id); },
+        &MessageDependency::source_id);
+    reply.witnesses.erase(first_removed, reply.witnesses.end());
+    reply.witnesses.insert(reply.witnesses.begin(), {reply.shard_id, node_.log.get_term().value});
   }
   for (const auto& [key, item] : catalog_.get_items()) {
     if (known_versions[key] < item.entry.version) {
@@ -192,10 +197,8 @@ void CatalogReplicator::handle_body(const Route& /*sender*/,
   if (!is_complete()) {
     pulled_shard_ids_.insert(reply.shard_id);
     if (reply.is_complete) {
-      if (reply.witness_term != 0) {
-        keyspace_.set_record(
-            kWitnessRecordName,
-            encode_value(MessageDependencies{{reply.shard_id, reply.witness_term}}));
+      if (!reply.witnesses.empty()) {
+        keyspace_.set_record(kWitnessRecordName, encode_value(reply.witnesses));
       }
       mark_complete();
     }

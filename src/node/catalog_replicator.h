@@ -79,8 +79,18 @@ class CatalogReplicator {
     CatalogPrecondition precondition;
     ShardId sequencer_id;
     MonotonicTime next_repair_time;
+    MonotonicTime read_time;  // The start of the last read phase.
+    // Of the first read since the submission. No shard has stored a higher one before that.
+    std::optional<uint64_t> initial_max_sequence;
+    // It replaces equal content that may have followed its client's departure.
+    bool replaces_later_entry = false;
     bool is_sequenced = false;  // The sequencer has stored the entries.
     bool is_overtaken = false;  // The read phase has found a change since the submission.
+  };
+  // The queue of sequenced changes waits while a proxy renews the presence of a client.
+  struct AwaitedRenewal {
+    uint64_t client_id = 0;
+    MonotonicTime deadline;
   };
   struct HeldMessage {
     Route recipient;
@@ -93,18 +103,19 @@ class CatalogReplicator {
   void advance_work(bool is_primary, bool can_propose);
 
   // The part of the node that has the command, in catalog_replicator_rounds.cpp.
+  void submit_round(std::shared_ptr<CatalogChange> change);
   void advance_rounds();
   CatalogChange::State advance_round(Round& round);
   bool is_abandoned(const Round& round) const;
   // Returns the final state if `change` would undo a later one.
-  std::optional<CatalogChange::State> refuse_overtaken_change(CatalogChange& change) const;
+  std::optional<CatalogChange::State> refuse_overtaken_change(Round& round);
   void begin_phase(Round& round, Phase phase);
   CatalogChange::State restart_round(Round& round);
   bool send_requests(Round& round, const std::vector<const ShardRecord*>& shards);
   CatalogChange::State finish_phase(Round& round);
   CatalogChange::State finish_read_phase(Round& round);
   CatalogChange::State finish_reserve_phase(Round& round);
-  CatalogChange::State acknowledge_change(const CatalogChange& change);
+  CatalogChange::State acknowledge_change(const Round& round);
   void repair_divergent_shards(Round& round);
   void probe_silent_shards();
   void record_confirmation(const CatalogMessage::Confirmation& confirmation);
@@ -150,6 +161,8 @@ class CatalogReplicator {
   ClusterId settings_cluster_id_;
 
   std::list<Round> rounds_;
+  // After its deadline, the queue awaits no other until some renewal has arrived.
+  std::optional<AwaitedRenewal> awaited_renewal_;
   uint64_t next_round_id_;
   size_t sent_bytes_ = 0;  // In this batch.
   std::set<ShardId>

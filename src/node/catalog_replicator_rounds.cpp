@@ -14,6 +14,7 @@ using State = CatalogChange::State;
 constexpr Duration kRoundTimeout = 3s;
 // After this time, a change with skips_silent_shards needs only one confirmation.
 constexpr Duration kSilenceTimeout = 1s;
+constexpr Duration kRenewalTimeout = 500ms;
 constexpr Duration kRetryInterval = 100ms;
 constexpr Duration kRetryIntervalPerByte = std::chrono::microseconds(1);
 constexpr size_t kMaxSentBytesPerBatch = 4 * kMiB;
@@ -47,17 +48,33 @@ void assign_version(CatalogChange& change, uint64_t sequence, uint64_t salt) {
 
 }  // namespace
 
+void CatalogReplicator::submit_round(std::shared_ptr<CatalogChange> change) {
+  const MonotonicTime now = node_.now.monotonic;
+  auto position = rounds_.end();
+  if (const ClientPresence& presence = change->presence; awaited_renewal_ && change->is_proxied &&
+                                                         presence.client_id != 0 &&
+                                                         presence.time != MonotonicTime::min()) {
+    if (now >= awaited_renewal_->deadline) {
+      awaited_renewal_.reset();
+    } else if (presence.client_id == awaited_renewal_->client_id) {
+      awaited_renewal_.reset();
+      position = rounds_.begin();
+    }
+  }
+  const bool has_term =
+      node_.serving_state == ServingState::kPrimary && !change->skips_silent_shards;
+  rounds_.insert(position,
+                 {std::move(change), has_term ? std::optional(node_.log.get_term()) : std::nullopt,
+                  now + kRoundTimeout, now, catalog_.get_sequenced_digest()});
+}
+
 void CatalogReplicator::advance_rounds() {
   const MonotonicTime deadline = node_.now.monotonic + kRoundTimeout;
   for (auto& change : std::exchange(node_.scripts.get_submitted_changes(), {})) {
     if (change->state == State::kCompiling) {
       has_progress_ = true;  // Its request continues in the next batch.
     } else if (change.use_count() > 1 || rounds_.size() < kMaxUnawaitedRoundCount) {
-      const bool has_term =
-          node_.serving_state == ServingState::kPrimary && !change->skips_silent_shards;
-      rounds_.push_back({std::move(change),
-                         has_term ? std::optional(node_.log.get_term()) : std::nullopt, deadline,
-                         node_.now.monotonic, catalog_.get_sequenced_digest()});
+      submit_round(std::move(change));
     }
   }
   sent_bytes_ = 0;
@@ -70,6 +87,7 @@ void CatalogReplicator::advance_rounds() {
     if (is_in_queue && has_queue_advanced) {
       round.deadline = deadline;
     }
+    is_queue_blocked |= awaited_renewal_ && node_.now.monotonic < awaited_renewal_->deadline;
     if (is_abandoned(round)) {
       change.state = State::kUnknown;
     } else if (is_in_queue && is_queue_blocked) {
@@ -97,17 +115,29 @@ bool CatalogReplicator::is_abandoned(const Round& round) const {
 }
 
 // A SCRIPT FLUSH of a connected client is exempt, because a stream of loads would starve it.
-std::optional<State> CatalogReplicator::refuse_overtaken_change(CatalogChange& change) const {
+std::optional<State> CatalogReplicator::refuse_overtaken_change(Round& round) {
+  CatalogChange& change = *round.change;
   const bool may_have_left =
       change.has_client_hung_up || (change.is_proxied && needs_sequencer(change));
-  if (!may_have_left || change.skips_silent_shards ||
-      std::ranges::none_of(change.entries, [&](const CatalogEntry& entry) {
-        return catalog_.is_overtaken(entry, change.presence);
-      })) {
+  if (!may_have_left || change.skips_silent_shards) {
+    return std::nullopt;
+  }
+  const auto is_overtaken = [&](const ClientPresence& presence) {
+    return std::ranges::any_of(change.entries, [&](const CatalogEntry& entry) {
+      return catalog_.is_overtaken(entry, presence);
+    });
+  };
+  if (!is_overtaken(change.presence)) {
+    // Equal content counts only with `can_renew`.
+    round.replaces_later_entry =
+        is_overtaken({change.presence.client_id, change.presence.time, /*can_renew=*/true});
     return std::nullopt;
   }
   if (!change.presence.can_renew) {
     return State::kUnknown;
+  }
+  if (needs_sequencer(change) && !awaited_renewal_) {
+    awaited_renewal_ = {change.presence.client_id, node_.now.monotonic + kRenewalTimeout};
   }
   change.validation_status =
       make_error("{}{}", kOvertakenChangeError, node_.now.monotonic.time_since_epoch().count());
@@ -132,7 +162,7 @@ State CatalogReplicator::restart_round(Round& round) {
       return State::kRefused;
     }
   }
-  if (const std::optional<State> state = refuse_overtaken_change(change)) {
+  if (const std::optional<State> state = refuse_overtaken_change(round)) {
     return *state;
   }
   if (node_.now.monotonic >= round.deadline) {
@@ -143,6 +173,7 @@ State CatalogReplicator::restart_round(Round& round) {
     round.next_repair_time = node_.now.monotonic + kRetryInterval;
   }
   round.precondition = {.sequenced_digest = catalog_.get_sequenced_digest()};
+  round.read_time = node_.now.monotonic;
   begin_phase(round, Phase::kRead);
   return advance_round(round);
 }
@@ -250,7 +281,7 @@ State CatalogReplicator::finish_phase(Round& round) {
     return finish_reserve_phase(round);
   }
   if (round.phase == Phase::kStore) {
-    return acknowledge_change(*round.change);
+    return acknowledge_change(round);
   }
   if (round.calls[round.sequencer_id].confirmation->has_failed_precondition) {
     return restart_round(round);
@@ -274,11 +305,17 @@ State CatalogReplicator::finish_read_phase(Round& round) {
       has_expected_digests &= confirmation->sequenced_digest == round.precondition.sequenced_digest;
     }
   }
+  for (Round& other : rounds_) {
+    if (!other.initial_max_sequence && other.submit_time <= round.read_time &&
+        !change.skips_silent_shards) {
+      other.initial_max_sequence = max_sequence;
+    }
+  }
   if (uses_sequencer && !has_expected_digests) {
     repair_divergent_shards(round);
     return restart_round(round);
   }
-  if (const std::optional<State> state = refuse_overtaken_change(change)) {
+  if (const std::optional<State> state = refuse_overtaken_change(round)) {
     return *state;
   }
   if (!uses_sequencer && needs_sequencer(change)) {
@@ -289,18 +326,18 @@ State CatalogReplicator::finish_read_phase(Round& round) {
     return advance_round(round);
   }
   // An unchanged setting needs a new version too, which overrides each node's CONFIG SET. So does
-  // an unchanged library, which overtakes the earlier changes that got UNKNOWN. A version that has
-  // arrived since its submission has done that too, so a cluster client's concurrent copies share
+  // an unchanged library, which overtakes the earlier changes that got UNKNOWN. A version that no
+  // shard had at its submission has done that too, so a cluster client's concurrent copies share
   // one.
   const bool may_share_version = !change.is_proxied && round.primary_term;
   if (std::ranges::all_of(change.entries, [&](const CatalogEntry& entry) {
         return entry.get_prefix() != kSettingKeyPrefix && catalog_.has_content(entry) &&
-               (uses_sequencer
-                    ? may_share_version &&
-                          catalog_.get_items().at(entry.key).store_time >= round.submit_time
-                    : has_equal_digests);
+               (uses_sequencer ? may_share_version &&
+                                     catalog_.get_items().at(entry.key).entry.version.sequence >
+                                         round.initial_max_sequence.value_or(UINT64_MAX)
+                               : has_equal_digests);
       })) {
-    return acknowledge_change(change);
+    return acknowledge_change(round);
   }
   assign_version(change, max_sequence + 1, /*salt=*/round.id);
   begin_phase(round, uses_sequencer ? Phase::kCompareAndSet : Phase::kStore);
@@ -323,9 +360,11 @@ State CatalogReplicator::finish_reserve_phase(Round& round) {
   return advance_round(round);
 }
 
-State CatalogReplicator::acknowledge_change(const CatalogChange& change) {
-  for (const CatalogEntry& entry : change.entries) {
-    node_.scripts.get_catalog().mark_acknowledged(entry, change.presence.client_id);
+// An entry that has replaced a later one must still overtake its client's next change.
+State CatalogReplicator::acknowledge_change(const Round& round) {
+  const uint64_t client_id = round.replaces_later_entry ? 0 : round.change->presence.client_id;
+  for (const CatalogEntry& entry : round.change->entries) {
+    node_.scripts.get_catalog().mark_acknowledged(entry, client_id);
   }
   return State::kStored;
 }

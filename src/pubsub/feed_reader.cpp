@@ -120,6 +120,9 @@ void FeedReader::send_request() {
   if (filter_version_ != filter.get_version()) {
     request.filter = filter.get_filter();
   }
+  if (!request.needs_whole_log) {
+    last_skipping_request_number_ = request.header.number;
+  }
   const uint64_t listed_version = request.topics.version;
   // A barrier confirms subscriptions, so the member must have counted them.
   request.subscribe_time = !is_withholding && request.topics.version == subscriptions.get_version()
@@ -162,6 +165,14 @@ bool FeedReader::accept_response(const FeedResponse& response) {
   if (is_awaited || is_next) {
     round_trip_ = std::clamp(context_.now - header.send_time - response.hold_duration,
                              round_trip_ / 2, kMaxRoundTrip);
+  }
+  // Subscriptions that were released since the request need the entries that this response skips.
+  if (response.has_gap && !header.cursor && header.number <= last_skipping_request_number_ &&
+      context_.released_time >= open_time_ && source_.scope != FeedScope::kRegistration) {
+    if (is_awaited) {
+      request_.reset();
+    }
+    return false;
   }
   // A member that has restarted or received a snapshot may lack entries that another still has.
   if (is_next && response.has_gap && cursor_ && cursor_->epoch == response.cursor.epoch &&

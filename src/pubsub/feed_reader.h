@@ -94,6 +94,7 @@ class FeedReader {
   FeedSource source_;
   MonotonicTime open_time_;
   std::optional<FeedCursor> cursor_;
+  uint64_t last_skipping_request_number_ = 0;  // Of the last request without needs_whole_log.
   MonotonicTime barrier_time_;
   uint64_t accepted_filter_version_ = 0;
   uint64_t dependency_digest_ = 0;

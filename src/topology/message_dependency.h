@@ -10,10 +10,10 @@ namespace slotkv {
 // A control record with the encoded MessageDependencies of the shard.
 inline constexpr std::string_view kDependencyRecordName = "transfer/message-dependencies";
 
-// A control record of an added shard, with one MessageDependency that has no index. It names the
-// *witness*: the shard that has sent the catalog, and its term at that time. The added shard
+// A control record of an added shard, with MessageDependencies that have no index. The first names
+// the *witness*: the shard that has sent the catalog, and its term at that time. The added shard
 // publishes only afterwards, and each member of the witness names it in a feed that has got that
-// far.
+// far. Each further one names the witness of the preceding one.
 inline constexpr std::string_view kWitnessRecordName = "witness";
 
 // After a handoff, the target's messages must follow those in the source's log through a position.

@@ -62,19 +62,37 @@ def test_change_on_an_old_node_does_not_undo_one_through_another_proxy(start_clu
         raise KnownIssueError(f"undone_count={undone_count}")
 
 
+@pytest.mark.parametrize(
+    ("is_unix_socket", "client_timeout"),
+    [
+        (False, 0),
+        (False, 0.1),
+        pytest.param(True, 0.1, marks=mark_known_issue("see README.md#known-issues")),
+    ],
+)
 def test_change_that_waits_in_the_backlog_of_a_paused_proxy_does_not_undo_a_later_one(
-    start_cluster, start_proxy
+    start_cluster, start_proxy, tmp_path, is_unix_socket, client_timeout
 ):
     cluster = start_cluster(2)
-    paused_proxy, other_proxy = start_proxy(cluster), start_proxy(cluster)
-    with other_proxy.connect() as client:
+    socket_path = str(tmp_path / "socket")
+    paused_proxy = start_proxy(cluster, "--unix-socket", socket_path)
+    with (
+        start_proxy(cluster).connect() as client,
+        socket.socket(socket.AF_UNIX if is_unix_socket else socket.AF_INET) as connection,
+    ):
         client.execute(*make_load(0))
         paused_proxy.pause()
-        with socket.create_connection(("127.0.0.1", paused_proxy.port), timeout=30) as connection:
-            connection.sendall(encode_command(make_load(1)))
-            time.sleep(0.1)  # The client's timeout.
-            connection.shutdown(socket.SHUT_WR)
-            client.execute(*make_load(2))
-            paused_proxy.resume()
-            assert connection.recv(1) == b"-"
-        assert client.execute("FCALL", "get", 0) == 2
+        connection.settimeout(30)
+        connection.connect(socket_path if is_unix_socket else ("127.0.0.1", paused_proxy.port))
+        connection.sendall(encode_command(make_load(1)))
+        time.sleep(client_timeout)
+        connection.shutdown(socket.SHUT_WR)
+        client.execute(*make_load(2))
+        time.sleep(0.1)  # The pause lasts several ticks of the kernel's clock.
+        paused_proxy.resume()
+        is_refused = connection.recv(1) == b"-"
+        version = client.execute("FCALL", "get", 0)
+        if is_unix_socket and version == 1:
+            raise KnownIssueError("version=1 has replaced version=2")
+        assert is_refused
+        assert version == 2

@@ -402,6 +402,21 @@ def test_subscribers_get_the_messages_of_an_added_shard(start_cluster, start_pro
         assert read_payloads(subscriber, 1) == ["sold"]
 
 
+def test_subscriber_gets_the_messages_of_shards_that_witness_each_other(
+    start_cluster, start_proxy, subscribe
+):
+    cluster = start_cluster(1)
+    proxy = start_proxy(cluster)
+    subscriber = subscribe(proxy, "SUBSCRIBE", "orders")
+    new_shards = [Shard(cluster.start_spare_nodes(3)) for _ in range(4)]
+    proxy.pause()
+    for shard in new_shards:
+        run_operation(cluster, "add-shard", *(node.address for node in shard.nodes))
+        shard.wait_for_primary().execute("PUBLISH", "orders", "sold")
+    proxy.resume()
+    assert read_payloads(subscriber, len(new_shards)) == ["sold"] * len(new_shards)
+
+
 def test_proxy_subscriber_outlasts_the_removal_of_a_shard(start_cluster, start_proxy, subscribe):
     cluster = start_cluster(2)
     removed_shard, kept_shard = cluster.shards

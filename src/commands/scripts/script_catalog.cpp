@@ -144,9 +144,11 @@ bool ScriptCatalog::has_content(const CatalogEntry& entry) const {
   return item != nullptr && item->entry.source == entry.source;
 }
 
+// With `presence.can_renew`, an entry of equal content counts too: it costs only a round trip.
 bool ScriptCatalog::is_overtaken(const CatalogEntry& entry, const ClientPresence& presence) const {
   const auto is_later = [&](const Item& item) {
-    return item.store_time >= presence.time && item.entry.source != entry.source &&
+    return item.store_time >= presence.time &&
+           (presence.can_renew || item.entry.source != entry.source) &&
            (presence.client_id == 0 || item.client_id != presence.client_id);
   };
   if (entry.is_flush()) {

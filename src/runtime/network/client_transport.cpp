@@ -4,6 +4,7 @@
 #include <sys/ioctl.h>
 
 #include <algorithm>
+#include <ctime>
 #include <tuple>
 
 #include "util/byte_parts.h"
@@ -129,11 +130,16 @@ bool ClientTransport::has_hung_up(ClientId id) {
   return ::poll(&interest, 1, /*timeout=*/0) > 0;
 }
 
-// The kernel counts in ticks. A client that connects just after a reply must not precede that.
+// The kernel counts in ticks, so a late accept is rounded up. A prompt one can straddle a tick, and
+// counts as zero: a client that connects just after a reply must not precede that.
 Duration ClientTransport::measure_accept_delay(ClientId id) {
-  constexpr Duration kMaxKernelTick = 10ms;
+  static const Duration tick = [] {
+    timespec resolution{};
+    ::clock_getres(CLOCK_MONOTONIC_COARSE, &resolution);
+    return std::chrono::ceil<Milliseconds>(std::chrono::nanoseconds(resolution.tv_nsec));
+  }();
   const Duration duration = get_idle_output_duration(connections_.at(id).stream.get_socket());
-  return std::max(duration - kMaxKernelTick, Duration{});
+  return duration > tick ? duration + tick : Duration{};
 }
 
 void ClientTransport::close_client(ClientId id) {

@@ -84,6 +84,41 @@ TEST_F(ProxyLibraryOrderTest, ConcurrentChangesOfConnectedClientsAllRun) {
   }
 }
 
+TEST_F(ProxyLibraryOrderTest, ChangeRunsAmidAStreamOfDirectChanges) {
+  std::deque<BlockingClient> connections;
+  for (int index = 0; index < 3; ++index) {
+    connections.push_back(cluster.connect_to(foreign_primary));
+    for (int version = 1; version <= 200; ++version) {
+      connections.back().send_command(make_load(1000 * index + version));
+    }
+  }
+  ASSERT_EQ(connections.front().receive_text(), "seats");
+  const uint64_t old_count = count_calls(foreign_primary, "function|load");
+  ASSERT_EQ(loader.run_command(make_load(0)), "seats");
+  // A load can count as three calls, and the stream has 600 loads.
+  EXPECT_LT(count_calls(foreign_primary, "function|load") - old_count, 3 * 30);
+}
+
+TEST_F(ProxyLibraryOrderTest, PipelineThatStartsWithTheLaterContentDoesNotUndoIt) {
+  proxy.pause_process(1s);
+  loader.send_command(make_load(5));
+  loader.send_command(make_load(2));
+  world.run_for(200ms);
+  loader.get_socket().end_output();
+  ASSERT_EQ(client.run_command(make_load(5)), "seats");
+  expect_version(cluster, 5);
+}
+
+TEST_F(ProxyLibraryOrderTest, HalfClosedPipelineThatStartsWithTheCurrentContentRuns) {
+  ASSERT_EQ(client.run_command(make_load(5)), "seats");
+  world.run_for(100ms);
+  BlockingClient connection = proxy.connect();
+  connection.send_command(make_load(5));
+  connection.send_command(make_load(6));
+  connection.get_socket().end_output();
+  expect_version(cluster, 6);
+}
+
 TEST_F(ProxyLibraryOrderTest, ChangeThatIsReadWithItsHangupDoesNotUndoALaterOne) {
   proxy.pause_process(1s);
   BlockingClient unaccepted_loader = proxy.connect();
@@ -205,6 +240,34 @@ TEST_F(ProxyLibraryOrderTest, ChangeOfAClosedConnectionOnASlowLinkDoesNotUndoALa
   loader.get_socket().end_output();
   ASSERT_EQ(client.run_command(make_load(2)), "seats");
   expect_version(cluster, 2);
+}
+
+TEST(DirectLibraryOrderTest, RollbackToAVersionThatItsNodeStoresLateIsNotUndone) {
+  Cluster cluster({.shard_count = 3});
+  World& world = cluster.get_world();
+  Network& network = cluster.get_network();
+  const auto& shards = cluster.get_shards();
+  Machine& late_primary = *shards[2].machines[0];
+  BlockingClient client = cluster.connect_to(*shards[0].machines[0]);
+  bool delays_first_version = true;
+  network.set_message_filter([&](const Endpoint& recipient, PeerChannel, std::string& message) {
+    const bool is_delayed = delays_first_version && recipient.host == late_primary.get_name() &&
+                            message.find("return 1 end") != std::string::npos;
+    return !is_delayed && message.find("return 2 end") == std::string::npos;
+  });
+  client.send_command(make_load(1));
+  world.run_for(100ms);
+  BlockingClient abandoned_client = cluster.connect_to(*shards[1].machines[0]);
+  abandoned_client.send_command(make_load(2));
+  world.run_for(100ms);
+  abandoned_client.get_socket().end_output();
+  BlockingClient later_client = cluster.connect_to(late_primary);
+  later_client.send_command(make_load(1));
+  world.run_for(10ms);
+  delays_first_version = false;
+  ASSERT_EQ(later_client.receive_text(), "seats");
+  network.set_message_filter({});
+  expect_version(cluster, 1);
 }
 
 // The shards have no sequencer yet.

@@ -209,6 +209,19 @@ TEST_F(SubscriptionStartTest, ContinuousSubscriptionsDelayNoEarlierConfirmation)
   EXPECT_EQ(subscriber.take_texts().size(), 500);
 }
 
+TEST_F(SubscriptionStartTest, ShardThatAnswersTheFirstRequestLateClosesNoSubscriber) {
+  for (const Duration duration : {1100ms, 1300ms, 1700ms, 3000ms}) {
+    world.run_for(30s);  // The feeds close.
+    for (Machine* member : cluster.get_shards().back().machines) {
+      member->pause_process(duration);
+    }
+    RecordingSubscriber subscriber(world, proxy, "SUBSCRIBE news");
+    world.run_for(5s);
+    ASSERT_TRUE(subscriber.get_socket().is_open()) << "duration=" << duration.count();
+    subscriber.get_socket().close_socket();
+  }
+}
+
 TEST_F(SubscriptionStartTest, ProxyWithoutAMapRefusesSubscriptions) {
   replica.kill_process();
   ProxyMachine new_proxy(cluster, {.seeds = {{replica.get_name(), 7000}}});
