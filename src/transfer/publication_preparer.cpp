@@ -135,7 +135,8 @@ bool PublicationPreparer::delays_migration(const IncomingMigration& migration) {
       !should_prepare(*context_.jobs.imports.find_by_number(*migration.import_number))) {
     return false;
   }
-  if (!preparation_ || is_obsolete(preparation_->id)) {
+  // No preparation starts before the source's offer.
+  if (migration.state >= TargetState::kQueued && (!preparation_ || is_obsolete(preparation_->id))) {
     context_.request_wakeup(context_.environment.now);
   }
   return true;
