@@ -16,9 +16,10 @@ struct PoolSpec {
 
 // Indexed by DiskTaskKind. The elections of a failed host's shards write their state files at the
 // same time. Few threads write in bulk, because a group commit may have to wait for each of them.
-// The log's prewriting overlaps with the file maintenance of even a single node.
+// Even with a single node, the log's prewriting overlaps with the file maintenance, and a directory
+// probe with a write of the state files.
 constexpr std::array<PoolSpec, kDiskTaskKindCount> kPoolSpecs = {{{"slotkv-log", 1},
-                                                                  {"slotkv-state", 20},
+                                                                  {"slotkv-state", 20, 2},
                                                                   {"slotkv-bulk", 2},
                                                                   {"slotkv-files", 2, 2},
                                                                   {"slotkv-export", 4}}};
