@@ -62,3 +62,8 @@ delay within it, during a catch-up, or beside a stall.
 **What remains** follows from the argument above. Below 2 MiB/s, one nearly dead disk would stop the on-sale by itself. A voter that has been
 down starts with a backlog, and blocking writers until it has caught up would turn every restart into an outage. During the first 2 s of a
 slowdown to a sixth of the load, the backlog reached 2.6 s in the simulator.
+
+A tester (a model) then found outages of 3.5 and 5.6 s on links of 24 and 40 Mbit/s. The minimum rate was added to what the voter's progress
+earned, instead of being part of it (`LagLimiterTest`). Also, an append of about 400 ms counted as a stall. Only a gap of 2 s does now, because
+a gap that followed the size of the last acknowledgement failed on mixed sizes. So a slow voter that stalls holds writers to 2 MiB/s for that long, and
+`SlowVoterThatStallsLimitsNoWrite` waits 2.1 s instead of 0.6. The test's lowest rate shows the fix.

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
 #include <optional>
 
@@ -15,7 +16,7 @@ class LagLimiter {
  public:
   // Writers get `min_bytes_per_second` however slow the member is.
   LagLimiter(MonotonicTime now, uint64_t min_bytes_per_second)
-      : min_bytes_per_second_(min_bytes_per_second), progress_time_(now), timely_time_(now) {}
+      : min_bytes_per_second_(std::max<uint64_t>(min_bytes_per_second, 1)), progress_time_(now) {}
 
   // The member has stored `byte_count` more bytes, and still lacks `lag_bytes` of committed ones.
   void record_progress(MonotonicTime now, uint64_t byte_count, uint64_t lag_bytes,
@@ -35,9 +36,10 @@ class LagLimiter {
   struct Limit {
     uint64_t offset = 0;
     MonotonicTime update_time;
-    uint64_t earned_bytes = 0;  // By the member's progress since then.
   };
 
+  // What writers get in `duration` without any progress.
+  uint64_t count_min_bytes(Duration duration) const;
   uint64_t get_max_lag_bytes() const;
   uint64_t get_slack_bytes() const { return get_max_lag_bytes() / 4; }
   void advance_limit(MonotonicTime now, uint64_t end_offset);
@@ -45,7 +47,7 @@ class LagLimiter {
   uint64_t min_bytes_per_second_;
   double bytes_per_second_ = 0;  // A moving average of the member's progress.
   MonotonicTime progress_time_;
-  MonotonicTime timely_time_;  // When the lag was last within its bound.
+  std::optional<MonotonicTime> late_time_;  // Since when the lag has exceeded its bound.
   std::optional<Limit> limit_;
 };
 

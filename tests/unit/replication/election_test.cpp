@@ -511,7 +511,7 @@ TEST_F(CatchUpTest, SlowVoterThatStallsLimitsNoWrite) {
   other_replica.set_disk_latency(100ms);
   offer_writes(3s);
   other_replica.stall_disk(5s);
-  offer_writes(600ms);
+  offer_writes(2100ms);
   EXPECT_EQ(offer_writes(2s), 2s / kWriteInterval);
 }
 
