@@ -134,6 +134,27 @@ LogIndex RaftLeader::compute_remote_quorum_index() const {
   });
 }
 
+LogIndex RaftLeader::compute_majority_index() const {
+  return compute_majority_value(log_.get_committed_membership(), [&](NodeId id) {
+    return id == log_.get_node_id() ? log_.get_writer().get_durable_index()
+                                    : get_replicator(id).get_match_index();
+  });
+}
+
+void RaftLeader::sample_majority_index() {
+  if (clock_.get_time() >= next_majority_sample_time_) {
+    next_majority_sample_time_ = clock_.get_time() + config_.get_response_timeout() / 4;
+    previous_majority_index_ = std::exchange(latest_majority_index_, compute_majority_index());
+  }
+}
+
+// A restart of a member lowers the present index below the sample.
+bool RaftLeader::is_behind_majority(NodeId id) const {
+  return id != log_.get_node_id() &&
+         get_replicator(id).get_match_index() <
+             std::min(previous_majority_index_, compute_majority_index());
+}
+
 bool RaftLeader::is_behind_quorum() const {
   return compute_remote_quorum_index() > log_.get_writer().get_durable_index();
 }
@@ -697,6 +718,7 @@ void RaftLeader::run_timers() {
     }
     std::ranges::for_each(replicators_, &Replicator::request_heartbeat);
     record_member_health();
+    sample_majority_index();
     is_selection_due_ = true;
   }
 }

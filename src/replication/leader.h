@@ -80,6 +80,11 @@ class RaftLeader {
     return id == log_.get_node_id() || get_replicator(id).can_acknowledge();
   }
 
+  // Whether `id` is another member, and lacks an entry that a majority has held for a quarter of
+  // the response timeout. A quorum that requires it is slower than a plain majority, or never
+  // commits.
+  bool is_behind_majority(NodeId id) const;
+
   // See Replicator::is_usable.
   bool is_member_usable(NodeId id) const {
     return id == log_.get_node_id() ? !disk_health_.has_directory_fault()
@@ -136,6 +141,8 @@ class RaftLeader {
   std::vector<SuccessorCandidate> list_successor_candidates() const;
   // Returns the last index that is durable on a majority without this node.
   LogIndex compute_remote_quorum_index() const;
+  LogIndex compute_majority_index() const;
+  void sample_majority_index();
   bool is_in_other_zone(const Replicator& replicator) const;
   // Returns the last index that is durable in another zone, if the SecondZoneRule applies.
   std::optional<LogIndex> compute_other_zone_index() const;
@@ -182,6 +189,10 @@ class RaftLeader {
   std::optional<Membership> requested_membership_;
   bool is_selection_due_ = false;
   LogIndex selection_commit_index_;  // The commit index at the last heartbeat.
+  // The last two samples of compute_majority_index.
+  LogIndex latest_majority_index_;
+  LogIndex previous_majority_index_;
+  MonotonicTime next_majority_sample_time_ = MonotonicTime::min();
   // Requests wait during a transfer, so an automatic one that has failed is not repeated at once.
   RetryBackoff move_backoff_{1s, 60s};
   std::map<NodeId, HealthChange> health_changes_;

@@ -21,7 +21,8 @@ bool do_other_voters_satisfy(const LocalLog& log, NodeId excluded_id, const Pred
 
 bool are_other_voters_serving(const RaftLeader& leader, const LocalLog& log, NodeId excluded_id) {
   return do_other_voters_satisfy(log, excluded_id, [&](NodeId id) {
-    return leader.is_member_serving(id) && leader.is_member_usable(id);
+    return leader.is_member_serving(id) && leader.is_member_usable(id) &&
+           !leader.is_behind_majority(id);
   });
 }
 
@@ -92,10 +93,12 @@ void advance_suspension(RaftLeader& leader, const LocalLog& log) {
 
 NodeId select_leaders_survivor(const RaftLeader& leader, const Membership& membership,
                                bool is_probed) {
-  const auto can_acknowledge = [&](NodeId id) { return leader.can_acknowledge(id); };
-  return is_probed || can_acknowledge(membership.suspension->voter_id)
-             ? membership.find_sole_required_voter(can_acknowledge)
-             : NodeId{};
+  const bool has_returned = leader.can_acknowledge(membership.suspension->voter_id);
+  // A voter that is behind blocks commits only if the suspended one can acknowledge in its stead.
+  const auto can_continue = [&](NodeId id) {
+    return leader.can_acknowledge(id) && !(has_returned && leader.is_behind_majority(id));
+  };
+  return is_probed || has_returned ? membership.find_sole_required_voter(can_continue) : NodeId{};
 }
 
 }  // namespace slotkv

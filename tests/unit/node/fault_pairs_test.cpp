@@ -176,6 +176,51 @@ TEST_P(SnapshotRecipientTest, WritesResumeBesideAStalledDisk) {
 
 INSTANTIATE_TEST_SUITE_P(All, SnapshotRecipientTest, testing::Values(0, 1));
 
+// `replica` answers heartbeats, but gets no large entry and no snapshot. The parameter is whether a
+// member that misses a few entries needs a snapshot.
+class LaggingVoterTest : public ShardTest, public testing::WithParamInterface<bool> {
+ protected:
+  static constexpr size_t kLargeValueBytes = 4 * kKiB;
+
+  LaggingVoterTest() : ShardTest(make_settings()) {}
+
+  static NodeSettings make_settings() {
+    NodeSettings settings;
+    settings.replication.max_backlog_bytes = GetParam() ? kKiB : kMiB;
+    return settings;
+  }
+
+  void SetUp() override {
+    network.set_message_filter(
+        [&](const Endpoint& recipient, PeerChannel channel, std::string& message) {
+          return recipient.host != replica.get_name() || channel == PeerChannel::kGossip ||
+                 (channel != PeerChannel::kSnapshot && message.size() < kLargeValueBytes);
+        });
+  }
+
+  const Command large_write{"SET", key, std::string(kLargeValueBytes, 'x')};
+};
+
+TEST_P(LaggingVoterTest, NoSuspensionRequiresIt) {
+  ASSERT_EQ(client.run_command(large_write), "OK");
+  other_replica.pause_process(1s);
+  EXPECT_FALSE(world.run_until(
+      [&] { return !primary.get_services().log.list_survivor_proposals().empty(); }, 1s));
+  EXPECT_TRUE(wait_for_write(cluster, shard, kMaxOutage));
+}
+
+TEST_P(LaggingVoterTest, WritesResumeWhenTheSuspendedVoterReturns) {
+  other_replica.pause_process(3s);
+  world.run_for(2900ms);
+  ASSERT_NE(primary.get_services().log.find_suspension(), nullptr);
+  client.send_command(large_write);
+  world.run_for(100ms);
+  // A snapshot includes the uncommitted write, and completes only after the stalled term has ended.
+  EXPECT_TRUE(wait_for_write(cluster, shard, GetParam() ? kMaxOutage + 3s : kMaxOutage));
+}
+
+INSTANTIATE_TEST_SUITE_P(All, LaggingVoterTest, testing::Bool());
+
 // The indexes of the replaced voter and of the machine that resets, and the number of log entries
 // that the primary has appended for the replacement by then.
 using ResetPoint = std::tuple<size_t, size_t, uint64_t>;
