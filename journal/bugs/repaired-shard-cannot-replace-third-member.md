@@ -21,8 +21,8 @@ a, so any write that the shard acknowledges is lost with that zone. No rule give
 with these three nodes. It would take a fourth member, in zone b, before the fault. The repair is no worse than none: without it, the shard
 (a, b) would stop for either host.
 
-**Cost.** If the leader fails during the copy, `replace-node` repeats its request, but an automatic repair takes another spare. The first
-must then be emptied. This repair ignores `repair-max-down-percent`, because the shard is already stopped.
+**Cost.** If the leader fails during the copy, `replace-node` repeats its request, and an automatic repair
+[finds its spare again](staged-learner-stranded.md). This repair ignores `repair-max-down-percent`, because the shard is already stopped.
 
 **Tests.** `LostSecondZoneTest`, `ZoneRepairTest.OnlyMemberOfTheSecondZoneGetsNoMove` and
 `test_replace_node_restarts_a_repaired_shard_that_has_lost_its_other_zone`.

@@ -301,10 +301,17 @@ Status ShardRepairer::restore_second_zone(const ShardRecord& shard, const ZoneWa
     return make_error("cannot replace {}: no eligible spare is outside zone {}",
                       format_node(*voter), own_node->get_zone());
   }
-  SLOTKV_ASSIGN_OR_RETURN(const NodeRecord* node, start_replacement(shard, voter->id, spares));
-  if (node != nullptr) {
+  const Result<const NodeRecord*> node = start_replacement(shard, voter->id, spares);
+  if (!node) {
+    // The learner of an earlier term answers no claim once it has restarted.
+    if (const SpareRecord& spare = *spares.front(); spare.claimant_id == shard.id) {
+      SLOTKV_RETURN_IF_ERROR(log_.start_repair(voter->id, spare.node.id, spare.node.address));
+    }
+    return node.get_error();
+  }
+  if (*node != nullptr) {
     log_warning("repair: replacing {} with the spare {}, because the shard waits for a second zone",
-                format_node(*voter), format_node(*node));
+                format_node(*voter), format_node(**node));
   }
   return {};
 }

@@ -117,6 +117,16 @@ void SpareNode::leave_cluster() {
   log_.set_join_restriction({});
 }
 
+// Only the memory of a leader that waits for a second zone lists such a node, so the leader of the
+// next term must find it among the spares.
+bool SpareNode::is_staged_learner() const {
+  const NodeId id = log_.get_node_id();
+  const ShardRecord* claimant = map_.find_shard(record_->claimant_id);
+  return claimant != nullptr && claimant->id == log_.get_shard_id() && record_->node.id == id &&
+         claimant->find_node(id) == nullptr && !map_.is_spare_removed(record_->id) &&
+         std::ranges::count(log_.list_members(), id, &Member::id) == 0;
+}
+
 void SpareNode::run_timers() {
   if (!std::exchange(has_loaded_, true)) [[unlikely]] {
     load_state();
@@ -125,6 +135,9 @@ void SpareNode::run_timers() {
     return;
   }
   if (log_.get_serving_role() != ServingRole::kUnconfigured) {
+    if (is_staged_learner()) {
+      return publish_record();
+    }
     return map_.merge_spare_removal(std::exchange(record_, std::nullopt)->id);
   }
   if (map_.is_spare_removed(record_->id)) {

@@ -37,6 +37,7 @@ class SpareNode {
   void update_record();
   void publish_record();
   void leave_cluster();
+  bool is_staged_learner() const;
 
   const NodeSettings& settings_;
   ReplicatedLog& log_;

@@ -243,6 +243,12 @@ void RaftNode::handle_body(const Delivery& delivery, const ProbeRequest& request
   }
   ProbeReply reply =
       make_probe_reply(log_, evidence_, recovery_ ? &*recovery_ : nullptr, leader_.has_value());
+  // No log lists a staged learner, so it gets the requested membership as an uncommitted entry.
+  if (leader_ && leader_->is_waiting_for_zone() && log_.find_member(header.sender_id) == nullptr &&
+      leader_->get_target_membership().find_member(header.sender_id) != nullptr) {
+    reply.latest_membership = leader_->get_target_membership();
+    reply.latest_membership.position = log_.get_last();
+  }
   reply.confirms_stop = request.stop && can_confirm_stop(delivery.get_sender(), *request.stop);
   messenger_.send_message(delivery.get_sender(), reply);
 }

@@ -534,6 +534,23 @@ class LostSecondZoneTest : public ZoneRepairTest, public testing::WithParamInter
                   .run_command(append_identity({"CLUSTER", "STAGEMEMBER", old_id}, new_machine)),
               "OK");
   }
+  // Starts an automatic repair, whose snapshot messages do not arrive.
+  void start_blocked_copy() {
+    network.set_message_filter([](const Endpoint&, PeerChannel channel, std::string&) {
+      return channel != PeerChannel::kSnapshot;
+    });
+    new_machine.get_settings().profile.zone = "zone1";
+    add_spare(new_machine);
+    ASSERT_TRUE(
+        world.run_until([&] { return !new_machine.has_role(ServingRole::kUnconfigured); }, 20s));
+    world.run_for(1s);
+    ASSERT_NE(find_waiting_leader(), nullptr);
+  }
+  void force_election_and_unblock_copy() {
+    find_waiting_leader()->pause_process(2s);
+    world.run_for(3s);
+    network.set_message_filter({});
+  }
   void expect_two_zone_service() {
     ASSERT_TRUE(wait_until_voter(new_machine, shard));
     world.run_for(1s);
@@ -555,6 +572,28 @@ TEST_P(LostSecondZoneTest, ReplacementRestartsTheShard) {
 TEST_P(LostSecondZoneTest, SpareRestartsTheShard) {
   new_machine.get_settings().profile.zone = "zone1";
   add_spare(new_machine);
+  expect_two_zone_service();
+}
+
+TEST_P(LostSecondZoneTest, NextTermContinuesWithTheSameSpare) {
+  ASSERT_NO_FATAL_FAILURE(start_blocked_copy());
+  force_election_and_unblock_copy();
+  expect_two_zone_service();
+}
+
+TEST_P(LostSecondZoneTest, NextTermContinuesWithARestartedSpare) {
+  ASSERT_NO_FATAL_FAILURE(start_blocked_copy());
+  new_machine.kill_process();
+  new_machine.start_process();
+  force_election_and_unblock_copy();
+  expect_two_zone_service();
+}
+
+TEST_P(LostSecondZoneTest, CopyContinuesAfterAPowerLossOfTheSpare) {
+  ASSERT_NO_FATAL_FAILURE(start_blocked_copy());
+  new_machine.lose_power();
+  new_machine.start_process();
+  network.set_message_filter({});
   expect_two_zone_service();
 }
 
