@@ -17,7 +17,7 @@ also refuses pre-votes. Otherwise each election that needs it fails, and lengthe
 have forgotten the epoch, and could form a quorum with an earlier process of the reset member.
 
 **Cost.** Beside a failed disk, the shard has the limits of any [suspension](../second-faults.md): if a second member dies and that disk
-works again, it needs a witness. Without a log write, a fault takes up to 10 s to show, and a reset in that time still waits. A former
+works again, it needs a witness. Without a log write, a fault takes up to 10 s to show, and a reset in that time [still waits](reset-before-disk-probe.md). A former
 primary with a failed directory cannot store the new term, so the shard then stops while another member is down. Had it stayed, the shard would
 have served until that member's return, and then waited for an operator.
 

@@ -30,6 +30,18 @@ TEST_F(PacketLossTest, UniformStallCausesNoElection) {
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(election_count, 0), "election_count");
 }
 
+// Only the next probe of the data directory would reveal the fault.
+TEST_F(ShardTest, WritesResumeAfterAResetJustAfterAnIdleDiskHasFailed) {
+  world.run_for(20s);
+  other_replica.get_disk().get_faults().error_probability = 1;
+  replica.lose_power();
+  replica.start_process();
+  world.run_for(1s);
+
+  const bool has_written = wait_for_write(cluster, shard, 20s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(has_written), "has_written");
+}
+
 // Scan cursors show the keys' hashes, and the shard's ID is public.
 TEST(ClusterSecretTest, KeyHashesDoNotConfirmAGuess) {
   const std::string guess = "secret";
