@@ -547,8 +547,16 @@ class LostSecondZoneTest : public ZoneRepairTest, public testing::WithParamInter
     ASSERT_NE(find_waiting_leader(), nullptr);
   }
   void force_election_and_unblock_copy() {
-    find_waiting_leader()->pause_process(2s);
+    const Machine& leader = *find_waiting_leader();
+    const Term term = leader.get_services().log.get_term();
+    for (Machine& machine : cluster.get_machines()) {
+      if (&machine != &leader && find_member_at(get_membership(leader), machine) != nullptr &&
+          machine.is_running()) {
+        machine.pause_process(2s);
+      }
+    }
     world.run_for(3s);
+    EXPECT_GT(leader.get_services().log.get_term(), term);
     network.set_message_filter({});
   }
   void expect_two_zone_service() {
