@@ -11,6 +11,8 @@ source's clock has passed.
 
 **Regression.** `--resume` then refused the source's evictions, and expiries of keys that the target's clients had set again. Each import record now has the source's count of write
 commands at its final state. If that is unchanged, and the statistics were never reset, no client has deleted anything. The target is asked only otherwise.
+A tester (a model) found that the count lacked `INCREX`, which deletes a key with a past deadline. It now has that, `SFLUSH` and `TRIMSLOTS`
+(`test_resumed_run_detects_a_deletion_by_increx`).
 
 **Cost.** The CLI of 0.4.0 cannot resume a run of this release with `--follow`. One pipelined read of the target for each key that expires during a cut-over.
 

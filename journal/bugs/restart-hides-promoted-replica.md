@@ -23,6 +23,10 @@ Redis 6.2 takes no ID for its AOF, and other modules take an unknown number. Suc
 servers that never had a replica, and an operator who does not know of the promotion would still answer `none`. So without the flag the loss stays open, by the argument above.
 
 **Cost.** A failed TLS handshake also takes an ID, and so does `FUNCTION FLUSH` on Redis 8.8. After either, those servers need `--confirm-primary` without having restarted.
+INFO counts no failed handshake, so the import cannot tell one from a loaded file, and refuses. `test_cutover_accepts_a_server_that_has_never_restarted` is the expected failure.
+
+**Third fix.** The check also allowed one ID for each rejected connection. A tester (a model) showed that a rejection for `maxclients` takes none, so five of them hid a restart.
+That allowance is gone, at the cost of a refusal after a rejection by protected mode. The test is `test_rejected_connections_do_not_hide_a_restart`.
 
 **Tests.** `test_writes_do_not_hide_a_restart_from_an_append_only_file`, `test_rehearsal_does_not_hide_a_reset_of_redis_6`,
 `test_former_primary_is_refused_if_its_promoted_replica_is_listed` and `test_listed_replicas_may_be_chained_and_include_the_primary`.

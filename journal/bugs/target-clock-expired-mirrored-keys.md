@@ -17,6 +17,9 @@ its source and a refused `promote` both forgot the error, and a repeated planned
 
 **Cost.** A planned switch to Redis starts later by one pass over all keys, if any has had a deadline. The source still takes writes meanwhile.
 
-**Limit.** An unplanned promotion misses a step that began and ended between two checks, or while no mirror ran.
+**Limit.** An unplanned promotion misses a step that began and ended between two checks, or while no mirror ran. It cannot restore those keys, because the directory has only the
+last position's changes. Nor can it detect them from today's state: the directory is the same with and without the step, and the target differs only in keys that the directory does not
+name, and in `expired_keys`, which due expiries raise too. A stored histogram of deadlines, compared with a scan of the target, could detect it. That is untried. The expected failure is
+`test_unplanned_promotion_detects_an_unobserved_step`.
 
 **Tests.** `tests/integration/test_mirror_clocks.py`.

@@ -2,6 +2,7 @@
 
 import os
 import signal
+import socket
 import subprocess
 import time
 
@@ -79,6 +80,37 @@ def test_writes_do_not_hide_a_restart_from_an_append_only_file(
         wait_until(lambda: "aof_rewrite_in_progress:0" in primary.execute("INFO"), "it has ended")
 
     assert "does not know its earlier replicas" in run_failing_import(*command)
+
+
+def test_rejected_connections_do_not_hide_a_restart(cluster, start_reference):
+    flags = ["--appendonly", "yes", "--appendfsync", "always", "--aof-use-rdb-preamble", "no"]
+    primary, replica = start_pair(start_reference, "valkey", *flags)
+    promote_replica(primary, replica)
+    primary.restart()
+    with primary.connect() as client:
+        client.execute("CONFIG", "SET", "maxclients", 1)
+        for _ in range(5):
+            with socket.create_connection((HOST, primary.port)) as connection:
+                assert b"max number of clients" in connection.recv(100)
+        client.execute("CONFIG", "SET", "maxclients", 100)
+    primary.execute_script("SET seat held; BGREWRITEAOF")
+    wait_until(lambda: "aof_rewrite_in_progress:0" in primary.execute("INFO"), "it has ended")
+
+    error = run_failing_import(cluster, primary.url, "--follow", VOLATILE_FLAG, "--dry-run")
+
+    assert "does not know its earlier replicas" in error
+
+
+def test_resumed_run_detects_a_deletion_by_increx(cluster, start_reference):
+    source = start_reference("redis")
+    source.execute("SET", "sold", 1)
+    run_import(cluster, source.url, "--follow")
+    source.execute_script(
+        "CONFIG SET min-replicas-to-write 0; INCREX sold PXAT 1; "
+        "CONFIG SET min-replicas-to-write 1000000000"
+    )
+
+    assert "which was no expiry" in run_failing_import(cluster, source.url, "--follow", "--resume")
 
 
 def test_rehearsal_does_not_hide_a_reset_of_redis_6(cluster, start_reference):

@@ -1,5 +1,7 @@
 """Expected failures: see README.md#known-issues. Move a test to its topic's file with its fix."""
 
+import pytest
+
 from harness import wait_until
 from harness.imports import KnownIssueError, mark_known_issue, run_import
 
@@ -21,3 +23,62 @@ def test_cutover_refuses_a_former_primary_that_restarted_empty(start_cluster, st
     if result.returncode == 0 and cluster.execute("GET", "seat") == "free":
         raise KnownIssueError(result.stdout)
     assert "--confirm-primary" in result.stderr
+
+
+@pytest.fixture
+def stopped_mirror(start_cluster, start_reference, start_mirror):
+    """The primary and replica of a target, and its mirror."""
+    primary, replica = start_reference("valkey"), start_reference("valkey")
+    replica.replicate_from(primary)
+    mirror = start_mirror(start_cluster(1), primary)
+    mirror.wait_until_current()
+    wait_until(lambda: replica.execute("FUNCTION", "LIST"), "the replica has the marker")
+    mirror.terminate()
+    return primary, replica, mirror
+
+
+@mark_known_issue("CONFIG SET changes neither the marker nor the token of a replica")
+def test_mirror_keeps_the_writes_after_a_manually_lifted_fence(stopped_mirror):
+    primary, replica, mirror = stopped_mirror
+    primary.execute_script("CONFIG SET min-replicas-to-write 0; SET order 1")
+    wait_until(lambda: replica.execute("GET", "order"), "the replica has the key")
+    primary.kill()
+    replica.execute("REPLICAOF", "NO", "ONE")
+    mirror.set_target_address(replica.address)
+
+    mirror.start()
+
+    wait_until(
+        lambda: mirror.process.poll() or not replica.execute("GET", "order"),
+        "the mirror exits or deletes the key",
+    )
+    if not replica.execute("GET", "order"):
+        raise KnownIssueError(mirror.read_output())
+
+
+@mark_known_issue("without Sentinel, no server lists a replica that has left")
+def test_promotion_detects_a_promoted_server_that_no_mirror_has_seen(
+    stopped_mirror, start_reference
+):
+    primary, _, mirror = stopped_mirror
+    new_replica = start_reference("valkey")
+    new_replica.replicate_from(primary)
+    new_replica.execute("REPLICAOF", "NO", "ONE")
+    wait_until(lambda: "connected_slaves:1" in primary.execute("INFO"), "it is not listed")
+
+    result = mirror.run_promote("--source-fenced", check=False)
+
+    if result.returncode == 0:
+        raise KnownIssueError(result.stdout)
+
+
+@mark_known_issue("FUNCTION FLUSH takes a client ID, like a loaded append-only file")
+def test_cutover_accepts_a_server_that_has_never_restarted(start_cluster, start_reference):
+    source = start_reference("redis", "--appendonly", "yes")
+    source.execute_script("SET seat free; FUNCTION FLUSH")
+
+    result = run_import(start_cluster(1), source.url, "--follow", "--dry-run", check=False)
+
+    if "--confirm-primary" in result.stderr:
+        raise KnownIssueError(result.stderr)
+    assert result.returncode == 0

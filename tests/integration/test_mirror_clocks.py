@@ -6,6 +6,7 @@ import signal
 import pytest
 
 from harness import wait_until
+from harness.imports import KnownIssueError, mark_known_issue
 from harness.programs import LIBFAKETIME_PATH
 
 
@@ -123,3 +124,16 @@ def test_promotion_keeps_the_keys_with_later_deadlines(mirrored_hold):
     mirror.run_promote("--source-fenced", "--skip-refused")
 
     assert server.execute("GET", "hold") == "fan"
+
+
+@mark_known_issue("the directory lists no keys, and the target reports no earlier time")
+def test_unplanned_promotion_detects_an_unobserved_step(mirrored_hold):
+    _, server, mirror, set_clock_offset = mirrored_hold
+    mirror.terminate()
+    expire_hold(server, set_clock_offset)
+    set_clock_offset(0)
+
+    result = mirror.run_promote("--source-fenced", check=False)
+
+    if result.returncode == 0 and server.execute("GET", "hold") is None:
+        raise KnownIssueError(result.stdout)

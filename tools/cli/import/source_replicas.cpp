@@ -145,11 +145,11 @@ bool has_unexplained_client_ids(std::string_view info, int64_t client_id) {
     }
   }
   // Other servers report both events in INFO, and a failed TLS handshake also takes an ID.
+  // rejected_connections explains none, because a rejection for maxclients takes no ID.
   const bool needs_evidence = find_info_field(info, "aof_enabled") == "1" ||
                               !find_info_field(info, "rdb_last_load_keys_loaded");
   return needs_evidence && parse_info_integer(info, "second_repl_offset") < 0 &&
-         client_id > internal_count + parse_info_integer(info, "total_connections_received") +
-                         parse_info_integer(info, "rejected_connections");
+         client_id > internal_count + parse_info_integer(info, "total_connections_received");
 }
 
 }  // namespace
@@ -229,7 +229,8 @@ int64_t count_write_calls(std::string_view info) {
   return sum_info_counters(info, "cmdstat_", "calls", [](std::string_view name) {
     const CommandSpec* command = find_command(name);
     return (command != nullptr && command->is_write()) ||
-           is_one_of(name, {"debug", "delex", "delifeq", "migrate", "move"});
+           is_one_of(name, {"debug", "delex", "delifeq", "increx", "migrate", "move", "sflush",
+                            "trimslots"});
   });
 }
 
