@@ -212,6 +212,7 @@ code of its time, and the [manual](../docs/README.md) describes the present prod
 - [The code compared with what it relies on](upstream-audit.md)
 - [Review of warnings, caveats and limits](caveat-review.md)
 - [Contradictions in the manual](manual-contradictions.md)
+- [Verdicts on the documented limits of 0.4.0](limit-verdicts.md)
 - [Review of the tests, models and arguments that the later fixes changed](review-changed-tests-and-models.md)
 - [Review of the tests that the changes to ticks, seals and mirrors touched](review-tests-of-ticks-and-seals.md)
 - [Detailed release notes](release-notes.md)

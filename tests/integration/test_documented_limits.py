@@ -1,0 +1,127 @@
+"""Expected failures for limits that the manual states: see README.md#known-issues."""
+
+from concurrent.futures import ThreadPoolExecutor
+
+from harness import get_error_code, make_key, wait_until
+from harness.background import repeat_in_background
+from harness.imports import KnownIssueError, mark_known_issue, run_failing_import, run_import
+from harness.keys import make_strings, write_strings
+from harness.transfers import migrate_slots
+
+FIRST_KEY, LAST_KEY = make_key(0), make_key(16383)
+
+
+@mark_known_issue("without --follow, --resume does not verify the finished slots")
+def test_resumed_import_keeps_a_key_that_the_source_has_renamed(start_cluster, start_reference):
+    cluster = start_cluster(1, {"import-budget": "2mb"})
+    source = start_reference("valkey")
+    source.execute("MSET", make_key(0, "other"), 1, LAST_KEY, "sold")
+    source.execute("RPUSH", make_key(16383, "large"), *["x" * 1000] * 4000)
+    assert "does not fit" in run_failing_import(cluster, source.url)
+    source.execute("DEL", make_key(16383, "large"))
+    source.execute("RENAME", LAST_KEY, FIRST_KEY)
+
+    result = run_import(cluster, source.url, "--resume", check=False)
+
+    values = [cluster.execute("GET", key) for key in (FIRST_KEY, LAST_KEY)]
+    if result.returncode == 0 and values == [None, None]:
+        raise KnownIssueError(result.stderr)
+    assert result.returncode == 1 or values == ["sold", None]
+
+
+@mark_known_issue("the shards of a proxy's FLUSHALL commit independently", strict=False)
+def test_proxied_flush_keeps_no_part_of_a_transaction(cluster, start_proxy):
+    decider, participant = (shard.wait_for_primary() for shard in cluster.shards)
+    proxy = start_proxy(cluster)
+    # DBSIZE makes the shard of FIRST_KEY the decider.
+    transaction = [["MULTI"], ["SET", FIRST_KEY, 1], ["DBSIZE"], ["SET", LAST_KEY, 1], ["EXEC"]]
+    with proxy.connect() as writer, proxy.connect() as admin, ThreadPoolExecutor(2) as executor:
+        decider.execute("SET", FIRST_KEY, 0)
+        participant.execute("CLIENT", "PAUSE", 60_000, "WRITE")
+        write = executor.submit(writer.execute_pipeline, transaction)
+        wait_until(lambda: participant.get_info()["blocked_clients"], "the prepare waits")
+        flush = executor.submit(admin.execute, "FLUSHALL")
+        wait_until(lambda: decider.execute("DBSIZE") == 0, "the decider is flushed")
+        participant.execute("CLIENT", "UNPAUSE")
+        write.result()
+        assert flush.result() == "OK"
+
+        values = admin.execute("MGET", FIRST_KEY, LAST_KEY)
+
+    if values[0] != values[1]:
+        raise KnownIssueError(f"MGET returned {values}, expected equal values")
+
+
+@mark_known_issue("the shards of a proxy's listing answer at different times", strict=False)
+def test_proxied_listing_shows_no_part_of_a_transaction(cluster, start_proxy):
+    with start_proxy(cluster).connect() as writer, start_proxy(cluster).connect() as reader:
+        writer.execute("SET", FIRST_KEY, 1)
+        renames = [["RENAME", FIRST_KEY, LAST_KEY], ["RENAME", LAST_KEY, FIRST_KEY]]
+        with repeat_in_background(lambda: writer.execute_pipeline(renames)):
+            key_counts = {len(reader.execute("KEYS", "*")) for _ in range(100)}
+
+    if key_counts != {1}:
+        raise KnownIssueError(f"KEYS returned {key_counts} keys, expected 1")
+
+
+@mark_known_issue("SCRIPT LOAD succeeds after 1 s without the answer of a shard")
+def test_loaded_script_runs_on_a_shard_that_was_cut_off(start_cluster):
+    cluster = start_cluster(3, fault_injection=True)
+    first, second, isolated = cluster.shards
+    for shard in cluster.shards:
+        shard.wait_for_primary().execute("SCRIPT", "LOAD", "return 0")
+    cluster.network.cut_links(first.nodes + second.nodes, isolated.nodes)
+    cluster.network.cut_links(isolated.nodes, first.nodes + second.nodes)
+
+    digest = first.wait_for_primary().execute("SCRIPT", "LOAD", "return 1")
+
+    with isolated.wait_for_primary().connect() as client:
+        reply = client.try_execute("EVALSHA", digest, 1, LAST_KEY)
+    if get_error_code(reply) == "NOSCRIPT":
+        raise KnownIssueError(reply)
+
+
+@mark_known_issue("each shard has its own hash seed, so the scan of a migrated slot restarts")
+def test_proxied_scan_returns_the_keys_of_a_migrated_slot_once(cluster, start_proxy):
+    values = make_strings(1000, [0])
+    with start_proxy(cluster).connect() as client:
+        write_strings(client, values)
+        cursor, keys = client.execute("SCAN", 0, "COUNT", 100)
+        assert 0 < len(keys) < len(values)
+        migrate_slots(*cluster.shards, range(1))
+        while cursor != "0":
+            cursor, page = client.execute("SCAN", cursor, "COUNT", 100)
+            keys += page
+
+    assert set(keys) == set(values)
+    if len(keys) > len(values):
+        raise KnownIssueError(f"SCAN returned {len(keys)} keys, expected {len(values)}")
+
+
+@mark_known_issue("a member keeps the hash seed of the old secret until it restarts")
+def test_new_scan_alternates_between_members_after_a_secret_rotation(start_cluster):
+    cluster = start_cluster(1, password="password", host_count=0)
+    [shard] = cluster.shards
+    values = make_strings(1000, [0])
+    with shard.wait_for_primary().connect() as client:
+        write_strings(client, values)
+    secret_path = cluster.password_path.with_name("cluster-secret")
+    old_secret = secret_path.read_text()
+    for secret, accepted_secret in ((old_secret, "new"), ("new", old_secret), ("new", "new")):
+        secret_path.write_text(secret)
+        secret_path.with_suffix(".accepted").write_text(accepted_secret)
+        for node in cluster.nodes:
+            node.execute("ACL", "LOAD")
+    shard.get_replicas()[0].restart()
+    shard.wait_until_readable()
+
+    cursor, keys = "0", set()
+    for node in shard.nodes * 20:
+        with node.connect(readonly=True) as client:
+            cursor, page = client.execute("SCAN", cursor, "COUNT", 100)
+        keys.update(page)
+        if cursor == "0":
+            break
+    else:
+        raise KnownIssueError(f"60 calls with COUNT 100 returned {len(keys)} of 1000 keys")
+    assert keys == set(values)
