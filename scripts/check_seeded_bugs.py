@@ -459,8 +459,8 @@ SEEDED_BUGS = (
     SeededBug(
         "expiry-ignores-read-lock",
         "src/execution/executor_locks.cpp",
-        "has_expired_parts(make_key_reader(), key)",
-        "false",
+        "has_expired = has_expired_parts(make_key_reader(), key)",
+        "has_expired = false",
         "cross-shard",
     ),
     SeededBug(

@@ -22,7 +22,7 @@ def make_load(version: int) -> tuple[str, ...]:
 
 def count_undone_changes(cluster, first_proxy, later_proxy) -> int:
     """In each round, a client gives up on its change beside a paused primary, and sends another."""
-    undone_count = 0
+    undone_count = acknowledged_count = 0
     for round_index in range(ROUND_COUNT):
         later_version = 2 * round_index + 1
         paused_node = cluster.shards[round_index % 3].wait_for_primary()
@@ -35,10 +35,12 @@ def count_undone_changes(cluster, first_proxy, later_proxy) -> int:
             time.sleep(0.01)
             paused_node.resume()
             is_acknowledged = connection.recv(1) == b"$"
+        acknowledged_count += is_acknowledged
         time.sleep(0.3)
         with later_proxy.connect() as client:
             if is_acknowledged and client.execute("FCALL", "get", 0) == later_version - 1:
                 undone_count += 1
+    assert acknowledged_count > 0, "no later change was acknowledged, so none could be undone"
     return undone_count
 
 

@@ -64,10 +64,12 @@ def test_packaged_unit_command_serves_with_packaged_config(
         with Client(f"127.0.0.1:{port}") as client:
             return client.execute("PING")
 
+    reload_command = shlex.split(directives["ExecReload"].replace("${MAINPID}", str(server.pid)))
+    with wait_until(lambda: Client(f"127.0.0.1:{port}"), "the server listens"):
+        subprocess.run(reload_command, check=True)  # The node may still be loading.
     wait_until(send_ping, "the node has loaded its data")
     with Client(f"127.0.0.1:{port}") as client:
-        reload_command = directives["ExecReload"].replace("${MAINPID}", str(server.pid))
-        subprocess.run(shlex.split(reload_command), check=True)
+        subprocess.run(reload_command, check=True)
         assert client.execute("PING") == "PONG"
     assert (root / "var/lib" / directives["StateDirectory"]).is_dir()
     server.terminate()

@@ -159,6 +159,24 @@ TEST_F(ProxyPubSubTest, MessagesThatTakeManySlicesArriveInOrder) {
   }
 }
 
+TEST_F(ProxyPubSubTest, CountingTheReceiversOfAPipelineYieldsToOtherClients) {
+  RecordingSubscriber subscriber(world, primary, make_unindexed_subscription());
+  subscriber.take_texts(100ms);
+  RecordingSubscriber publisher(world, primary, "PING");
+  // Each reading of the clock then exceeds a connection's time slice.
+  primary.set_request_duration(1ms);
+  const uint64_t& request_count = primary.get_services().statistics.request_count;
+  const uint64_t old_count = request_count;
+  std::string pipeline = "PING";
+  for (int count = 0; count < 500; ++count) {
+    pipeline += format_text("\r\nPUBLISH {} a", std::string(100, 'x'));
+  }
+  publisher.send_request(pipeline);
+  ASSERT_TRUE(world.run_until([&] { return request_count > old_count + 1; }, 100ms, 1us));
+  EXPECT_LT(request_count - old_count, 5);
+  EXPECT_EQ(publisher.take_texts(5s).size(), 501);
+}
+
 TEST_F(ProxyPubSubTest, CountsCoverTheSubscribersOfAllProxiesAndNodes) {
   ProxyMachine other_proxy(cluster);
   std::vector<RecordingSubscriber> subscribers;
