@@ -13,7 +13,7 @@ exclusively, and the other checkouts might have the other counter's shard as the
 | **Listings skip borrowed slots, and the sketch prefers the hot key that pins deciders** | Chosen: 150,000/s, p99 30 and 32 ms. The two parts, and the change to waiters below, were not measured separately |
 | The first hot key of each request decides | Not built: two orders of the same counters would conflict for ever |
 | A listing covers whichever shard decides | Not built: a `SCAN` cursor would change its shard with the load |
-| A listing runs on a participant | [Built later](bugs/listing-locks-hot-counter.md), with range locks. Only this also helps when the first key is not hot |
+| A listing runs on a participant | [Built and undone](bugs/listing-locks-hot-counter.md): its range locks caused stalls and refusals. Only this also helps when the first key is not hot |
 
 The preference is local to a proxy. Proxies of which only some see listings can select different deciders, and their transactions then conflict.
 

@@ -54,4 +54,4 @@ had left open. It ran the tests that it edited, one seeded bug and four old seed
 | The other removed rows | Fixed | Each has a fix and a test |
 
 **A lead, by reading.** A listing lock's name is in the namespace of the clients' keys, and `TransactionTable::add_prepare` decodes every
-locked name. A client's key with that prefix therefore locks a range of slots until its transaction ends.
+locked name. A client's key with that prefix therefore locks a range of slots until its transaction ends. Listing locks were [removed](bugs/listing-locks-hot-counter.md) afterwards.

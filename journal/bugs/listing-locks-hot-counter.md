@@ -1,24 +1,23 @@
-# A listing in a cross-shard transaction stalled a hot counter
+# A listing in a cross-shard transaction stalls a hot counter (open)
 
-**Found by** a developer (a model) who measured the on-sale. `SCAN` and `RANDOMKEY` made the first key's shard the decider, so their checkout
-locked the hot counter of another shard against all others for two commits.
+**Found by** a developer (a model) who measured the on-sale. `SCAN` and `RANDOMKEY` make the first key's shard the decider, so their checkout
+locks the hot counter of another shard against all others for two commits.
 
-**Fix.** If another shard has the hottest key, the listing runs in the prepare. `RANDOMKEY` locks its result. `SCAN` takes a `ListingLock` on its slots
-and pattern, which the prepare stores as the read lock of a reserved name. So the record keeps its encoding, and waiters have an ordinary queue.
+**Failed attempt** (`experiments/listings-on-participants.patch`). If another shard had the hottest key, the listing ran in the prepare. `RANDOMKEY`
+locked its result, and `SCAN` took a read lock on its slots and pattern. An independent tester (a model) found five regressions on real processes:
 
-In the simulator, with listings in 5% of the checkouts, 10,700 checkouts/s fell to 4,200 before, and to 9,400 now.
+| Regression | Cause | Test |
+|---|---|---|
+| `RANDOMKEY` returned a key that a later request of its pipeline created | A migration put the listing on the decider, where nothing checked its order | `RandomKeyOmitsTheKeyOfALaterRequest` |
+| Checkouts fell from 734/s to about 30/s if a `SCAN` covered their keys | Probably the prepare's own drain, which delayed it for 250 ms | `ScanThatCoversLockedKeysStallsNoCheckout` |
+| `LOCKED` at once for a `COPY` or script on unlocked keys | The range lock also covered the copies of other shards' keys | `ScanRefusesNoCopyOfAnotherShardsKey` |
+| `CROSSSLOT` during a migration | The pinned decider followed the hot key instead of the first key | `ScanFollowsItsFirstKeyAwayFromTheHotCounter` |
+| `TRYAGAIN` for `RANDOMKEY` before a pipelined `DEL` of its only match | The proxy checks the order only after the draw | `RandomKeyPrecedesALaterDeletionOfItsOnlyMatch` |
 
-**Rejected.** No lock, because `SCAN` is no snapshot: the checkout could get a count that includes an order which its `SCAN` lacks. Ordering
-`RANDOMKEY` with all writes of its pipeline on that shard: two commits for each, so the proxy checks the drawn key afterwards.
+The first four have small, untried fixes. The last follows from the design: to order `RANDOMKEY` with all writes of its pipeline on that shard costs
+two commits for each, which is the stall that the change was to remove. A wrong answer and new refusals are worse than that stall, so the change was undone.
 
-**Wrong guess.** That a prepare can wait for the lock of its sample. The holder was often a later transaction of the same pipeline, which deadlocked for
-100 ms. It now draws again for 20 ms first.
+**Also rejected.** No lock, because `SCAN` is no snapshot: the checkout could get a count that includes an order which its `SCAN` lacks. A prepare that
+waits for the lock of its sample: the holder was often a later transaction of the same pipeline, which deadlocked for 100 ms.
 
-**Cost.** Writes of the scanned keys wait for two commits, which in a nearly empty shard are all that match. A pipeline's `SCAN` waits for its earlier writes on
-that shard, and the later ones wait for it. Each write is compared with the shard's
-listing locks. `RANDOMKEY` gets `TRYAGAIN` if later requests of its pipeline have written eight of its draws.
-
-**Open.** `KEYS` and `DBSIZE` would lock the whole shard, and still pin the decider. So does a listing that covers an exported key, which the
-decider may create or delete. `HotKeySketchTest.ProxiesSelectTheSameDeciderIfOnlyOneGetsListings` remains an expected failure for that.
-
-**Tests.** `ListingsOfAnotherShardOverlapWithCheckoutsOnAHotCounter`, which was an expected failure, `HotCounterTest` and `RemoteListingTest`.
+**Expected failures.** `ListingsOfAnotherShardOverlapWithCheckoutsOnAHotCounter` and `ProxiesSelectTheSameDeciderIfOnlyOneGetsListings`.

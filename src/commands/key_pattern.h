@@ -4,7 +4,6 @@
 #include <functional>
 
 #include "commands/command_table.h"
-#include "util/text.h"
 
 namespace slotkv {
 
@@ -26,18 +25,6 @@ void visit_pattern_keys(KeyReader& reader, const Request& request,
 // Whether the result of `command` depends on a few unnamed keys, which are known only afterwards.
 inline bool has_listing_scope(const CommandSpec& command) {
   return command.name == "scan" || command.name == "randomkey";
-}
-
-// Returns the MATCH option of a request with has_listing_scope, or an empty view.
-inline std::string_view find_listing_pattern(const Request& request) {
-  std::string_view pattern;
-  for (size_t index = request.command->name == "scan" ? 2 : 1; index + 1 < request.arguments.size();
-       index += 2) {
-    if (equals_ignoring_case(request.arguments[index], "match")) {
-      pattern = request.arguments[index + 1];
-    }
-  }
-  return pattern;
 }
 
 }  // namespace slotkv

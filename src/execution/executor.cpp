@@ -651,8 +651,8 @@ bool Executor::dispatch_handler(const Request& request, Unit& unit, Attempt& att
     if (context.uses_now) {
       require_recent_time(unit, attempt);
     }
-    if (request.keys.empty() && (transactions_.has_prepares() || unit.part != nullptr) &&
-        !reply.has_error() && unit.outcome.is_granted()) [[unlikely]] {
+    if (request.keys.empty() && transactions_.has_prepares() && !reply.has_error() &&
+        unit.outcome.is_granted()) [[unlikely]] {
       unit.outcome = admit_listed_keys(request, unit, attempt);
     }
     if (attempt.session.tracking) [[unlikely]] {

@@ -13,7 +13,6 @@
 namespace slotkv {
 
 class BorrowedKeys;
-struct ListingLock;
 struct Outcome;
 struct PartHeader;
 struct TransactionPart;
@@ -185,9 +184,6 @@ class Executor {
   Admission admit_watched_keys(const Unit& unit, Attempt& attempt);
   Admission admit_key_lock(const SlotKey& key, LockMode mode, const Unit& unit, Attempt& attempt,
                            std::optional<SlotRange> listed_slots = {});
-  // Waits for the holders of the key of `obstacle`, unless wait-die refuses that.
-  Admission await_holders(const LockObstacle& obstacle, const Unit& unit, Attempt& attempt);
-  Admission take_listing_lock(const ListingLock& lock, const Unit& unit, Attempt& attempt);
   // Admits a lock that no holder conflicts with.
   Admission admit_before_waiters(const SlotKey& key, const LockRequest& request, const Unit& unit,
                                  Attempt& attempt);

@@ -1,19 +1,14 @@
 // Admits each command, of a request, a transaction, a script or a part, against the locks of
 // cross-shard transactions. See docs/internals/cross-shard-protocol.md.
 
+#include "commands/data/scan_options.h"
 #include "commands/key_pattern.h"
 #include "execution/executor.h"
 #include "execution/transaction_part.h"
 #include "storage/transaction_table.h"
-#include "util/features.h"
 
 namespace slotkv {
 namespace {
-
-// Each write in the slots of a ListingLock is compared with its pattern. A longer one locks all
-// keys.
-constexpr size_t kMaxLockedPatternBytes = 256;
-constexpr Duration kMaxRedrawDuration = 20ms;
 
 bool has_expired_parts(KeyReader reader, const SlotKey& key) {
   KeyWatch::count_live_parts(reader, key);
@@ -42,8 +37,6 @@ bool uses_undeclared_keys(const Request& request, std::span<const SlotKey> decla
            return !std::ranges::any_of(declared_keys, std::bind_front(SlotKeyEqual{}, key));
          });
 }
-
-Admission refuse_listing() { return {.refusal = Error{std::string(kListingRefusal)}}; }
 
 Admission refuse_cross_shard(std::string_view reason, const CommandSpec& command) {
   return {.refusal = make_error("CROSSSLOT '{}' {}", command.name, reason)};
@@ -76,9 +69,6 @@ Admission Executor::admit_command_locks(const Request& request, const Unit& unit
     if (!admission.is_granted()) {
       return admission;
     }
-  } else if (part != nullptr && part->header.kind == PartKind::kPrepare &&
-             has_listing_scope(command)) [[unlikely]] {
-    return kListingLocksFeature.is_enabled(format_version_) ? Admission{} : refuse_listing();
   } else if (reads_unnamed_keys(command) || has_key_pattern(request)) [[unlikely]] {
     if (part != nullptr && (part->collects_keys() ||
                             (part->borrowed_keys != nullptr && !has_listing_scope(command)))) {
@@ -123,82 +113,28 @@ Admission Executor::admit_listed_keys(const Request& request, const Unit& unit, 
     return {};
   }
   const ListingScope scope = get_reader().get_listing_scope();
-  const bool takes_lock = unit.part != nullptr && unit.part->header.kind == PartKind::kPrepare;
   if (scope.sample != nullptr) {
-    const SlotKey key = keyspace_.get_hasher().make_key(scope.sample->get_key());
-    if (takes_lock && unit.part->is_exported(key.get_name())) {
-      return refuse_listing();
-    }
-    // The holder's decision may be behind this one on a circuit, so another draw is faster.
-    if (const auto holders = transactions_.get_lock_holders(key);
-        takes_lock && !holders.empty() &&
-        (holders.front().mode != LockMode::kRead ||
-         transactions_.get_wait_queues().find_queue(key) != nullptr) &&
-        node_.now.monotonic - get_lock_wait(attempt.session).start_time < kMaxRedrawDuration) {
-      return wait_for_lock({.slot = key.get_slot()}, unit, attempt);
-    }
-    return admit_key_lock(key, LockMode::kRead, unit, attempt);
+    return admit_key_lock(keyspace_.get_hasher().make_key(scope.sample->get_key()), LockMode::kRead,
+                          unit, attempt);
   }
-  const std::string_view pattern = find_listing_pattern(request);
-  const ListingLock lock{scope.slots,
-                         pattern.size() <= kMaxLockedPatternBytes ? pattern : std::string_view()};
-  if (takes_lock) {
-    if (Admission admission = take_listing_lock(lock, unit, attempt); !admission.is_granted()) {
-      return admission;
-    }
+  std::optional<GlobPattern> pattern;
+  if (request.command->name == "scan") {
+    const Result<ScanOptions> options = parse_scan_options(request.arguments, 2, std::nullopt);
+    pattern = options ? options->filter.pattern : std::nullopt;
   }
   for (const TransactionTable::Prepare& prepare : transactions_.get_prepares()) {
     for (const SlotKey& key : prepare.keys) {
-      Admission admission;
-      if (&key != prepare.listing_key) {
-        if (lock.covers(key)) {
-          admission = admit_key_lock(key, LockMode::kRead, unit, attempt, scope.slots);
-        }
-      } else if (prepare.record.earliest_live <= (writer_ ? shard_time_ : state_time_) &&
-                 prepare.has_lock_in({{scope.slots}})) {  // A key of that listing has expired.
-        admission = await_holders({.slot = scope.slots.first,
-                                   .key = &key,
-                                   .request = make_lock_request(unit.part, LockMode::kWrite)},
-                                  unit, attempt);
+      if (key.get_slot() < scope.slots.first || key.get_slot() > scope.slots.last ||
+          (pattern && !pattern->matches(key.get_name()))) {
+        continue;
       }
-      if (!admission.is_granted()) {
+      if (Admission admission = admit_key_lock(key, LockMode::kRead, unit, attempt, scope.slots);
+          !admission.is_granted()) {
         return admission;
       }
     }
   }
   return {};
-}
-
-// The decider can create or delete an exported key, which the listing would not show.
-Admission Executor::take_listing_lock(const ListingLock& lock, const Unit& unit, Attempt& attempt) {
-  const KeyHasher& hasher = keyspace_.get_hasher();
-  if (std::exchange(unit.part->has_listing_lock, true) ||
-      std::ranges::any_of(unit.part->header.exports, [&](const ExportedKey& key) {
-        return lock.covers(hasher.make_key(key.name));
-      })) {
-    return refuse_listing();
-  }
-  for (size_t index = lock.slots.first.value; index <= lock.slots.last.value; ++index) {
-    if (const Slot slot = make_slot(index);
-        transactions_.is_draining(slot) || keyspace_.get_slot_state(slot) == SlotState::kMigrating)
-        [[unlikely]] {
-      return wait_for_lock({.slot = slot, .is_yielding = true}, unit, attempt);
-    }
-  }
-  const std::string name = lock.encode_name();
-  const SlotKey key = hasher.make_key(name);
-  part_keys_.add_key(key, LockMode::kRead);
-  return admit_before_waiters(key, make_lock_request(unit.part, LockMode::kRead), unit, attempt);
-}
-
-Admission Executor::await_holders(const LockObstacle& obstacle, const Unit& unit,
-                                  Attempt& attempt) {
-  return std::ranges::all_of(transactions_.get_lock_holders(*obstacle.key),
-                             [&](const TransactionTable::LockHolder& holder) {
-                               return obstacle.request.may_wait_for(holder.prepare->record);
-                             })
-             ? wait_for_lock(obstacle, unit, attempt)
-             : Admission{.refusal = make_conflict_error(obstacle.slot)};
 }
 
 bool Executor::is_borrowed_key(const Unit& unit, const SlotKey& key) const {
@@ -241,14 +177,6 @@ Admission Executor::admit_key_lock(const SlotKey& key, LockMode mode, const Unit
     return part->header.holds_no_locks ? wait_for_lock({.slot = key.get_slot()}, unit, attempt)
                                        : Admission{.refusal = make_conflict_error(key.get_slot())};
   }
-  if (const SlotKey* listing_key = transactions_.find_listing_lock(key);
-      listing_key != nullptr &&
-      (mode != LockMode::kRead || has_expired_parts(make_key_reader(), key))) [[unlikely]] {
-    return await_holders({.slot = key.get_slot(),
-                          .key = listing_key,
-                          .request = make_lock_request(part, LockMode::kWrite)},
-                         unit, attempt);
-  }
   const std::span<const TransactionTable::LockHolder> holders = transactions_.get_lock_holders(key);
   if (holders.empty()) [[likely]] {
     return takes_lock ? admit_before_waiters(key, {}, unit, attempt) : Admission{};
@@ -270,7 +198,12 @@ Admission Executor::admit_key_lock(const SlotKey& key, LockMode mode, const Unit
                : wait_for_lock({.slot = key.get_slot(), .key = &key, .is_observer = true}, unit,
                                attempt);
   }
-  return await_holders(
+  if (!std::ranges::all_of(holders, [&](const TransactionTable::LockHolder& holder) {
+        return request.may_wait_for(holder.prepare->record);
+      })) {
+    return {.refusal = make_conflict_error(key.get_slot())};
+  }
+  return wait_for_lock(
       {.slot = key.get_slot(), .key = &key, .request = request, .listed_slots = listed_slots}, unit,
       attempt);
 }
@@ -323,7 +256,7 @@ Admission Executor::admit_unnamed_keys(const Request& request, const Unit& unit,
                                    : command.flags.is_keyspace_wide ? std::nullopt
                                                                     : get_first_slot(request.keys);
   const auto locks_slot = [&](const TransactionTable::Prepare& prepare) {
-    return !slot || prepare.has_lock_in({{{*slot, *slot}}});
+    return !slot || std::ranges::count(prepare.keys, *slot, &SlotKey::get_slot) > 0;
   };
   if (const LockRequest lock_request = make_lock_request(unit.part, LockMode::kRead);
       lock_request.priority &&
@@ -341,11 +274,8 @@ Admission Executor::admit_unnamed_keys(const Request& request, const Unit& unit,
     if (holder == nullptr) {
       return {};
     }
-    const SlotKey& key = holder->listing_key != nullptr
-                             ? *holder->listing_key
-                             : *std::ranges::find_if(holder->keys, [&](const SlotKey& other) {
-                                 return !slot || other.get_slot() == *slot;
-                               });
+    const SlotKey& key = *std::ranges::find_if(
+        holder->keys, [&](const SlotKey& other) { return !slot || other.get_slot() == *slot; });
     return wait_for_lock({.slot = key.get_slot(),
                           .key = &key,
                           .request = make_lock_request(unit.part, LockMode::kWrite),

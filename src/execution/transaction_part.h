@@ -11,9 +11,7 @@ namespace slotkv {
 inline constexpr size_t kMaxPartBytes = 16 * kMiB;
 
 inline Error make_part_limit_error() {
-  return make_error(
-      "CROSSSLOT A cross-shard transaction exceeds the limit of {} bytes for one shard",
-      kMaxPartBytes);
+  return make_error("{} of {} bytes for one shard", kPartLimitRefusal, kMaxPartBytes);
 }
 
 // This shard's part of a cross-shard transaction, while it runs.
@@ -35,8 +33,7 @@ struct TransactionPart {
   bool has_publication = false;  // Among its commands.
   std::vector<Vote> votes;
   const BorrowedKeys* borrowed_keys = nullptr;  // Null if the votes export no key.
-  bool has_listing_lock = false;
-  Admission growth_admission;  // OwnerRules points into both.
+  Admission growth_admission;                   // OwnerRules points into both.
   Admission write_admission;
 };
 

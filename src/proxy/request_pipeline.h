@@ -133,12 +133,6 @@ class RequestPipeline {
   bool check_attempt_timeout(const PendingRequest& request, const ShardLinks& shard,
                              Duration retry_duration);
   void suspend_later_attempts(const PendingRequest& request);
-  // Returns an earlier unanswered or later sent request that may write `key` on `shard`, or
-  // without `key` any key there that matches `pattern`. An empty pattern matches all.
-  const PendingRequest* find_concurrent_writer(const PendingRequest& request,
-                                               const ShardLinks& shard,
-                                               std::optional<std::string_view> key,
-                                               std::string_view pattern) const;
   // Returns null if the watch is lost.
   ShardCircuit* find_watch_circuit(const WatchState& watch);
   // Charges the client until release_part_replies. Returns whether the parts of `request` may keep
@@ -161,7 +155,6 @@ class RequestPipeline {
     // The client's input before it was pipelined behind a request that the primary refused until
     // its timeout.
     uint64_t timed_out_input_offset = 0;
-    uint64_t scan_number = 0;            // Of the last request with a remote SCAN of it.
     uint64_t shared_circuit_number = 0;  // Of its kShared reads.
     uint64_t shared_request_number = 0;  // Of the last of them.
     // If not zero, `position` may not cover the writes that precede a cross-shard request of the
@@ -243,8 +236,6 @@ class RequestPipeline {
   bool convert_to_cross_shard(PendingRequest& request, bool joins_counter_decider = false);
   bool must_join_counter_decider(const PendingRequest& request, const KeyHashes* key_hashes) const;
   void order_by_keys(PendingRequest& request, const KeyHashes* key_hashes);
-  // Orders each remote SCAN with the writes on its shard.
-  void order_with_scans(const PendingRequest& request, Predecessors& predecessors);
   Predecessors record_key_uses(const PendingRequest& request, const KeyHashes* key_hashes);
   // Whether `request` can use keys on `shard` by which the KeyOrder has not ordered it.
   static bool may_use_unordered_keys(const PendingRequest& request, const ShardLinks& shard) {
@@ -401,7 +392,6 @@ class RequestPipeline {
   bool may_have_watch_circuit_ = false;
   uint32_t message_shard_count_ = 0;  // Of the shards with a `message_position`.
   uint64_t last_request_number_ = 0;
-  uint64_t last_scan_number_ = 0;  // Of any shard.
   uint64_t reservation_number_ = 1;
   uint64_t last_part_reservation_number_ = 0;  // Of any shard.
   uint64_t reservation_map_version_ = 0;

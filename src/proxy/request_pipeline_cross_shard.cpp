@@ -3,7 +3,6 @@
 
 #include "execution/executor.h"
 #include "proxy/request_pipeline.h"
-#include "util/glob.h"
 
 namespace slotkv {
 namespace {
@@ -48,10 +47,25 @@ bool RequestPipeline::must_join_counter_decider(const PendingRequest& request,
       request.route.may_publish || request.watch || request.capture != nullptr) {
     return false;
   }
-  return std::ranges::any_of(key_hashes->get_hashes(), [&](uint64_t hash) {
+  const auto has_remote_decider = [&](uint64_t hash) {
     const std::optional<Slot> slot = counters.find_running_decider(hash, proxy_.now);
     return slot && proxy_.routes.find_owner(*slot) != proxy_.routes.find_owner(*request.route.slot);
-  });
+  };
+  if (std::ranges::none_of(key_hashes->get_hashes(), has_remote_decider)) {
+    return false;
+  }
+  // A command without keys would run on the decider. Any other write than a counter update could
+  // make the copy of the counter exceed kMaxPartBytes.
+  const RequestList& requests = parse_queued_commands(request, /*is_transaction=*/true);
+  for (size_t index = 0; index < requests.size(); ++index) {
+    if (const Request queued = requests.get_request(index);
+        queued.keys.empty() ||
+        (queued.command->may_change_state() && !is_counter_update(*queued.command) &&
+         std::ranges::any_of(queued.keys, has_remote_decider, &SlotKey::get_hash))) {
+      return false;
+    }
+  }
+  return true;
 }
 
 bool RequestPipeline::convert_to_cross_shard(PendingRequest& request, bool joins_counter_decider) {
@@ -76,10 +90,7 @@ bool RequestPipeline::convert_to_cross_shard(PendingRequest& request, bool joins
     return false;
   }
   std::optional<KeyLayout> layout = KeyLayout::create_layout(
-      requests, routes, *request.route.slot, proxy_.cross_shard.deciders,
-      {.now = proxy_.now,
-       .may_move_listing =
-           !request.watch && proxy_.now >= proxy_.cross_shard.tolerances.legacy_end_time});
+      requests, routes, *request.route.slot, proxy_.cross_shard.deciders, proxy_.now);
   if (!layout) {
     return false;
   }
@@ -116,9 +127,6 @@ void RequestPipeline::order_by_keys(PendingRequest& request, const KeyHashes* ke
   }
   key_order_->remove_answered_uses(first_unanswered_number, request.number);
   Predecessors predecessors = record_key_uses(request, key_hashes);
-  if (request.route.may_write) {
-    order_with_scans(request, predecessors);
-  }
   dispatch_cache_.remove_answered_requests(predecessors);
   if (!predecessors.is_empty()) [[unlikely]] {
     request.predecessors.get_mutable() = std::move(predecessors);
@@ -178,28 +186,6 @@ bool RequestPipeline::has_key_on_shard(const PendingRequest& request,
       [&](Slot slot) { return proxy_.routes.get_owner_index(slot) == shard.index; });
 }
 
-void RequestPipeline::order_with_scans(const PendingRequest& request, Predecessors& predecessors) {
-  if (last_scan_number_ >= dispatch_cache_.get_first_unanswered_number()) [[unlikely]] {
-    request.has_key_slot_that([&](Slot slot) {
-      predecessors.add_single(get_state(proxy_.routes.get_owner_index(slot)).scan_number);
-      return false;
-    });
-  }
-  const KeyLayout* layout = request.cross_shard ? &request.cross_shard->get_layout() : nullptr;
-  if (layout == nullptr || !layout->remote_listing || !layout->remote_listing->is_scan) [[likely]] {
-    return;
-  }
-  const ShardLinks& shard = proxy_.routes.get_shard_at(layout->get_listing_index());
-  get_state(shard).scan_number = last_scan_number_ = request.number;
-  for (uint64_t number = dispatch_cache_.get_first_unanswered_number(); number < request.number;
-       number = dispatch_cache_.find_unanswered_number(number + 1)) {
-    if (const PendingRequest& earlier = *dispatch_cache_.get_entry(number).request;
-        earlier.route.may_write && has_key_on_shard(earlier, shard)) {
-      predecessors.add_single(number);
-    }
-  }
-}
-
 void RequestPipeline::suspend_later_attempts(const PendingRequest& request) {
   for (const PendingRequest* later = request.next.get(); later != nullptr;
        later = later->next.get()) {
@@ -207,33 +193,6 @@ void RequestPipeline::suspend_later_attempts(const PendingRequest& request) {
       later->cross_shard->suspend_attempt();
     }
   }
-}
-
-// The KeyOrder has ordered the requests that can reach undeclared keys of a participant.
-const PendingRequest* RequestPipeline::find_concurrent_writer(const PendingRequest& request,
-                                                              const ShardLinks& shard,
-                                                              std::optional<std::string_view> key,
-                                                              std::string_view pattern) const {
-  const std::optional<Slot> key_slot = key ? std::optional(compute_slot(*key)) : std::nullopt;
-  const auto is_listed_slot = [&](Slot slot) {
-    return key_slot ? slot == *key_slot : proxy_.routes.get_owner_index(slot) == shard.index;
-  };
-  const auto is_listed = [&](const SlotKey& other) {
-    return is_listed_slot(other.get_slot()) &&
-           (key ? other.get_name() == *key
-                : pattern.empty() || matches_glob(pattern, other.get_name()));
-  };
-  for (const PendingRequest* other = &dispatch_cache_.get_first_unanswered(); other != nullptr;
-       other = other->next.get()) {
-    const bool is_concurrent = other->number < request.number
-                                   ? other->state != PendingRequest::State::kAnswered
-                                   : other->state != PendingRequest::State::kWaiting;
-    if (is_concurrent && other->route.may_write && other->has_key_slot_that(is_listed_slot) &&
-        std::ranges::any_of(parse_queued_commands(*other, false).get_all_keys(), is_listed)) {
-      return other;
-    }
-  }
-  return nullptr;
 }
 
 bool RequestPipeline::is_ready_to_decide(const PendingRequest& request) {

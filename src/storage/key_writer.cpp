@@ -112,8 +112,8 @@ constexpr KeyEventFlags kImplicitEvents = kExpiredEvents | kNewEvents | kGeneric
 
 void KeyWriter::enforce_lock(const SlotKey& key) const {
   if (const TransactionTable& transactions = keyspace_.get_transactions();
-      transactions.has_prepares() && !get_staging_id() && transactions.is_locked(key))
-      [[unlikely]] {
+      transactions.has_prepares() && !get_staging_id() &&
+      !transactions.get_lock_holders(key).empty()) [[unlikely]] {
     throw LimitExceeded("LOCKED A cross-shard transaction has locked a key of the request");
   }
 }

@@ -67,7 +67,7 @@ bool Keyspace::export_key(const SlotKey& key, size_t max_output_bytes, ByteBuffe
 
 bool Keyspace::is_locked(const Entry& entry) const {
   return state_.transactions->has_prepares() &&
-         state_.transactions->is_locked(get_hasher().make_key(entry.get_key()));
+         !state_.transactions->get_lock_holders(get_hasher().make_key(entry.get_key())).empty();
 }
 
 }  // namespace slotkv

@@ -24,12 +24,6 @@ void insert_in_order(List& list, TransactionTable::Prepare& prepare) {
 
 }  // namespace
 
-bool TransactionTable::Prepare::has_lock_in(const SlotSet& slots) const {
-  return std::ranges::any_of(keys, [&](const SlotKey& key) {
-    return &key == listing_key ? slots.overlaps({{listing.slots}}) : slots.contains(key.get_slot());
-  });
-}
-
 uint64_t TransactionTable::measure_prepare(const Prepare& prepare) {
   constexpr size_t kBytesPerLock = 128;
   return sizeof(prepare) + prepare.bytes.size() + prepare.keys.size() * kBytesPerLock +
@@ -98,13 +92,6 @@ bool TransactionTable::add_prepare(std::string_view encoded_record) {
   for (const KeyLock& lock : prepare->record.locks) {
     prepare->keys.push_back(hasher_.make_key(lock.name));
   }
-  for (const SlotKey& key : prepare->keys) {
-    if (const std::optional<ListingLock> listing = ListingLock::decode_name(key.get_name()))
-        [[unlikely]] {
-      prepare->listing_key = &key;
-      prepare->listing = *listing;
-    }
-  }
   prepare->ordinal = ++last_ordinal_;
   link_prepare(prepare);
   undo_log_.record_action([this, pointer = prepare.get()] { unlink_prepare(pointer->record.id); });
@@ -128,9 +115,6 @@ void TransactionTable::link_prepare(const std::shared_ptr<Prepare>& prepare) {
   insert_in_order(find_or_add_peer(prepare->record.decider_id).prepares, *prepare);
   reserved_bytes_ += measure_prepare(*prepare);
   allowance_bytes_ += measure_allowance(*prepare);
-  if (prepare->listing_key != nullptr) [[unlikely]] {
-    listing_holders_.push_back(prepare.get());
-  }
   for (size_t index = 0; index < prepare->keys.size(); ++index) {
     auto& holders = locks_[prepare->keys[index].get_hash()];
     auto position = holders.end();
@@ -153,9 +137,6 @@ std::shared_ptr<TransactionTable::Prepare> TransactionTable::unlink_prepare(Tran
   peer_prepares.erase(peer_prepares.iterator_to(*prepare));
   reserved_bytes_ -= measure_prepare(*prepare);
   allowance_bytes_ -= measure_allowance(*prepare);
-  if (prepare->listing_key != nullptr) [[unlikely]] {
-    std::erase(listing_holders_, prepare.get());
-  }
   for (const SlotKey& key : prepare->keys) {
     const auto lock = locks_.find(key.get_hash());
     if (auto& holders = lock->second; holders.size() == 1) {
@@ -245,7 +226,6 @@ void TransactionTable::clear() {
   peers_.clear();
   prepares_.clear();
   locks_.clear();
-  listing_holders_.clear();
   reserved_bytes_ = allowance_bytes_ = outbox_bytes_ = outcome_count_ = 0;
   ++generation_;
   wait_queues_.signal_all_keys();
@@ -256,7 +236,8 @@ const TransactionTable::Prepare* TransactionTable::find_oldest_holder(
   const Prepare* oldest = nullptr;
   if (!scope.slots.is_empty()) {
     const auto prepare = std::ranges::find_if(ordered_prepares_, [&](const Prepare& candidate) {
-      return candidate.has_lock_in(scope.slots);
+      return std::ranges::any_of(
+          candidate.keys, [&](const SlotKey& key) { return scope.slots.contains(key.get_slot()); });
     });
     oldest = prepare == ordered_prepares_.end() ? nullptr : &*prepare;
   }

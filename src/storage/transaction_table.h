@@ -8,7 +8,6 @@
 #include <memory>
 
 #include "storage/key_wait_queues.h"
-#include "storage/listing_lock.h"
 #include "storage/lock_drains.h"
 #include "storage/transaction_records.h"
 #include "util/byte_buffer.h"
@@ -24,14 +23,11 @@ class TransactionTable {
  public:
   struct Prepare {
     bool is_overdue(UnixTime now) const { return now - record.prepare_time >= record.timeout; }
-    bool has_lock_in(const SlotSet& slots) const;
 
     std::string bytes;
     PrepareRecord record;                             // Points into `bytes`.
     boost::container::small_vector<SlotKey, 2> keys;  // Parallel to record.locks.
     uint64_t ordinal = 0;                             // Increases in log order. Not replicated.
-    const SlotKey* listing_key = nullptr;             // Among `keys`, if it has a `listing`.
-    ListingLock listing;
     boost::intrusive::list_member_hook<> table_hook;
     boost::intrusive::list_member_hook<> peer_hook;
   };
@@ -88,16 +84,6 @@ class TransactionTable {
     const auto lock = locks_.find(key.get_hash());
     return lock == locks_.end() ? std::span<const LockHolder>()
                                 : std::span(lock->second.data(), lock->second.size());
-  }
-  std::span<const Prepare* const> get_listing_holders() const { return listing_holders_; }
-  // Returns the name of a ListingLock that covers `key`, or null.
-  const SlotKey* find_listing_lock(const SlotKey& key) const {
-    const auto holder = std::ranges::find_if(
-        listing_holders_, [&](const Prepare* prepare) { return prepare->listing.covers(key); });
-    return holder == listing_holders_.end() ? nullptr : (*holder)->listing_key;
-  }
-  bool is_locked(const SlotKey& key) const {
-    return !get_lock_holders(key).empty() || find_listing_lock(key) != nullptr;
   }
   // Returns the first prepare that has locked a key of `scope`, or null.
   const Prepare* find_oldest_holder(const DrainScope& scope) const;
@@ -161,7 +147,6 @@ class TransactionTable {
   boost::unordered_flat_map<ShardId, Peer*> peer_index_;
   // By the key's 64-bit hash, whose seed is secret.
   boost::unordered_flat_map<uint64_t, boost::container::small_vector<LockHolder, 1>> locks_;
-  std::vector<const Prepare*> listing_holders_;
   uint64_t reserved_bytes_ = 0;
   uint64_t allowance_bytes_ = 0;
   uint64_t outbox_bytes_ = 0;

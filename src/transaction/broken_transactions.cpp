@@ -73,7 +73,8 @@ void abandon_prepare(Keyspace& keyspace, TransactionId id, BreakReason reason) {
 void abandon_prepares(Keyspace& keyspace, const SlotSet& slots) {
   std::vector<TransactionId> ids;
   for (const TransactionTable::Prepare& prepare : keyspace.get_transactions().get_prepares()) {
-    if (prepare.has_lock_in(slots)) {
+    if (std::ranges::any_of(prepare.keys,
+                            [&](const SlotKey& key) { return slots.contains(key.get_slot()); })) {
       ids.push_back(prepare.record.id);
     }
   }

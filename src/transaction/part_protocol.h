@@ -59,8 +59,9 @@ inline constexpr std::string_view kTimeSpreadRefusal = "TXSTALE the parts have t
 inline constexpr std::string_view kMalformedPartError = "ERR the arguments of TXN are malformed";
 // The exported values exceed kMaxExportBytes. Retry with this shard as the decider.
 inline constexpr std::string_view kExportLimitCode = "TXEXPORT";
-// A kPrepare cannot lock the result of its SCAN or RANDOMKEY. Retry with this shard as the decider.
-inline constexpr std::string_view kListingRefusal = "CROSSSLOT The listing must run on the decider";
+// The start of the error for kMaxPartBytes. After a kPrepare, retry with this shard as the decider.
+inline constexpr std::string_view kPartLimitRefusal =
+    "CROSSSLOT A cross-shard transaction exceeds the limit";
 inline constexpr std::string_view kOvertakenError =
     "TRYAGAIN The request was not applied, and a later one of this connection may have been";
 

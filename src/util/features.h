@@ -52,7 +52,6 @@ inline constexpr Feature kHotSlotsFeature{"automatic moves of hot slots", kForma
 inline constexpr Feature kStreamsFeature{"streams", kFormatVersion4};
 inline constexpr Feature kContinuousBackupFeature{"continuous backups", kFormatVersion4};
 inline constexpr Feature kReplicaDrainsFeature{"drains of locks for replicas", kFormatVersion5};
-inline constexpr Feature kListingLocksFeature{"listings on participants", kFormatVersion5};
 inline constexpr Feature kResumableBackupFeature{"resumable continuous backups", kFormatVersion5};
 inline constexpr Feature kMemberProbesFeature{"probes between members", kFormatVersion5};
 inline constexpr Feature kMirrorOwnersFeature{"owned fences of mirrors", kFormatVersion5};

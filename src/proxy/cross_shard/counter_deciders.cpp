@@ -42,14 +42,13 @@ void CounterDeciders::merge_decider(CommonDecider& merged, const CommonDecider& 
 }
 
 Slot CounterDeciders::select_decider(std::span<const Counter> counters, Slot preferred_slot,
-                                     bool is_local_preference, MonotonicTime now) {
+                                     MonotonicTime now) {
   const uint16_t preferred_index = routes_.get_owner_index(preferred_slot);
   CommonDecider common;
   for (const Counter& counter : counters) {
     Entry& entry = get_entry(counter.hash, now);
-    if ((std::exchange(entry.preferred_index, preferred_index) != preferred_index &&
-         entry.use_count > 0) ||
-        is_local_preference) {
+    if (std::exchange(entry.preferred_index, preferred_index) != preferred_index &&
+        entry.use_count > 0) {
       ++entry.switch_count;
       if (entry.common.end_time > now) {
         common_end_time_ = entry.common.end_time = now + kCommonDeciderDuration;

@@ -24,9 +24,7 @@ class CounterDeciders {
   explicit CounterDeciders(const RoutingTable& routes) : routes_(routes) {}
 
   // Records a transaction on the distinct hot `counters`, and returns a slot of its decider.
-  // If `is_local_preference`, other proxies may prefer another shard.
-  Slot select_decider(std::span<const Counter> counters, Slot preferred_slot,
-                      bool is_local_preference, MonotonicTime now);
+  Slot select_decider(std::span<const Counter> counters, Slot preferred_slot, MonotonicTime now);
   // Returns a slot of the common decider of `counters`, if they have one.
   std::optional<Slot> record_conflict(std::span<const Counter> counters, MonotonicTime now);
   bool has_common_decider(MonotonicTime now) const { return now < common_end_time_; }

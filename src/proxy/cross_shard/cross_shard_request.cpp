@@ -48,7 +48,6 @@ CrossShardRequest::CrossShardRequest(ProxyServices& proxy, RequestPipeline& pipe
   }
   request.ends_watch = false;
   request.route.allows_replica = false;
-  request.route.is_keyspace_wide &= !layout_.remote_listing;
   set_route();
   ++proxy.statistics.cross_shard_request_count;
 }
@@ -324,9 +323,6 @@ void CrossShardRequest::advance_phase() {
     if (phase_ == Phase::kQueueing) {
       send_prepares();
     } else if (phase_ == Phase::kPreparing) {
-      if (layout_.remote_listing && !check_sample_order()) [[unlikely]] {
-        return;
-      }
       std::ranges::for_each(parts_, &PartCircuit::close_circuit);
       phase_ = Phase::kVoted;
       vote_time_ = proxy_.now;

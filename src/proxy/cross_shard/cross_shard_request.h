@@ -120,10 +120,8 @@ class CrossShardRequest final : public AutoUnlinkHook, private PartObserver {
   bool check_replies();
   void handle_failed_command(size_t part_index);
   void handle_export_limit(ShardIndex shard_index);
-  void handle_listing_refusal();
-  // Returns false if the pipeline may change the key of a remote RANDOMKEY out of order, after it
-  // has set the next phase.
-  bool check_sample_order();
+  // Returns false if the decider cannot move to that shard, or has already moved for a limit.
+  bool retry_with_decider(ShardIndex shard_index);
   void adopt_common_decider();
   void change_decider();  // To that of `layout_`, from the next attempt on.
   void record_large_exports(size_t part_index) const;
@@ -157,10 +155,9 @@ class CrossShardRequest final : public AutoUnlinkHook, private PartObserver {
   bool has_outdated_owner_ = false;
   bool is_plan_outdated_ = false;
   bool is_contended_ = false;
-  bool has_moved_decider_ = false;  // Because of kMaxExportBytes.
+  bool has_moved_decider_ = false;  // Because of kMaxExportBytes or kMaxPartBytes.
   bool forbids_undeclared_keys_ = false;
   uint8_t failed_read_count_ = 0;
-  uint8_t overtaken_sample_count_ = 0;
   uint32_t expired_vote_count_ = 0;
   std::optional<ShardIndex> contested_shard_index_;
   std::chrono::milliseconds timeout_ = kDefaultPrepareTimeout;

@@ -10,7 +10,6 @@ namespace {
 
 constexpr size_t kDeciderIndex = TransactionPlan::kDeciderIndex;
 constexpr Duration kRefusalRetryDelay = 2ms;
-constexpr uint8_t kMaxOvertakenSampleCount = 8;
 
 // If several parts fail, the first of these kinds decides.
 enum class FailureKind : uint8_t {
@@ -120,11 +119,8 @@ bool CrossShardRequest::check_replies() {
       handle_failed_command(part_index);
       break;
     case FailureKind::kFinalError:
-      // A node of 0.4.0 has another message.
-      if (layout_.remote_listing && has_code(part.get_reply(), "CROSSSLOT") &&
-          part.get_shard().index == layout_.get_listing_index()) {
-        handle_listing_refusal();
-      } else {
+      if (part_index == kDeciderIndex || !has_code(part.get_reply(), kPartLimitRefusal) ||
+          !retry_with_decider(part.get_shard().index)) {
         fail_request(translate_error(part_index, part.get_reply()));
       }
       break;
@@ -150,9 +146,6 @@ void CrossShardRequest::handle_failed_command(size_t part_index) {
   const size_t command_index =
       plan_.find_command_index(part_index, parse_failed_command(reply).first);
   command_error_ = translate_error(part_index, reply);
-  if (layout_.remote_listing && layout_.remote_listing->command_index == command_index) {
-    return handle_listing_refusal();
-  }
   // A CrossShardPop continues in the same way after any failed assertion.
   if (request_.cross_shard_pop && plan_.get_command(command_index).name == "assert") {
     return fail_request(command_error_);
@@ -175,8 +168,8 @@ void CrossShardRequest::handle_failed_command(size_t part_index) {
 }
 
 void CrossShardRequest::handle_export_limit(ShardIndex shard_index) {
-  if (std::exchange(has_moved_decider_, true) || !layout_.move_decider(shard_index)) {
-    return fail_request(
+  if (!retry_with_decider(shard_index)) {
+    fail_request(
         !command_error_.empty()
             ? command_error_
             : encode_error(format_text("CROSSSLOT The request would copy over {} bytes from one "
@@ -184,49 +177,16 @@ void CrossShardRequest::handle_export_limit(ShardIndex shard_index) {
                                        "keys one hash tag",
                                        kMaxExportBytes)));
   }
-  end_attempt();
-  change_decider();
-  ++proxy_.statistics.cross_shard_retry_count;
 }
 
-void CrossShardRequest::handle_listing_refusal() {
-  end_attempt();
-  // No later write on that shard has passed a SCAN.
-  request_.route.is_keyspace_wide = !layout_.remote_listing->is_scan;
-  layout_.pin_listing();
-  change_decider();
-  ++proxy_.statistics.cross_shard_retry_count;
-}
-
-// The key is locked now, so a request that is not sent yet follows this one.
-bool CrossShardRequest::check_sample_order() {
-  const size_t part_index = plan_.add_part(layout_.get_listing_index());
-  if (layout_.remote_listing->is_scan || part_index == kDeciderIndex) {
-    return true;
-  }
-  const size_t command_index = layout_.remote_listing->command_index;
-  const std::string_view reply =
-      plan_.find_command_reply(command_index, part_states_[part_index].replies);
-  const bool has_sample = reply.starts_with('$') && !reply.starts_with("$-");
-  const std::string pattern(
-      has_sample ? std::string_view()
-                 : find_listing_pattern(
-                       pipeline_.parse_queued_commands(request_, true).get_request(command_index)));
-  const PendingRequest* writer = pipeline_.find_concurrent_writer(
-      request_, parts_[part_index].get_shard(),
-      has_sample ? std::optional(get_bulk_text(reply)) : std::nullopt, pattern);
-  if (writer == nullptr) [[likely]] {
-    return true;
-  }
-  if (writer->number < request_.number) {
-    request_.predecessors.get_mutable().add_single(writer->number);
-  } else if (++overtaken_sample_count_ == kMaxOvertakenSampleCount) {
-    fail_request(encode_error(kOvertakenError));
+bool CrossShardRequest::retry_with_decider(ShardIndex shard_index) {
+  if (std::exchange(has_moved_decider_, true) || !layout_.move_decider(shard_index)) {
     return false;
   }
   end_attempt();
+  change_decider();
   ++proxy_.statistics.cross_shard_retry_count;
-  return false;
+  return true;
 }
 
 // Otherwise the requests from before its choice would keep conflicting with each other.
@@ -234,7 +194,7 @@ void CrossShardRequest::adopt_common_decider() {
   const KeyLayout::Counters counters = layout_.list_shared_counters();
   const std::optional<Slot> slot = proxy_.cross_shard.deciders.counters.record_conflict(
       {counters.data(), counters.size()}, proxy_.now);
-  if (slot && !layout_.is_decider_pinned && !layout_.remote_listing && !has_moved_decider_ &&
+  if (slot && !layout_.is_decider_pinned && !has_moved_decider_ &&
       proxy_.routes.get_owner_index(*slot) != layout_.decider_index) {
     layout_.decider_slot = *slot;
     layout_.decider_index = proxy_.routes.get_owner_index(*slot);

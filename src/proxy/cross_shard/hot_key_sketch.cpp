@@ -15,10 +15,6 @@ constexpr uint32_t kPinEndRatio = 2048;
 
 uint32_t get_tag(uint64_t key_hash) { return key_hash >> 32; }
 
-bool has_similar_rate(uint32_t count, uint32_t max_count) {
-  return count >= max_count - max_count / 4;
-}
-
 }  // namespace
 
 uint32_t HotKeySketch::increment_count(uint64_t key_hash) {
@@ -40,11 +36,6 @@ HotKeySketch::Counter HotKeySketch::get_counter(uint64_t key_hash) const {
 
 bool HotKeySketch::is_hot(uint64_t key_hash) const {
   return get_counter(key_hash).count >= kMinHotCount;
-}
-
-bool HotKeySketch::outranks_by_pins(uint64_t key_hash, uint64_t other_hash) const {
-  const Counter counter = get_counter(key_hash);
-  return counter.is_pinning && has_similar_rate(get_counter(other_hash).count, counter.count);
 }
 
 void HotKeySketch::record_pinned_decider(uint64_t key_hash) {
@@ -70,7 +61,7 @@ std::optional<uint64_t> HotKeySketch::record_transaction(
   std::optional<std::tuple<bool, ShardId, uint64_t>> best_rank;
   for (const uint64_t key_hash : key_hashes) {
     if (const Counter counter = get_counter(key_hash);
-        max_count >= kMinHotCount && has_similar_rate(counter.count, max_count)) {
+        max_count >= kMinHotCount && counter.count >= max_count - max_count / 4) {
       const std::tuple rank(!counter.is_pinning, find_owner ? find_owner(key_hash) : ShardId{},
                             key_hash);
       best_rank = std::min(best_rank.value_or(rank), rank);

@@ -26,8 +26,6 @@ class HotKeySketch {
   // Counts a transaction whose decider has to be the owner of that key.
   void record_pinned_decider(uint64_t key_hash);
   bool is_hot(uint64_t key_hash) const;
-  // Whether the key ranks before another one of a similar rate because it pins the decider.
-  bool outranks_by_pins(uint64_t key_hash, uint64_t other_hash) const;
 
  private:
   struct Counter {

@@ -5,11 +5,6 @@
 namespace slotkv {
 namespace {
 
-// Such a command succeeds only on a small value, which is cheap to export.
-bool is_counter_update(const CommandSpec& command) {
-  return command.name.starts_with("incr") || command.name.starts_with("decr");
-}
-
 // Returns the slot whose owner must run `request` itself.
 std::optional<Slot> find_pinned_slot(const Request& request, Slot first_slot) {
   const CommandFlags flags = request.command->flags;
@@ -57,7 +52,7 @@ std::optional<Slot> find_largest_key_slot(const KeyLayout& layout, const LargeKe
 }
 
 // Prefers `pinned_slot`, the decider of its hot counters, a key that is expensive to copy, the
-// hottest written key, and then the first one. A hot key overrides a pin by `remote_listing`.
+// hottest written key, and then the first one.
 std::optional<Slot> select_decider_slot(const RequestList& requests, DeciderHistory& history,
                                         const RoutingTable& routes, KeyLayout& layout,
                                         std::optional<Slot> pinned_slot, MonotonicTime now) {
@@ -97,24 +92,17 @@ std::optional<Slot> select_decider_slot(const RequestList& requests, DeciderHist
       key.placement.runs_on_decider |= key.is_shared;
     }
   }
-  const bool is_pinned = pinned_slot && !(layout.remote_listing && hottest_hash);
-  std::optional<Slot> slot = is_pinned      ? pinned_slot
+  std::optional<Slot> slot = pinned_slot    ? pinned_slot
                              : hottest_hash ? get_slot(*hottest_hash)
                                             : first_written_slot;
-  if (!is_pinned && hottest_hash && std::ranges::count(counter_hashes, *hottest_hash) > 0) {
+  if (!pinned_slot && hottest_hash && std::ranges::count(counter_hashes, *hottest_hash) > 0) {
     const KeyLayout::Counters counters = layout.list_shared_counters();
-    const bool is_local_preference = std::ranges::any_of(counters, [&](const auto& counter) {
-      return sketch.outranks_by_pins(*hottest_hash, counter.hash) &&
-             routes.find_owner(counter.slot)->id < routes.find_owner(*slot)->id;
-    });
-    slot = history.counters.select_decider({counters.data(), counters.size()}, *slot,
-                                           is_local_preference, now);
+    slot = history.counters.select_decider({counters.data(), counters.size()}, *slot, now);
   } else if (const std::optional<Slot> large_slot =
-                 is_pinned ? std::nullopt
-                           : find_largest_key_slot(layout, history.large_keys, now)) {
+                 pinned_slot ? std::nullopt
+                             : find_largest_key_slot(layout, history.large_keys, now)) {
     slot = large_slot;
   }
-  // A listing is cheaper on the decider, so its key is preferred among those of a similar rate.
   if (pinned_slot == keys.front().slot &&
       std::ranges::binary_search(written_hashes, keys.front().hash)) {
     sketch.record_pinned_decider(keys.front().hash);
@@ -126,7 +114,7 @@ std::optional<Slot> select_decider_slot(const RequestList& requests, DeciderHist
 
 std::optional<KeyLayout> KeyLayout::create_layout(const RequestList& requests,
                                                   const RoutingTable& routes, Slot default_slot,
-                                                  DeciderHistory& history, Conditions conditions) {
+                                                  DeciderHistory& history, MonotonicTime now) {
   std::optional<KeyLayout> layout(std::in_place);
   const std::span<const SlotKey> all_keys = requests.get_all_keys();
   const Slot first_slot = all_keys.empty() ? default_slot : all_keys.front().get_slot();
@@ -134,7 +122,6 @@ std::optional<KeyLayout> KeyLayout::create_layout(const RequestList& requests,
   std::optional<Slot> channel_slot;
   std::vector<Slot> pattern_slots;
   bool forbids_exports = false;
-  size_t whole_shard_count = 0;
   for (size_t index = 0; index < requests.size(); ++index) {
     const Request request = requests.get_request(index);
     const std::optional<Slot> slot = find_pinned_slot(request, first_slot);
@@ -151,10 +138,7 @@ std::optional<KeyLayout> KeyLayout::create_layout(const RequestList& requests,
     }
     // Only the decider can publish a script's messages, or serve its undeclared keys.
     const bool is_script = request.command->is_script();
-    whole_shard_count += is_script || slot ? 1 : 0;
-    if (has_listing_scope(*request.command)) {
-      layout->remote_listing = {index, request.command->name == "scan"};
-    }
+    layout->reaches_whole_shard |= is_script || slot.has_value();
     forbids_exports |= slot && !has_listing_scope(*request.command);
     layout->has_assertion |= request.command->name == "assert";
     layout->may_take_read_lock |= !request.keys.empty() && !request.command->is_write();
@@ -165,10 +149,7 @@ std::optional<KeyLayout> KeyLayout::create_layout(const RequestList& requests,
   // A participant must lock each key of a pattern and the channel of a message, so the first of
   // those selects the decider.
   forbids_exports |= !pattern_slots.empty() || channel_slot;
-  layout->reaches_whole_shard = whole_shard_count > 0 || !pattern_slots.empty();
-  if (whole_shard_count > 1 || forbids_exports || !conditions.may_move_listing) {
-    layout->remote_listing.reset();
-  }
+  layout->reaches_whole_shard |= !pattern_slots.empty();
   layout->is_decider_pinned = pinned_slot || !pattern_slots.empty();
   if (!pinned_slot) {
     pinned_slot = pattern_slots.empty() ? channel_slot : pattern_slots.front();
@@ -176,16 +157,11 @@ std::optional<KeyLayout> KeyLayout::create_layout(const RequestList& requests,
   layout->has_remote_pattern = std::ranges::any_of(pattern_slots, [&](Slot slot) {
     return routes.find_owner(slot) != routes.find_owner(*pinned_slot);
   });
-  layout->decider_slot = forbids_exports ? *pinned_slot
-                                         : select_decider_slot(requests, history, routes, *layout,
-                                                               pinned_slot, conditions.now)
-                                               .value_or(first_slot);
+  layout->decider_slot =
+      forbids_exports ? *pinned_slot
+                      : select_decider_slot(requests, history, routes, *layout, pinned_slot, now)
+                            .value_or(first_slot);
   layout->update_owners(routes);
-  if (layout->remote_listing && routes.find_owner(first_slot)->index != layout->decider_index) {
-    layout->reaches_whole_shard = layout->is_decider_pinned = false;
-  } else {
-    layout->remote_listing.reset();
-  }
   return layout;
 }
 
@@ -220,12 +196,6 @@ KeyLayout::Counters KeyLayout::list_shared_counters() const {
   return counters;
 }
 
-void KeyLayout::pin_listing() {
-  move_decider(get_listing_index());
-  remote_listing.reset();
-  reaches_whole_shard = is_decider_pinned = true;
-}
-
 void KeyLayout::export_shard(ShardIndex shard_index) {
   for (Key& key : keys) {
     key.placement.runs_on_decider |= key.placement.shard_index == shard_index;
@@ -246,10 +216,7 @@ bool KeyLayout::move_decider(ShardIndex shard_index) {
 TransactionPlan KeyLayout::create_plan(const RequestList& requests) const {
   boost::container::small_vector<KeyPlacement, 32> placements;
   std::ranges::transform(keys, std::back_inserter(placements), &Key::placement);
-  return {requests,
-          {placements.data(), placements.size()},
-          decider_index,
-          remote_listing ? get_listing_index() : decider_index};
+  return {requests, {placements.data(), placements.size()}, decider_index};
 }
 
 void KeyLayout::record_uses(KeyOrder& order, KeyOrder::User& user, bool uses_circuit) const {

@@ -12,6 +12,11 @@ namespace slotkv {
 // A request with more keys is neither in the HotKeySketch nor in a KeyOrder.
 inline constexpr size_t kMaxRecordedKeyCount = 256;
 
+// Such a command succeeds only on a small value, which is cheap to export.
+inline bool is_counter_update(const CommandSpec& command) {
+  return command.name.starts_with("incr") || command.name.starts_with("decr");
+}
+
 // What a proxy has learned for the choice of deciders.
 struct DeciderHistory {
   HotKeySketch hot_keys;
@@ -29,30 +34,18 @@ struct KeyLayout {
     // A hot counter. If it is exported, transactions with the same decider share its lock.
     bool is_shared = false;
   };
-  // The only SCAN or RANDOMKEY of a transaction. It covers the shard of the first key.
-  struct Listing {
-    size_t command_index = 0;
-    bool is_scan = false;
-  };
-  struct Conditions {
-    MonotonicTime now;
-    bool may_move_listing = false;
-  };
   using Counters = boost::container::small_vector<CounterDeciders::Counter, 4>;
 
   // Returns nothing if `requests` have a command that cannot run beside another shard's. The slots
   // of `requests` must have owners. `default_slot` is that of the decider if they have no key.
   static std::optional<KeyLayout> create_layout(const RequestList& requests,
                                                 const RoutingTable& routes, Slot default_slot,
-                                                DeciderHistory& history, Conditions conditions);
+                                                DeciderHistory& history, MonotonicTime now);
 
   bool has_changed_owner(const RoutingTable& routes) const;
   void update_owners(const RoutingTable& routes);
   bool has_shared_export() const;
   Counters list_shared_counters() const;  // Each once.
-  ShardIndex get_listing_index() const { return keys.front().placement.shard_index; }
-  // Makes the shard of `remote_listing` the decider.
-  void pin_listing();
   // Makes all commands with a key of the shard run on the decider.
   void export_shard(ShardIndex shard_index);
   // Returns false if the decider is pinned, or if the shard has no key.
@@ -67,8 +60,7 @@ struct KeyLayout {
   bool is_decider_pinned = false;    // A command covers or names the decider's shard.
   bool reaches_whole_shard = false;  // A command can use keys of the decider that it does not name.
   bool has_remote_pattern = false;   // A SORT can do so on a participant.
-  std::optional<Listing> remote_listing;  // It need not run on the decider.
-  bool shares_read_counters = false;      // It only reads, and has shared keys.
+  bool shares_read_counters = false;  // It only reads, and has shared keys.
   bool has_assertion = false;
   bool may_take_read_lock = false;  // A command with keys is no write.
 };

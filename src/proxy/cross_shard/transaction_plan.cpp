@@ -3,7 +3,6 @@
 #include <boost/pending/disjoint_sets.hpp>
 #include <boost/unordered/unordered_flat_map.hpp>
 
-#include "commands/key_pattern.h"
 #include "protocol/reply_writer.h"
 #include "proxy/resp_text.h"
 #include "transaction/part_protocol.h"
@@ -96,8 +95,7 @@ void merge_stream_replies(std::span<const uint16_t> piece_parts, std::span<const
 }  // namespace
 
 TransactionPlan::TransactionPlan(const RequestList& requests,
-                                 std::span<const KeyPlacement> placements, ShardIndex decider,
-                                 std::optional<ShardIndex> listing_shard) {
+                                 std::span<const KeyPlacement> placements, ShardIndex decider) {
   add_part(decider);
   boost::container::small_vector<ShardIndex, 32> key_shards;
   for (const KeyPlacement& placement : placements) {
@@ -118,9 +116,7 @@ TransactionPlan::TransactionPlan(const RequestList& requests,
   }
   for (size_t index = 0; index < requests.size(); ++index) {
     const Request request = requests.get_request(index);
-    add_command(request, listing_shard && has_listing_scope(*request.command)
-                             ? std::span(&*listing_shard, 1)
-                             : get_shards(request));
+    add_command(request, get_shards(request));
   }
 }
 
@@ -277,16 +273,6 @@ size_t TransactionPlan::find_command_index(size_t part_index, size_t part_comman
 bool TransactionPlan::has_all_commands_through(size_t part_index, size_t command_index) const {
   return std::ranges::all_of(get_piece_parts().first(commands_[command_index].piece_end),
                              [&](size_t index) { return index == part_index; });
-}
-
-std::string_view TransactionPlan::find_command_reply(size_t command_index,
-                                                     std::string_view replies) const {
-  const std::span pieces = get_piece_parts().first(commands_[command_index].piece_end);
-  std::string_view reply;
-  for (auto count = std::ranges::count(pieces, pieces.back()); count > 0; --count) {
-    reply = take_reply(replies);
-  }
-  return reply;
 }
 
 void TransactionPlan::merge_replies(std::span<std::string_view> part_replies,

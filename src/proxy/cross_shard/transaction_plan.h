@@ -4,7 +4,6 @@
 // replies of the parts. It does no I/O. See docs/guide/transactions.md.
 
 #include <boost/container/small_vector.hpp>
-#include <optional>
 #include <span>
 #include <vector>
 
@@ -39,9 +38,8 @@ class TransactionPlan {
   static constexpr size_t kDeciderIndex = 0;
 
   // `placements` has an element for each key of `requests`. The plan refers to neither afterwards.
-  // SCAN and RANDOMKEY run on `listing_shard`, by default the decider.
   TransactionPlan(const RequestList& requests, std::span<const KeyPlacement> placements,
-                  ShardIndex decider, std::optional<ShardIndex> listing_shard = {});
+                  ShardIndex decider);
 
   std::span<const Part> get_parts() const { return {parts_.data(), parts_.size()}; }
   bool has_exports() const { return has_exports_; }
@@ -55,8 +53,6 @@ class TransactionPlan {
   }
   // Whether the part has all commands before `command_index`, and all of that command.
   bool has_all_commands_through(size_t part_index, size_t command_index) const;
-  // Returns the reply to a command that is not split, among the `replies` of its part.
-  std::string_view find_command_reply(size_t command_index, std::string_view replies) const;
   // Appends the reply of each command to `output`, without an array header. `part_replies` has the
   // concatenated replies to the commands of each part, and is consumed.
   void merge_replies(std::span<std::string_view> part_replies, ByteBuffer& output) const;

@@ -60,13 +60,6 @@ class HotCounterTest : public testing::Test {
     }
     return commands;
   }
-  void add_carts() {
-    BlockingClient client = proxy.connect();
-    for (size_t index = 0; index < 3000; ++index) {
-      client.send_command({"SET", make_key(index % kShardCount, "cart", index / 2), "1"});
-    }
-    world.run_for(200ms);
-  }
 
   Cluster cluster{{.shard_count = kShardCount}};
   World& world = cluster.get_world();
@@ -101,70 +94,54 @@ TEST_F(HotCounterTest, CrossShardReadsShareTheLocksOfCheckouts) {
   EXPECT_GT(loads.back().commit_count, 100);
 }
 
-TEST_F(HotCounterTest, ListingsOfOtherShardsStallNoCheckout) {
-  add_carts();
-  bool has_listings = false;
-  start_load([&](uint64_t number) {
-    std::vector<Command> commands = make_checkout(number, {0});
-    if (has_listings && number % 20 == 0) {
-      commands.push_back(number % 40 == 0 ? Command{"RANDOMKEY", "MATCH", "*cart"}
-                                          : Command{"SCAN", "0", "MATCH", "*cart"});
+TEST_F(HotCounterTest, CommonDeciderChangesNoReplyOfATransactionOnOneShard) {
+  const auto make_commands = [this](uint64_t number) {
+    return make_checkout(number,
+                         {draw_counter_index(), draw_counter_index(), draw_counter_index()});
+  };
+  start_load(make_commands);
+  count_commits(600ms);
+  BlockingClient client = proxy.connect();
+  const auto run_transaction = [&](const std::vector<Command>& commands) {
+    std::string reply;
+    for (size_t count = TransactionLoad::send_transaction(client, commands); count > 0; --count) {
+      for (int step = 0; step < 5000 && !client.has_reply(); ++step) {
+        count_commits(1ms);
+      }
+      reply = client.receive_text();
+    }
+    return reply;
+  };
+  for (const size_t index : {0, 1}) {  // At least one of them is not on the common decider.
+    const std::string counter_key = make_counter_key(index);
+    const std::string large_key = counter_key + "large";
+    const std::string offset = std::to_string(17 * kMiB);
+    ASSERT_THAT(run_transaction({{"SETRANGE", large_key, offset, "x"}}), StartsWith("["));
+    EXPECT_THAT(run_transaction({{"INCR", counter_key}, {"COPY", large_key, large_key + "2"}}),
+                StartsWith("["));
+    const Machine& owner = *cluster.find_owner(compute_slot(counter_key));
+    EXPECT_THAT(run_transaction({{"INCR", counter_key}, {"CLUSTER", "MYID"}}),
+                HasSubstr(format_identifier(owner.get_services().log.get_node_id())));
+  }
+}
+
+TEST_F(HotCounterTest, ScanThatCoversLockedKeysStallsNoCheckout) {
+  loads.emplace_back(world, proxy, 8, [this](uint64_t number) {
+    std::vector<Command> commands = {
+        {"SET", make_key(0, format_text("order{}", random.draw_below(200))), "1"},
+        {"INCR", make_counter_key(0)}};
+    if (number % 4 == 0) {
+      commands.push_back({"SCAN", "0", "MATCH", "*order*", "COUNT", "10"});
     }
     return commands;
   });
-  const uint64_t undisturbed_count = measure_rate();
-  has_listings = true;
-  EXPECT_GT(measure_rate(), undisturbed_count / 2);
-}
-
-TEST_F(HotCounterTest, ProxiesSelectTheSameDeciderIfOnlyOneGetsListings) {
-  add_carts();
-  for (const size_t first_index : {0, 1}) {
-    bool has_listings = false;
-    const auto make_commands = [&](uint64_t /*number*/) -> std::vector<Command> {
-      return {{"INCR", make_counter_key(first_index)}, {"INCR", make_counter_key(1 - first_index)}};
-    };
-    start_load(make_commands, [&](uint64_t number) {
-      std::vector<Command> commands = make_commands(number);
-      if (has_listings && number % 20 == 0) {
-        commands.push_back({"SCAN", "0", "MATCH", "*cart"});
-      }
-      return commands;
-    });
-    const uint64_t undisturbed_count = measure_rate();
-    has_listings = true;
-    EXPECT_GT(measure_rate(), undisturbed_count / 2);
-    loads.clear();
-  }
-}
-
-// A SCAN on a participant would wait for each earlier checkout of its pipeline.
-TEST_F(HotCounterTest, FirstOfTwoEquallyHotCountersDecidesBesideListings) {
-  // Both pairs are on the same two shards, in opposite orders.
-  for (const auto& indexes : {std::pair(0, 1), std::pair(7, 6)}) {
-    const size_t first = indexes.first;
-    const size_t second = indexes.second;
-    BlockingClient client = proxy.connect();
-    const std::vector<Command> commands = {{"INCR", make_counter_key(first)},
-                                           {"INCR", make_counter_key(second)},
-                                           {"SCAN", "0", "MATCH", "*cart"}};
-    for (int index = 0; index < 20; ++index) {
-      ASSERT_THAT(client.run_transaction(commands), StartsWith("["));
-    }
-    world.run_for(50ms);
-    TransactionLoad::send_transaction(client, commands);
-    const auto has_prepares = [&](size_t index) {
-      const Machine& owner = *cluster.find_owner(compute_slot(make_counter_key(index)));
-      return owner.get_services().keyspace.get_transactions().has_prepares();
-    };
-    ASSERT_TRUE(world.run_until([&] { return has_prepares(first) || has_prepares(second); }, 1s));
-    EXPECT_FALSE(has_prepares(first));
-    world.run_for(50ms);
-  }
+  loads.emplace_back(world, other_proxy, 0, nullptr);
+  EXPECT_GT(count_commits(2s), 200);
+  EXPECT_LT(loads[0].max_latency, kDefaultPrepareTimeout);
 }
 
 // Each checkout adds one seat to one shard, and lists all of them.
-TEST_F(HotCounterTest, ScanOnAParticipantShowsExactlyTheEarlierCheckouts) {
+TEST_F(HotCounterTest, ScanShowsExactlyTheEarlierCheckouts) {
   uint64_t seat_count = 0;
   const auto make_commands = [&](uint64_t /*number*/) -> std::vector<Command> {
     ++seat_count;
@@ -182,7 +159,7 @@ TEST_F(HotCounterTest, ScanOnAParticipantShowsExactlyTheEarlierCheckouts) {
   EXPECT_GT(count_commits(1s), 50);
 }
 
-// The counter on the first shard is hot, so the listings of the second are prepared.
+// The counter on the first shard is hot, and the listings cover the second shard.
 class RemoteListingTest : public ProxyTest {
  protected:
   void SetUp() override {
@@ -203,63 +180,35 @@ class RemoteListingTest : public ProxyTest {
     const Reply reply = application.receive_reply();
     return format_reply(reply.elements.empty() ? reply : reply.elements.back());
   }
-  void hold_listing(const Command& listing) {
-    proxy.hold_link(primary);
-    send_listing(listing);
-    world.run_for(20ms);
-    ASSERT_TRUE(foreign_primary.get_services().keyspace.get_transactions().has_prepares());
-  }
 
   BlockingClient foreign_client = cluster.connect_to(foreign_primary);
   const std::string cart_key = make_key(kForeignSlot + 5, "cart");
 };
 
-TEST_F(RemoteListingTest, ScanLocksOnlyTheKeysThatItCovers) {
-  hold_listing({"SCAN", "0", "MATCH", "*cart"});
-  EXPECT_EQ(foreign_client.run_command({"SET", cart_key + "s", "1"}), "OK");
-  EXPECT_EQ(foreign_client.run_command({"GET", cart_key}), "nil");
-  foreign_client.send_command({"SET", cart_key, "1"});
+TEST_F(RemoteListingTest, ScanRefusesNoCopyOfAnotherShardsKey) {
+  ASSERT_EQ(foreign_client.run_command({"SET", foreign_key, "1"}), "OK");
+  proxy.hold_link(primary);
+  send_listing({"SCAN", "0", "MATCH", "*cart", "COUNT", "100000"});
   world.run_for(20ms);
-  EXPECT_FALSE(foreign_client.has_reply());
+  ProxyMachine other_proxy(cluster, {});
+  BlockingClient client = other_proxy.connect();
+  EXPECT_EQ(client.run_command({"COPY", foreign_key, key + "cart"}), "1");
   proxy.release_links();
   EXPECT_EQ(receive_listing(), "[0, []]");
-  EXPECT_EQ(foreign_client.receive_text(), "OK");
 }
 
-TEST_F(RemoteListingTest, SampledKeyStaysUntilTheDecision) {
+TEST_F(RemoteListingTest, RandomKeyPrecedesALaterDeletionOfItsOnlyMatch) {
   ASSERT_EQ(foreign_client.run_command({"SET", cart_key, "1"}), "OK");
-  hold_listing({"RANDOMKEY"});
-  foreign_client.send_command({"DEL", cart_key});
+  // The lock of `foreign_key` delays the transaction.
+  proxy.hold_link(primary);
+  other_application.send_command({"MSET", other_key, "1", foreign_key, "1"});
+  world.run_for(10ms);
+  send_listing({"RANDOMKEY", "MATCH", "*cart"});
+  application.send_command({"DEL", cart_key});
   world.run_for(20ms);
-  EXPECT_FALSE(foreign_client.has_reply());
   proxy.release_links();
   EXPECT_EQ(receive_listing(), cart_key);
-  EXPECT_EQ(foreign_client.receive_text(), "1");
-}
-
-TEST_F(RemoteListingTest, ScannedSlotStaysUntilTheDecision) {
-  hold_listing({"SCAN", "0"});
-  start_migration(kForeignSlot + 5);
-  world.run_for(150ms);
-  EXPECT_EQ(cluster.find_owner(make_slot(kForeignSlot + 5)), &foreign_primary);
-  proxy.release_links();
-  EXPECT_EQ(receive_listing(), "[0, []]");
-  world.run_for(500ms);
-  EXPECT_EQ(cluster.find_owner(make_slot(kForeignSlot + 5)), &primary);
-}
-
-TEST_F(RemoteListingTest, ScanLockSurvivesAFailover) {
-  hold_listing({"SCAN", "0"});
-  Machine& successor = *cluster.get_shards()[1].machines[1];
-  BlockingClient writer = cluster.connect_to(successor);
-  ASSERT_EQ(writer.run_command({"CLUSTER", "FAILOVER"}), "OK");
-  ASSERT_TRUE(world.run_until(
-      [&] { return Cluster::find_primary(cluster.get_shards()[1]) == &successor; }, 100ms));
-  writer.send_command({"SET", cart_key, "1"});
-  world.run_for(50ms);
-  EXPECT_FALSE(writer.has_reply());
-  proxy.release_links();
-  EXPECT_EQ(writer.receive_text(), "OK");
+  EXPECT_EQ(application.receive_text(), "1");
 }
 
 TEST_F(RemoteListingTest, ListingKeepsItsOrderInAPipeline) {

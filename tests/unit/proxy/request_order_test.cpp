@@ -409,5 +409,44 @@ TEST_F(MigrationDuringAttemptTest, TransactionsThatShareACounterKeepTheirOrder) 
   }
 }
 
+// The listing of a checkout covers the shard of `moved_key`, which is not its hottest key.
+class ListingDuringMigrationTest : public MigrationDuringAttemptTest {
+ protected:
+  void send_checkout(const std::string& hot_key, const Command& listing) {
+    std::vector<Command> commands = {
+        {"SET", moved_key + "order", "1"}, {"EXISTS", third_key}, {"INCR", hot_key}};
+    for (int index = 0; index < 20; ++index) {
+      application.run_transaction({commands[0], commands[1], commands[2]});
+      application.run_transaction({commands[2], commands[1]});
+    }
+    world.run_for(100ms);
+    pause_participant();
+    commands[1] = {"SET", third_key, "1"};
+    commands.push_back(listing);
+    TransactionLoad::send_transaction(application, commands);
+  }
+  std::string receive_checkout() {
+    for (int index = 0; index < 5; ++index) {
+      application.receive_reply();
+    }
+    return application.receive_text();
+  }
+};
+
+TEST_F(ListingDuringMigrationTest, RandomKeyOmitsTheKeyOfALaterRequest) {
+  send_checkout(counter_key, {"RANDOMKEY", "MATCH", "*seat"});
+  application.send_command({"SET", moved_key + "seat", "1"});
+  world.run_for(20ms);
+  start_migration();
+  EXPECT_THAT(receive_checkout(), testing::EndsWith(", nil]"));
+}
+
+TEST_F(ListingDuringMigrationTest, ScanFollowsItsFirstKeyAwayFromTheHotCounter) {
+  send_checkout(kept_key, {"SCAN", "0", "MATCH", "*seat", "COUNT", "100000"});
+  world.run_for(20ms);
+  start_migration();
+  EXPECT_THAT(receive_checkout(), testing::EndsWith(", [0, []]]"));
+}
+
 }  // namespace
 }  // namespace slotkv::simulation
