@@ -1,7 +1,7 @@
 # Review of the tests and promises that the last fixes of 0.5.0 changed
 
 A model that wrote none of the changes read each removed or changed line of the tests, harnesses, simulator, models and seeded bugs from
-dda048b6 to 9dd210a7, and the changes of the manual. It also judged the older changes that [earlier reviews](review-changed-tests-and-models.md)
+dda048b6 to 1f6086cf, and the changes of the manual. It also judged the older changes that [earlier reviews](review-changed-tests-and-models.md)
 had left open. It ran the tests that it edited, one seeded bug and four old seeds, but no model. Each of the 68 seeded patterns matches once.
 
 | Test or promise | Verdict | Reason |
@@ -20,8 +20,9 @@ had left open. It ran the tests that it edited, one seeded bug and four old seed
 | The blocked event loop, and the stalled log file | As strict | `accept4` blocks instead of a log write. The stall lasts until the reply, so the removed timeout of 2 s proved nothing more |
 | The mirror's tests | Stricter | The marker replaces `REPLICAOF`, and the count of libraries became their names. The restarted mirror must also name its refusal |
 | `restart.pml` | Stricter | The former checks keep their registers and restarts. Of the swap's four restarted nodes, only the new one is a listed check |
-| The seeded bug `expiry-ignores-read-lock` | Broken, **repaired** | Its pattern matched twice. Seed 2 detects it. The same check for listing locks has no seeded bug |
+| The seeded bug `expiry-ignores-read-lock` | Broken, **repaired** | Its pattern matched twice. Seed 2 detects it |
 | `LostSecondZoneTest` | Stricter | It pauses the followers instead of the leader, and now requires the new term |
+| The tests of listings on participants | Removed with their fix | 1f6086cf undid it. The test from before is an expected failure again, with its bound and its README row |
 | Other former expected failures; messages; moved helpers; `read_log` | As strict or stricter | Their assertions remain |
 | **Older changes** | | |
 | dda048b6: the packaged unit | Weaker, **restored** | The reload no longer met a loading node. It is now sent both before and after the load |
@@ -52,6 +53,3 @@ had left open. It ran the tests that it edited, one seeded bug and four old seed
 | Evictions and balancing undo each other | **Partly fixed** | Moves for balance fell to a quarter, but evictions rose from 29 to 43 in a fixed rotation. The noisy machines were not measured again |
 | Servers with 260 nodes | Fixed, **without a test at that size** | Seven of nine runs passed. One of the other two was examined, and attributed to the script |
 | The other removed rows | Fixed | Each has a fix and a test |
-
-**A lead, by reading.** A listing lock's name is in the namespace of the clients' keys, and `TransactionTable::add_prepare` decodes every
-locked name. A client's key with that prefix therefore locks a range of slots until its transaction ends. Listing locks were [removed](bugs/listing-locks-hot-counter.md) afterwards.
