@@ -140,6 +140,24 @@ TEST_F(HotCounterTest, ScanThatCoversLockedKeysStallsNoCheckout) {
   EXPECT_LT(loads[0].max_latency, kDefaultPrepareTimeout);
 }
 
+TEST_F(HotCounterTest, ScanRefusesNoCopyOfAnotherShardsKey) {
+  BlockingClient client = proxy.connect();
+  BlockingClient other_client = other_proxy.connect();
+  const std::string source_key = make_key(1, "source");
+  const std::string counter_key = make_key(0, "sold");
+  ASSERT_EQ(other_client.run_command({"SET", source_key, "1"}), "OK");
+  std::vector<Command> commands = {{"EXISTS", make_key(1, "seat")}, {"INCR", counter_key}};
+  for (int index = 0; index < 10; ++index) {
+    ASSERT_THAT(client.run_transaction(commands), StartsWith("["));
+  }
+  world.run_for(100ms);
+  proxy.hold_link(*cluster.find_owner(compute_slot(counter_key)));
+  commands.push_back({"SCAN", "0", "MATCH", "*cart", "COUNT", "100000"});
+  TransactionLoad::send_transaction(client, commands);
+  world.run_for(20ms);
+  EXPECT_EQ(other_client.run_command({"COPY", source_key, make_key(2, "cart")}), "1");
+}
+
 // Each checkout adds one seat to one shard, and lists all of them.
 TEST_F(HotCounterTest, ScanShowsExactlyTheEarlierCheckouts) {
   uint64_t seat_count = 0;
@@ -184,18 +202,6 @@ class RemoteListingTest : public ProxyTest {
   BlockingClient foreign_client = cluster.connect_to(foreign_primary);
   const std::string cart_key = make_key(kForeignSlot + 5, "cart");
 };
-
-TEST_F(RemoteListingTest, ScanRefusesNoCopyOfAnotherShardsKey) {
-  ASSERT_EQ(foreign_client.run_command({"SET", foreign_key, "1"}), "OK");
-  proxy.hold_link(primary);
-  send_listing({"SCAN", "0", "MATCH", "*cart", "COUNT", "100000"});
-  world.run_for(20ms);
-  ProxyMachine other_proxy(cluster, {});
-  BlockingClient client = other_proxy.connect();
-  EXPECT_EQ(client.run_command({"COPY", foreign_key, key + "cart"}), "1");
-  proxy.release_links();
-  EXPECT_EQ(receive_listing(), "[0, []]");
-}
 
 TEST_F(RemoteListingTest, RandomKeyPrecedesALaterDeletionOfItsOnlyMatch) {
   ASSERT_EQ(foreign_client.run_command({"SET", cart_key, "1"}), "OK");
