@@ -10,7 +10,7 @@ fixes, the Python ones were run again. The C++ ones were not.
 
 | Limit | Verdict | Evidence, proof or fix |
 |---|---|---|
-| A resumed import mixes instants of the source | **Open** | Reproduced: a key that is renamed into a finished slot is missing, with a warning and status 0 (`test_resumed_import_keeps_a_key_that_the_source_has_renamed`). Fix: fail where the digest differs, or keep the spool and resume from it (`tools/cli/subcommands/import.cpp`, `tools/cli/import/command_spool.cpp`). The first changes `test_resumed_run_reports_a_changed_source` |
+| A resumed import mixes instants of the source | Fixed | [It is refused](bugs/resume-misses-renamed-key.md) without `--allow-incomplete`: `test_resumed_import_refuses_to_miss_a_renamed_key` |
 | A cut-off original counts as an old disk after its copy has succeeded it during a suspension | **Open** | A loss needs a second old disk, but nothing proves this one unavoidable, and `models/copies.pml` has no suspension. Fix: store the copy's address epoch on the witnesses, which then refuse the original as survivor (`src/node/suspension_arbiter.cpp`, `src/replication/address_exchange.cpp`). Model it first |
 | A recovery that loses entries keeps part of a transaction | Impossible | The lost part is on no disk. Clients may have read the surviving part and written on top of it, so undoing it discards acknowledged writes of a healthy shard |
 | The list of broken transactions can have only counts or slots | **Open** | Fix: let each part record key names of the other parts, at the cost of log bytes (`src/transaction/broken_transactions.cpp`) |

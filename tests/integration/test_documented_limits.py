@@ -4,29 +4,11 @@ from concurrent.futures import ThreadPoolExecutor
 
 from harness import get_error_code, make_key, wait_until
 from harness.background import repeat_in_background
-from harness.imports import KnownIssueError, mark_known_issue, run_failing_import, run_import
+from harness.imports import KnownIssueError, mark_known_issue
 from harness.keys import make_strings, write_strings
 from harness.transfers import migrate_slots
 
 FIRST_KEY, LAST_KEY = make_key(0), make_key(16383)
-
-
-@mark_known_issue("without --follow, --resume does not verify the finished slots")
-def test_resumed_import_keeps_a_key_that_the_source_has_renamed(start_cluster, start_reference):
-    cluster = start_cluster(1, {"import-budget": "2mb"})
-    source = start_reference("valkey")
-    source.execute("MSET", make_key(0, "other"), 1, LAST_KEY, "sold")
-    source.execute("RPUSH", make_key(16383, "large"), *["x" * 1000] * 4000)
-    assert "does not fit" in run_failing_import(cluster, source.url)
-    source.execute("DEL", make_key(16383, "large"))
-    source.execute("RENAME", LAST_KEY, FIRST_KEY)
-
-    result = run_import(cluster, source.url, "--resume", check=False)
-
-    values = [cluster.execute("GET", key) for key in (FIRST_KEY, LAST_KEY)]
-    if result.returncode == 0 and values == [None, None]:
-        raise KnownIssueError(result.stderr)
-    assert result.returncode == 1 or values == ["sold", None]
 
 
 @mark_known_issue("the shards of a proxy's FLUSHALL commit independently", strict=False)

@@ -182,11 +182,56 @@ def test_resumed_run_reports_a_changed_source(start_cluster, source, mode, has_c
     if has_changed:
         source.execute("SET", SMALL_KEY, 2)
         wait_until(source.save_snapshot, "the source saves")
+        error = run_failing_import(cluster, location, *flags, "--resume")
+        assert "has changed since slots 0-7999" in error and "--allow-incomplete" in error
+        assert cluster.execute("LLEN", LARGE_KEY) == 0
+        flags.append("--allow-incomplete")
 
     warnings = run_import(cluster, location, *flags, "--resume").stderr
 
     assert ("has changed since slots 0-7999 were imported" in warnings) == has_changed
     assert cluster.execute("GET", SMALL_KEY) == "1" and cluster.execute("LLEN", LARGE_KEY) == 4000
+
+
+def test_resumed_import_refuses_to_miss_a_renamed_key(start_cluster, source):
+    cluster = start_cluster(1)
+    run_partial_restart(cluster, source)
+    source.execute("RENAME", HOLD_KEY, make_key(0, "renamed"))
+
+    for flags in (["--dry-run"], [], []):
+        assert "--allow-incomplete" in run_failing_import(cluster, source.url, "--resume", *flags)
+
+    assert cluster.execute("GET", COUNTER_KEY) is None
+    cluster.shards[0].wait_for_primary().execute("FLUSHALL")
+    run_import(cluster, source.url, "--restart")
+    assert read_cluster_contents(cluster) == read_contents(source)
+
+
+def test_resumption_accepts_a_source_that_has_reordered_its_elements(start_cluster, source):
+    cluster = start_cluster(1)
+    source.execute("SADD", make_key(2, "set"), "a", "b")
+    source.execute("HSET", make_key(2, "hash"), *range(4000))
+    run_partial_restart(cluster, source)
+    source.execute("SREM", make_key(2, "set"), "a")
+    source.execute("SADD", make_key(2, "set"), "a")
+    wait_until(source.save_snapshot, "the source saves")
+    source.restart()
+
+    assert "has changed" not in run_import(cluster, source.url, "--resume").stderr
+
+    assert read_cluster_contents(cluster) == read_contents(source)
+
+
+def test_resumption_with_more_slots_verifies_the_finished_ones(cluster, source):
+    list_key = make_key(1, "list")
+    source.execute("RPUSH", list_key, "a", "b")
+    for slots in ("0", "0-1", "0-9000"):
+        result = run_import(cluster, source.url, "--resume", "--slots", slots)
+        assert "has changed" not in result.stderr
+
+    source.execute("RPOPLPUSH", list_key, list_key)
+
+    assert "has changed since slots 1-9000" in run_failing_import(cluster, source.url, "--resume")
 
 
 def test_resumption_does_not_report_another_source_as_finished(cluster, source, start_reference):
@@ -223,12 +268,13 @@ def test_refused_resumption_of_a_backup_adds_no_group(cluster, source, tmp_path,
 
 
 def test_import_resumes_after_other_imports_and_many_interruptions(cluster, source):
+    flags = ["--resume", "--allow-incomplete"]
     for slot in range(40):
         source.execute("FLUSHALL")
         source.execute_all([["SET", make_key(index, str(slot)), 1] for index in range(41)])
-        run_import(cluster, source.url, "--scan", "--resume", "--slots", f"0-{slot}")
+        run_import(cluster, source.url, "--scan", *flags, "--slots", f"0-{slot}")
 
-    assert "skipping 40 slots" in run_import(cluster, source.url, "--resume").stderr
+    assert "skipping 40 slots" in run_import(cluster, source.url, *flags).stderr
 
     expected_keys = {make_key(slot, str(min(slot, 39))) for slot in range(41)}
     assert set(read_cluster_contents(cluster)) == expected_keys

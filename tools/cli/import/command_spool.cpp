@@ -12,10 +12,15 @@ Status CommandSpool::open_file(const std::filesystem::path& directory) {
 }
 
 Status CommandSpool::append_command(Slot slot, const SpooledCommand& command) {
+  return append_command(
+      slot, command,
+      XXH3_64bits(command.encoded_arguments.data(), command.encoded_arguments.size()));
+}
+
+Status CommandSpool::append_command(Slot slot, const SpooledCommand& command, uint64_t digest) {
   totals_[slot.value].argument_count += command.argument_count;
   totals_[slot.value].argument_bytes += command.encoded_arguments.size();
-  totals_[slot.value].digest +=
-      XXH3_64bits(command.encoded_arguments.data(), command.encoded_arguments.size());
+  totals_[slot.value].digest += digest;
   return records_.append_record(slot.value, {command.argument_count, command.encoded_arguments});
 }
 
@@ -62,10 +67,10 @@ uint64_t CommandSpool::count_argument_bytes() const {
   return byte_count;
 }
 
-uint64_t CommandSpool::compute_digest() const {
+uint64_t CommandSpool::compute_digest(const SlotSet& slots) const {
   uint64_t digest = 0;
-  for (const SlotTotals& totals : totals_) {
-    digest += totals.digest;
+  for (const Slot slot : slots.list_slots()) {
+    digest += totals_[slot.value].digest;
   }
   return digest;
 }

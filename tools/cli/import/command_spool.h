@@ -20,6 +20,8 @@ class CommandSpool {
   Status open_file(const std::filesystem::path& directory);
 
   Status append_command(Slot slot, const SpooledCommand& command);
+  // `digest` replaces that of the command's bytes in compute_digest.
+  Status append_command(Slot slot, const SpooledCommand& command, uint64_t digest);
   Status append_command(Slot slot, std::span<const std::string_view> arguments);
   Status append_command(Slot slot, std::initializer_list<std::string_view> arguments) {
     return append_command(slot, std::span(arguments));
@@ -33,7 +35,7 @@ class CommandSpool {
   // The sum of the sizes of all `encoded_arguments`.
   uint64_t count_argument_bytes() const;
   // Does not depend on the order of the commands.
-  uint64_t compute_digest() const;
+  uint64_t compute_digest(const SlotSet& slots) const;
   // Estimates the memory that the commands of `slot` occupy on a server.
   uint64_t estimate_staged_bytes(Slot slot, uint64_t overhead_bytes_per_argument = 16) const;
 

@@ -362,6 +362,26 @@ Result<SlotSet> find_changed_slots(const RunRequest& request, const RunPlan& pla
   return changed_slots;
 }
 
+SlotSet find_current_slots(const RunPlan& plan,
+                           const std::function<uint64_t(const SlotSet&)>& compute_digest) {
+  std::map<std::pair<uint64_t, uint64_t>, KnownRun> runs_by_priority;
+  for (const SlotRun& run : plan.skipped_runs) {
+    const KnownRun known = decode_run(run);
+    runs_by_priority.try_emplace(known.get_priority(), known)
+        .first->second.run.slots.insert_set(run.slots);
+  }
+  SlotSet current_slots;
+  SlotSet accumulated_slots;
+  for (const KnownRun& known : std::views::values(runs_by_priority)) {
+    accumulated_slots.insert_set(known.run.slots);
+    const uint64_t digest = known.description->content_digest;
+    if (digest == compute_digest(known.run.slots) || digest == compute_digest(accumulated_slots)) {
+      current_slots.insert_set(known.run.slots);
+    }
+  }
+  return current_slots;
+}
+
 std::vector<FinishedSlots> list_finished_slots(const RunPlan& plan) {
   std::map<ReplicationOffsets, SlotSet> slots_by_offset;
   for (const SlotRun& run : plan.skipped_runs) {

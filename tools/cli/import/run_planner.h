@@ -6,6 +6,7 @@
 // A run claims its slots before it reads its source, and a slot's owner publishes only under that
 // claim. So no run publishes data that it has read before another run took the slot over.
 
+#include <functional>
 #include <set>
 
 #include "cli/import/import_options.h"
@@ -78,6 +79,11 @@ Status check_claims(uint64_t run_id, const TargetRecords& records, const SlotSet
 // path.
 Result<SlotSet> find_changed_slots(const RunRequest& request, const RunPlan& plan,
                                    uint64_t content_digest);
+// A server's content digest covers only the slots that its run has selected. Returns the skipped
+// slots of the runs whose digest `compute_digest` reproduces for a narrower selection: the run's
+// own slots, alone or with those of the runs before it.
+SlotSet find_current_slots(const RunPlan& plan,
+                           const std::function<uint64_t(const SlotSet&)>& compute_digest);
 std::vector<FinishedSlots> list_finished_slots(const RunPlan& plan);
 
 }  // namespace slotkv::cli

@@ -1,5 +1,7 @@
 #include "cli/import/value_spooler.h"
 
+#include <xxhash.h>
+
 #include "client/request.h"
 #include "protocol/double_text.h"
 
@@ -17,6 +19,10 @@ std::string_view get_insertion_command(ValueType type) {
 // An expired key or field is spooled too, since the replication stream may renew it.
 std::string format_deadline(UnixTime deadline) {
   return std::to_string(std::max<int64_t>(to_unix_ms(deadline), 1));
+}
+
+uint64_t compute_seeded_digest(std::string_view bytes, uint64_t seed) {
+  return XXH3_64bits_withSeed(bytes.data(), bytes.size(), seed);
 }
 
 }  // namespace
@@ -50,6 +56,7 @@ Status ValueSpooler::begin_value(const RdbKey& key, ValueType type) {
   }
   SLOTKV_RETURN_IF_ERROR(check_source_ownership(source_slots_, key.name, slot_));
   is_spooling_ = true;
+  element_seed_ = compute_seeded_digest(key.name, static_cast<uint64_t>(type));
   if (duplicate_keys_ == DuplicateKeys::kPossible && type != ValueType::kString) {
     return context_.spool.append_command(slot_, {"DEL", key.name});
   }
@@ -73,6 +80,7 @@ Status ValueSpooler::add_element(const RdbElement& element) {
     add_argument(get_insertion_command(type_));
     add_argument(key_.name);
   }
+  const size_t element_offset = arguments_.size();
   if (type_ == ValueType::kSortedSet) {
     add_argument(DoubleText(element.score).get_view());
   }
@@ -82,6 +90,13 @@ Status ValueSpooler::add_element(const RdbElement& element) {
   } else if (type_ == ValueType::kString && key_.deadline != kNoDeadline) {
     add_argument("PXAT");
     add_argument(format_deadline(key_.deadline));
+  }
+  // A restart or a rehash of the source reorders the elements of all but lists and streams.
+  const uint64_t digest =
+      compute_seeded_digest(arguments_.get_view().substr(element_offset), element_seed_);
+  command_digest_ += digest;
+  if (type_ == ValueType::kList || type_ == ValueType::kStream) {
+    element_seed_ = digest;
   }
   // The server logs the key with each element.
   const size_t logged_bytes = arguments_.size() + argument_count_ * key_.name.size();
@@ -136,7 +151,7 @@ void ValueSpooler::add_argument(std::string_view argument) {
 Status ValueSpooler::flush_elements() {
   if (argument_count_ > 0) {
     const SpooledCommand command{std::exchange(argument_count_, 0), arguments_.get_view()};
-    SLOTKV_RETURN_IF_ERROR(context_.spool.append_command(slot_, command));
+    SLOTKV_RETURN_IF_ERROR(context_.spool.append_command(slot_, command, std::exchange(command_digest_, 0)));
     arguments_.clear();
   }
   return {};

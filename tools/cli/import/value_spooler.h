@@ -55,6 +55,8 @@ class ValueSpooler final : public RdbHandler {
   bool is_spooling_ = false;
   ByteBuffer arguments_;
   size_t argument_count_ = 0;
+  uint64_t element_seed_ = 0;
+  uint64_t command_digest_ = 0;  // The sum of the digests of the elements in `arguments_`.
 };
 
 }  // namespace slotkv::cli

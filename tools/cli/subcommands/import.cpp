@@ -240,7 +240,26 @@ class Importer {
       return claims_->get_request().description.source_digest;
     }
     return readers_.empty() ? compute_content_digest(file_sources_)
-                            : context_.spool.compute_digest();
+                            : context_.spool.compute_digest(options_.slots);
+  }
+
+  // Slots of two instants can both lack a key that was renamed between them.
+  Status check_source_is_unchanged(uint64_t digest) const {
+    const RunPlan& plan = claims_->get_plan();
+    SLOTKV_ASSIGN_OR_RETURN(SlotSet changed_slots,
+                            find_changed_slots(claims_->get_request(), plan, digest));
+    if (!changed_slots.is_empty() && !readers_.empty()) {
+      changed_slots.erase_set(find_current_slots(
+          plan, [this](const SlotSet& slots) { return context_.spool.compute_digest(slots); }));
+    }
+    if (changed_slots.is_empty()) {
+      return {};
+    }
+    return context_.report_incomplete(format_text(
+        "the source's content or --slots has changed since slots {} were imported, so --resume can "
+        "miss a renamed key or a part of a transaction. For an exact copy, empty the imported "
+        "slots and use --restart",
+        sanitize_text(format_slot_set(changed_slots))));
   }
 
   // Without --follow, the finished slots have been spooled too, to detect changes of the source.
@@ -254,14 +273,7 @@ class Importer {
       return {};
     }
     if (!options_.follows_source) {
-      SLOTKV_ASSIGN_OR_RETURN(const SlotSet changed_slots,
-                              find_changed_slots(claims_->get_request(), plan, digest));
-      if (!changed_slots.is_empty()) {
-        print_warning(
-            "the source's content or --slots has changed since slots {} were imported. They keep "
-            "the earlier content",
-            sanitize_text(format_slot_set(changed_slots)));
-      }
+      SLOTKV_RETURN_IF_ERROR(check_source_is_unchanged(digest));
     }
     // An earlier run may have stopped before adding the groups of the slots that it has finished.
     if (!options_.is_dry_run) {
