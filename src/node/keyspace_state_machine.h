@@ -1,6 +1,7 @@
 #pragma once
 
 #include <functional>
+#include <optional>
 
 #include "commands/change_history.h"
 #include "node/commit_pipeline.h"
@@ -19,7 +20,8 @@ uint64_t derive_hash_seed(std::string_view cluster_secret, ShardId shard_id);
 // Presents the keyspace to the replicated log, and tells the commit pipeline what the log decides.
 class KeyspaceStateMachine : public StateMachine {
  public:
-  // `get_hash_seed` is called before the first change of an empty keyspace.
+  // `get_hash_seed` is called before the first change of an empty keyspace. A stored seed replaces
+  // its result if that arrives before any key.
   KeyspaceStateMachine(const ReplicationConfig& config, Durability durability, Keyspace& keyspace,
                        CommitPipeline& pipeline, TrackingTable& tracking_table,
                        std::function<uint64_t()> get_hash_seed,
@@ -55,14 +57,18 @@ class KeyspaceStateMachine : public StateMachine {
   FeedHistory& get_history() { return history_; }
   ReplyHistory& get_replies() { return replies_; }
   ChangeHistory& get_changes() { return changes_; }
+  // On a primary: adds its hash seed to the open batch, unless the shard has stored one.
+  void store_hash_seed();
   // Follows each proposal.
   void handle_proposal(LogPosition position) {
+    is_hash_seed_final_ = true;
     if (keyspace_.take_notification_flag()) [[unlikely]] {
       notifying_proposals_.push_back(position);
     }
   }
 
  private:
+  void select_hash_seed(std::string_view effects);
   Status apply_effects(std::string_view effects);
   void record_change(const LogEntry& entry, bool is_own_proposal);
 
@@ -73,7 +79,9 @@ class KeyspaceStateMachine : public StateMachine {
   TrackingTable& tracking_table_;
   std::function<uint64_t()> get_hash_seed_;
   std::function<void()> unlock_handler_;
-  bool has_hash_seed_ = false;
+  std::optional<uint64_t> hash_seed_;
+  bool is_hash_seed_final_ = false;  // The keyspace may hold hashes, or has the stored seed.
+  bool has_stored_hash_seed_ = false;
   std::deque<LogPosition> notifying_proposals_;
   FeedHistory history_;
   ReplyHistory replies_;

@@ -10,6 +10,7 @@ namespace {
 
 // An import changes such records in every batch. The control plane reacts to none of them at once.
 constexpr std::string_view kTransferRecordPrefix = "transfer/";
+constexpr Feature kStoredHashSeedsFeature{"stored hash seeds", kFormatVersion5};
 
 }  // namespace
 
@@ -220,6 +221,11 @@ void ShardReplica::release_replies() {
 void ShardReplica::run_requests() {
   if (has_control_phases_) {
     manager_.run_before_requests();
+  // Anyone can compute the seed of an empty secret, so it must not outlast the setting of one.
+  if (!settings_.cluster_secret.empty() && manager_.is_confirmed_primary() &&
+      kStoredHashSeedsFeature.is_enabled(log_.get_format_version())) {
+    state_machine_.store_hash_seed();
+  }
   }
   manager_.sample_disk_space();
   report_routing_change();
