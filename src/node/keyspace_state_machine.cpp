@@ -60,6 +60,7 @@ void KeyspaceStateMachine::select_hash_seed(std::string_view effects) {
        !is_hash_seed_final_ && !reader.is_at_end() && decode_effect(reader, effect);) {
     if (effect.kind == EffectKind::kSetRecord && effect.name == kHashSeedRecordName) {
       seed = decode_value<uint64_t>(effect.value);
+      has_adopted_hash_seed_ = true;
       is_hash_seed_final_ = true;
     } else if (effect.kind != EffectKind::kSetRecord && effect.kind != EffectKind::kDeleteRecord &&
                effect.kind != EffectKind::kSetSlotStatus) {
@@ -172,6 +173,7 @@ void KeyspaceStateMachine::clear_state() {
   replies_ = {};
   changes_.reset_to({});
   hash_seed_.reset();
+  has_adopted_hash_seed_ = false;
   is_hash_seed_final_ = false;
   has_stored_hash_seed_ = false;
   tracking_table_.invalidate_all_clients();

@@ -59,6 +59,8 @@ class KeyspaceStateMachine : public StateMachine {
   ChangeHistory& get_changes() { return changes_; }
   // On a primary: adds its hash seed to the open batch, unless the shard has stored one.
   void store_hash_seed();
+  // If false, a restart may derive the seed again, until the next checkpoint is written.
+  bool has_adopted_hash_seed() const { return has_adopted_hash_seed_; }
   // Follows each proposal.
   void handle_proposal(LogPosition position) {
     is_hash_seed_final_ = true;
@@ -82,6 +84,7 @@ class KeyspaceStateMachine : public StateMachine {
   std::optional<uint64_t> hash_seed_;
   bool is_hash_seed_final_ = false;  // The keyspace may hold hashes, or has the stored seed.
   bool has_stored_hash_seed_ = false;
+  bool has_adopted_hash_seed_ = false;
   std::deque<LogPosition> notifying_proposals_;
   FeedHistory history_;
   ReplyHistory replies_;

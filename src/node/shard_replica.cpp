@@ -56,7 +56,10 @@ void ShardReplica::replace_credentials(const NodeSettings& settings) {
   const std::set<std::string> revoked_names =
       list_revoked_users(settings_.credentials, settings.credentials);
   settings_.credentials = settings.credentials;
-  settings_.cluster_secret = settings.cluster_secret;
+  if (std::exchange(settings_.cluster_secret, settings.cluster_secret) != settings.cluster_secret &&
+      !state_machine_.has_adopted_hash_seed()) {
+    log_.request_checkpoint();
+  }
   links_.verify_users();
   std::vector<ClientId> revoked_ids;
   for (const ClientSummary& client : list_clients()) {
@@ -221,11 +224,11 @@ void ShardReplica::release_replies() {
 void ShardReplica::run_requests() {
   if (has_control_phases_) {
     manager_.run_before_requests();
-  // Anyone can compute the seed of an empty secret, so it must not outlast the setting of one.
-  if (!settings_.cluster_secret.empty() && manager_.is_confirmed_primary() &&
-      kStoredHashSeedsFeature.is_enabled(log_.get_format_version())) {
-    state_machine_.store_hash_seed();
-  }
+    // Anyone can compute the seed of an empty secret, so it must not outlast the setting of one.
+    if (!settings_.cluster_secret.empty() && manager_.is_confirmed_primary() &&
+        kStoredHashSeedsFeature.is_enabled(log_.get_format_version())) {
+      state_machine_.store_hash_seed();
+    }
   }
   manager_.sample_disk_space();
   report_routing_change();

@@ -4,6 +4,7 @@ import pytest
 
 from harness import wait_until
 from harness.keys import make_strings, write_strings
+from harness.upgrades import find_previous_release, upgrade_node, wait_for_latest_version
 
 
 def rotate_cluster_secret(cluster) -> None:
@@ -50,3 +51,26 @@ def test_scan_alternates_between_members_after_a_secret_rotation(start_cluster, 
 
     assert scan_alternately(shard, "SCAN") == sorted([*values, "set"])
     assert scan_alternately(shard, "SSCAN", "set") == sorted(values)
+
+
+def test_upgraded_shard_keeps_its_seed_after_a_secret_rotation(start_cluster):
+    programs = find_previous_release(4)
+    cluster = start_cluster(1, password="password", program_directory=programs, host_count=0)
+    [shard] = cluster.shards
+    values = make_strings(1000, [0])
+    with shard.wait_for_primary().connect() as client:
+        write_strings(client, values)
+    for node in shard.nodes:
+        upgrade_node(shard, node)
+    wait_for_latest_version(shard)
+    cluster.execute("SET", "upgraded", 1)
+    replica = shard.get_replicas()[0]
+    wait_until(lambda: replica.execute("DBSIZE") > len(values), "the replica has all keys")
+    old_index = replica.get_info()["checkpoint_index"]
+
+    rotate_cluster_secret(cluster)
+
+    wait_until(lambda: replica.get_info()["checkpoint_index"] > old_index, "it has a checkpoint")
+    replica.restart()
+    shard.wait_until_readable()
+    assert scan_alternately(shard, "SCAN") == sorted([*values, "upgraded"])

@@ -151,7 +151,8 @@ void ValueSpooler::add_argument(std::string_view argument) {
 Status ValueSpooler::flush_elements() {
   if (argument_count_ > 0) {
     const SpooledCommand command{std::exchange(argument_count_, 0), arguments_.get_view()};
-    SLOTKV_RETURN_IF_ERROR(context_.spool.append_command(slot_, command, std::exchange(command_digest_, 0)));
+    SLOTKV_RETURN_IF_ERROR(
+        context_.spool.append_command(slot_, command, std::exchange(command_digest_, 0)));
     arguments_.clear();
   }
   return {};
