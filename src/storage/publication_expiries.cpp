@@ -9,9 +9,10 @@ namespace {
 constexpr size_t kMaxStagedKeyCount = 131'072;
 constexpr size_t kMaxNameBytes = 16 * kMiB;
 
-// Appends the due entries of `served` whose key is live in `staged`.
+// Appends the due entries of `served` whose key is live in `staged`. `candidates` has all keys
+// that are in both.
 void collect_replaced_entries(const EntryTable& served, const EntryTable& staged,
-                              const KeyHasher& hasher, UnixTime now,
+                              const EntryTable& candidates, const KeyHasher& hasher, UnixTime now,
                               std::vector<const Entry*>& entries) {
   const auto check_key = [&](const Entry& entry) {
     const uint64_t hash = hasher.hash_bytes(entry.get_key());
@@ -22,8 +23,8 @@ void collect_replaced_entries(const EntryTable& served, const EntryTable& staged
       entries.push_back(served_entry);
     }
   };
-  if (staged.count_entries() < served.count_marked_entries()) {
-    return staged.visit_entries(check_key);
+  if (candidates.count_entries() < served.count_marked_entries()) {
+    return candidates.visit_entries(check_key);
   }
   std::vector<const Entry*> due_entries;
   served.collect_due_entries(now, due_entries);
@@ -45,8 +46,9 @@ std::optional<PublicationExpiries> find_publication_expiries(const KeyspaceState
       continue;
     }
     staged->collect_due_entries(now, expiries.staged_entries);
-    if (const EntryTable* served = state.tables.find_served_table(slot)) {
-      collect_replaced_entries(*served, *staged, hasher, now, expiries.served_entries);
+    if (const auto* candidates = state.tables.find_conflict_candidates({slot, staging_id}, {})) {
+      collect_replaced_entries(*state.tables.find_served_table(slot), *staged, *candidates, hasher,
+                               now, expiries.served_entries);
     }
     if (expiries.staged_entries.size() > kMaxStagedKeyCount ||
         expiries.served_entries.size() > kMaxAnnouncedKeyCount) {

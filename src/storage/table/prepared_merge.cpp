@@ -65,9 +65,14 @@ MergedTables PreparedMerge::take_tables(UnixTime now) {
   size_t step_count = SIZE_MAX;
   index_next_keys(step_count);
   if (tables_.rejected_staged != nullptr) {
-    std::vector<const Entry*> marked_entries;
-    base_->collect_marked_entries(SIZE_MAX, marked_entries);
-    for (const Entry* entry : marked_entries) {
+    std::vector<const Entry*> entries;  // Either set has the rejected keys that have now won.
+    if (tables_.rejected_staged->count_entries() < base_->count_marked_entries()) {
+      tables_.rejected_staged->visit_entries(
+          [&](const Entry& entry) { entries.push_back(&entry); });
+    } else {
+      base_->collect_marked_entries(SIZE_MAX, entries);
+    }
+    for (const Entry* entry : entries) {
       const uint64_t hash = context_.hasher.hash_bytes(entry->get_key());
       if (tables_.rejected_staged->erase_entry(entry->get_key(), hash) != nullptr) {
         index_key(entry->get_key(), hash, now);

@@ -41,7 +41,11 @@ class PreparedMerge {
   bool is_complete() const {
     return base_position_ == kEndTablePosition && staged_position_ == kEndTablePosition;
   }
-  const EntryTable* get_rejected_table() const { return tables_.rejected_staged; }
+  // Has the indexed keys that both inputs have. May be null.
+  const EntryTable* get_common_keys() const {
+    return policy_ == MergePolicy::kKeepLiveKeys ? tables_.rejected_staged
+                                                 : tables_.replaced_served;
+  }
   // `base` must still be empty.
   void handle_base_created(const EntryTable& base) { base_ = &base; }
   void handle_base_published() { base_id_ = {}; }

@@ -280,10 +280,10 @@ const EntryTable* TableStore::find_conflict_candidates(TableId id, StagingId bas
   if (base == nullptr || staged == nullptr) {
     return nullptr;
   }
-  if (const auto merge = prepared_merges_.find(id);
-      merge != prepared_merges_.end() && merge->second.get_base_id() == base_id &&
-      merge->second.get_policy() == MergePolicy::kKeepLiveKeys && merge->second.is_complete()) {
-    return merge->second.get_rejected_table();
+  if (const auto merge = prepared_merges_.find(id); merge != prepared_merges_.end() &&
+                                                    merge->second.get_base_id() == base_id &&
+                                                    merge->second.is_complete()) {
+    return merge->second.get_common_keys();
   }
   return base->count_entries() < staged->count_entries() ? base : staged;
 }

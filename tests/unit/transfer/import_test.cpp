@@ -762,29 +762,72 @@ TEST_F(ImportBesideExpiryTest, PullWithAnExpiredStagedFieldLeavesTheBacklogToThe
   EXPECT_NONFATAL_FAILURE(EXPECT_GT(key_count, kMinRemainingKeyCount), "key_count");
 }
 
-// Expected to fail: see README.md#known-issues.
-TEST_F(ImportBesideExpiryTest, CommitSpreadsTheSearchOfTheBacklogOverIterations) {
-  begin_import_beside_backlog(shard, 0);
-  for (size_t index = 0; index < kKeyCount; ++index) {
-    shard.set_string(make_key(1, format_text("job{}", index)), "held");
-  }
-  ASSERT_TRUE(shard.get_imports().abort_import("job"));
-  const auto count_commit_iterations = [&](std::string_view id, size_t slot_index) {
-    EXPECT_EQ(begin_import(id, slot_index, slot_index), "OK");
-    EXPECT_TRUE(shard.get_imports().commit_import(id, stage_values(id, slot_index, 10'000)));
-    size_t iteration_count = 0;
-    for (; iteration_count < 1000 && get_summary(id).state != "committed"; ++iteration_count) {
-      cluster.run_step();
-    }
-    EXPECT_EQ(get_summary(id).state, "committed");
-    return iteration_count;
+// Returns the CPU time of a publication beside a backlog as a fraction of that of its preparation.
+double measure_publication_cost(MergePolicy policy) {
+  constexpr StagingId kStagingId{1};
+  constexpr size_t kTableKeyCount = 300'000;
+  const UnixTime now = make_unix_time(3);
+  const Slot slot = make_slot(0);
+  Keyspace keyspace(/*hash_seed=*/1);
+  keyspace.set_slot_status(slot, {SlotState::kStable});
+  keyspace.set_event_classes(kExpiredEvents);
+  const auto set_key = [&](StagingId staging_id, size_t index, UnixTime deadline) {
+    const std::string name = make_key(0, std::to_string(index));
+    KeyWriter(keyspace, make_unix_time(1), staging_id)
+        .set_string(keyspace.get_hasher().make_key(name), "value", deadline);
   };
-  const size_t iterations_with_search = count_commit_iterations("beside expired keys", 0);
-  ASSERT_GT(shard.get_keyspace().get_slot_counters(make_slot(0), {}).key_count,
-            10'000 + kMinRemainingKeyCount);
-  const size_t iterations_without_search = count_commit_iterations("beside live keys", 1);
-  EXPECT_NONFATAL_FAILURE(EXPECT_GT(iterations_with_search, iterations_without_search),
-                          "iterations_with_search");
+  for (size_t index = 0; index < kTableKeyCount; ++index) {
+    set_key({}, index, make_unix_time(2));
+    set_key(kStagingId, kTableKeyCount - 1 + index, kNoDeadline);  // One key is in both tables.
+  }
+  keyspace.seal_batch();
+  EXPECT_TRUE(keyspace.has_expiry_event_backlog(make_slots(0, 0), now));
+  const std::clock_t start_time = std::clock();
+  size_t step_count = SIZE_MAX;
+  EXPECT_TRUE(keyspace.prepare_publication(kStagingId, slot, {}, policy, step_count));
+  const std::clock_t prepared_time = std::clock();
+
+  EXPECT_TRUE(keyspace.can_isolate_expiry_backlog(kStagingId, make_slots(0, 0), now));
+  EXPECT_TRUE(keyspace.isolate_expiry_backlog(kStagingId, make_slots(0, 0), now));
+  keyspace.publish_staged_slot(kStagingId, slot, policy, now);
+
+  const std::clock_t end_time = std::clock();
+  EXPECT_EQ(keyspace.get_served_counters().key_count, 2 * kTableKeyCount - 1);
+  return static_cast<double>(end_time - prepared_time) /
+         static_cast<double>(prepared_time - start_time);
+}
+
+TEST_F(ImportBesideExpiryTest, PreparedCommitDoesNotSearchTheBacklog) {
+  EXPECT_LT(measure_publication_cost(MergePolicy::kKeepLiveKeys), 0.05);
+  EXPECT_LT(measure_publication_cost(MergePolicy::kReplaceLiveKeys), 0.05);
+}
+
+TEST_F(ImportBesideExpiryTest, PreparedStagedKeyReplacesOnlyAnExpiredKey) {
+  constexpr StagingId kStagingId{1};
+  Keyspace keyspace(/*hash_seed=*/1);
+  keyspace.set_slot_status(make_slot(0), {SlotState::kStable});
+  for (size_t index = 0; index < 100; ++index) {
+    const std::string name = make_key(0, std::to_string(index));
+    const SlotKey key = keyspace.get_hasher().make_key(name);
+    KeyWriter(keyspace, make_unix_time(1))
+        .set_string(key, "served", index == 0 ? kNoDeadline : make_unix_time(2));
+    if (index < 3) {
+      KeyWriter(keyspace, make_unix_time(1), kStagingId).set_string(key, "new", kNoDeadline);
+    }
+  }
+  keyspace.seal_batch();
+  size_t step_count = SIZE_MAX;
+  ASSERT_TRUE(keyspace.prepare_publication(kStagingId, make_slot(0), {}, MergePolicy::kKeepLiveKeys,
+                                           step_count));
+
+  MergeConflicts conflicts;
+  keyspace.publish_staged_slot(kStagingId, make_slot(0), MergePolicy::kKeepLiveKeys,
+                               make_unix_time(3), &conflicts);
+
+  EXPECT_THAT(conflicts.samples, testing::ElementsAre(make_key(0, "0")));
+  while (keyspace.reclaim_expired_keys(make_unix_time(3), kKeyCount)) {
+  }
+  EXPECT_EQ(keyspace.get_served_counters().key_count, 3);
 }
 
 TEST_F(ImportBesideExpiryTest, IsolationAnnouncesEachServedKeyOnceAndNoStagedKey) {
