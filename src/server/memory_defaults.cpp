@@ -6,6 +6,7 @@
 namespace slotkv {
 
 // The data gets 60%, the buffers 30%, one command 5% and what the buffers leave, and one script 2%.
+// A server runs one command or script at a time, which gets the parts of all its nodes.
 // The rest is for fragmentation, code and sockets.
 NodeSettings fit_defaults_to_memory(uint64_t available_bytes, size_t server_node_count) {
   NodeSettings settings;
@@ -39,8 +40,8 @@ NodeSettings fit_defaults_to_memory(uint64_t available_bytes, size_t server_node
   settings.max_command_element_count =
       std::clamp<uint64_t>(command_bytes / kMaxBytesPerElement * server_node_count,
                            kMinElementCount, settings.max_command_element_count);
-  settings.scripts.max_memory_bytes =
-      std::clamp<uint64_t>(available_bytes / 50, kMiB, settings.scripts.max_memory_bytes);
+  settings.scripts.max_memory_bytes = std::clamp<uint64_t>(available_bytes / 50 * server_node_count,
+                                                           kMiB, settings.scripts.max_memory_bytes);
   return settings;
 }
 

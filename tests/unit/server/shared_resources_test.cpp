@@ -125,5 +125,10 @@ TEST(SaturationDetectorTest, NeedsFiveConsecutiveBusySeconds) {
   EXPECT_EQ(run_seconds(1, 100ms), 0);
 }
 
+TEST(MemoryDefaultsOfServerTest, ScriptGetsThePartsOfAllNodes) {
+  EXPECT_EQ(fit_defaults_to_memory(250 * kMiB, /*server_node_count=*/4).scripts.max_memory_bytes,
+            20 * kMiB);
+}
+
 }  // namespace
 }  // namespace slotkv
