@@ -204,6 +204,10 @@ bool ProxyClient::run_command(const Request& request, size_t request_bytes, Repl
       policy != CommandPolicy::kStateless) [[unlikely]] {
     return false;
   }
+  if (!proxy_.clients.get_subscriptions().get_unconfirmed_clients().empty() &&
+      !await_key_subscriptions(request)) [[unlikely]] {
+    return false;
+  }
   if (request.command->flags.is_pubsub && !proxy_.routes.is_complete() &&
       std::ranges::count(kSubscribeNames, request.command->name) > 0) [[unlikely]] {
     const bool has_timed_out =
@@ -325,6 +329,28 @@ bool ProxyClient::await_key_counts(const Request& request) {
   const bool has_ended = counter.await_round(key_count_round_, connection_.session);
   key_count_round_ = has_ended ? 0 : key_count_round_;
   return has_ended;
+}
+
+// Celery subscribes to the name of a result's key, and reads that key on another connection without
+// awaiting the confirmation. A result that follows the read must also follow the subscription's
+// barrier. One wait covers all buffered input, so that later subscriptions cannot starve a client.
+bool ProxyClient::await_key_subscriptions(const Request& request) {
+  if (parse_offset_ < subscription_wait_offset_ ||
+      !std::holds_alternative<ReadHandler>(request.command->handler)) {
+    return true;
+  }
+  SubscriptionTable& table = proxy_.clients.get_subscriptions();
+  const MonotonicTime unconfirmed_time = table.get_unconfirmed_clients().front().subscribe_time;
+  if (std::ranges::none_of(request.keys, [&](const SlotKey& key) {
+        const Topic* topic = table.find_topic(SubscriptionKind::kChannel, key.get_name());
+        return topic != nullptr && topic->subscriptions.back().subscribe_time >= unconfirmed_time;
+      })) {
+    return true;
+  }
+  subscription_wait_offset_ = connection_.input_offset + connection_.input.size();
+  ++connection_.session.unconfirmed_request_count;
+  table.add_unconfirmed_client(connection_.session.id);
+  return false;
 }
 
 bool ProxyClient::run_broadcast(const Request& request, ReplyWriter& reply) {

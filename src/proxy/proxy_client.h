@@ -37,6 +37,7 @@ class ProxyClient {
   bool run_command(const Request& request, size_t request_bytes, ReplyWriter& reply);
   bool advance_operation(ReplyWriter& reply);
   bool await_key_counts(const Request& request);
+  bool await_key_subscriptions(const Request& request);
   bool run_watch(const Request& request);
   bool run_blocking_command(const Request& request, size_t request_bytes);
   bool run_broadcast(const Request& request, ReplyWriter& reply);
@@ -63,8 +64,9 @@ class ProxyClient {
   ProxyServices& proxy_;
   ClientConnection& connection_;
   uint64_t parse_offset_ = 0;  // Of the next request, counted like ClientConnection::input_offset.
-  uint64_t finished_request_count_ = 0;  // Of those that it has answered or submitted.
-  uint64_t key_count_round_ = 0;         // That the present INFO awaits, or zero.
+  uint64_t finished_request_count_ = 0;    // Of those that it has answered or submitted.
+  uint64_t key_count_round_ = 0;           // That the present INFO awaits, or zero.
+  uint64_t subscription_wait_offset_ = 0;  // The input before it has awaited the subscriptions.
   bool has_ended_input_ = false;
   bool has_queued_wait_ = false;                 // The last transaction has WAIT or WAITAOF.
   std::map<Slot, std::string> queued_channels_;  // Of its SPUBLISH commands, one for each slot.

@@ -199,6 +199,54 @@ TEST_F(SubscriptionStartTest, PendingConfirmationDelaysNoLaterSubscription) {
       ElementsAre("[unsubscribe, first, 0]", "[subscribe, second, 1]", "[message, second, a]"));
 }
 
+// Like Celery, the client subscribes to a key's name and reads it without awaiting the
+// confirmation.
+TEST_F(SubscriptionStartTest, ReadOrMessageHasTheResultDespiteALateBarrier) {
+  RecordingSubscriber subscriber(world, proxy, "SUBSCRIBE previous");
+  foreign_primary.pause_process(100ms);
+  subscriber.send_request("UNSUBSCRIBE previous");
+  world.run_for(10ms);
+  subscriber.send_request("SUBSCRIBE " + foreign_key);
+  world.run_for(10ms);
+  application.send_command({"GET", foreign_key});
+  world.run_for(10ms);
+  EXPECT_THAT(other_application.run_transaction(
+                  {{"SET", foreign_key, "result"}, {"PUBLISH", foreign_key, "result"}}),
+              StartsWith("[OK, "));
+  if (application.receive_text() != "result") {
+    EXPECT_THAT(subscriber.take_texts(3s),
+                Contains(format_text("[message, {}, result]", foreign_key)));
+  }
+}
+
+TEST_F(SubscriptionStartTest, UnconfirmedSubscriptionDelaysNoReadOfAnotherKey) {
+  RecordingSubscriber subscriber(world, proxy, "SUBSCRIBE " + key);
+  foreign_primary.pause_process(200ms);
+  subscriber.send_request("SUBSCRIBE " + foreign_key);
+  world.run_for(10ms);
+  const Duration start_time = world.get_elapsed();
+  application.run_command({"MGET", key, other_key});
+  EXPECT_LT(world.get_elapsed() - start_time, 50ms);
+}
+
+TEST_F(SubscriptionStartTest, ContinuousSubscriptionsToAKeyDoNotStarveItsReads) {
+  constexpr int kReadCount = 100;
+  RecordingSubscriber subscriber(world, proxy, "SUBSCRIBE other");
+  application.run_command({"SET", key, "a"});
+  for (int count = 0; count < 500; ++count) {
+    subscriber.send_request(format_text("UNSUBSCRIBE {}\r\nSUBSCRIBE {}", key, key));
+    if (count < kReadCount) {
+      application.send_command({"GET", key});
+    }
+    world.run_for(100us);
+  }
+  const Duration start_time = world.get_elapsed();
+  for (int count = 0; count < kReadCount; ++count) {
+    EXPECT_EQ(application.receive_text(), "a");
+  }
+  EXPECT_EQ(world.get_elapsed(), start_time);
+}
+
 TEST_F(SubscriptionStartTest, ContinuousSubscriptionsDelayNoEarlierConfirmation) {
   RecordingSubscriber subscriber(world, proxy, "PING");
   for (int count = 0; count < 500; ++count) {
