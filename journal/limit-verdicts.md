@@ -29,7 +29,7 @@ fixes, the Python ones were run again. The C++ ones were not.
 | One wrong clock shifts expiry by 100 ms, or 450 ms more | **Open** | Only the round trip's share is unavoidable. Fix for the rest: a primary confirms the time by a round trip before it answers from a key within the tolerance of its deadline (`src/replication/shard_clock.cpp`, `clock_witnesses.cpp`). That does not cover a pause, which is the row on stopped clocks |
 | A restore or promotion has the later of two close writes without the earlier | Impossible | While the follower delays no write. Shifting one shard's events by less than the one-way delay, and its links' delays to match, changes no observation but reverses the order ([proof](bugs/restore-order-depends-on-clocks.md)). That note also has the part after a new primary's restart, which is **open**: it needs commit times in the log |
 | A standby's readers see part of a transaction | Fixed | On slotkv: `test_readers_and_backups_get_whole_transactions_under_load`. A Redis target is a known issue |
-| A scan across a change of the cluster secret | Fixed; **open** | [The shard stores its seed](bugs/scan-hangs-after-secret-rotation.md): `test_scan_alternates_between_members_after_a_secret_rotation`. Left: a rotation during the upgrade, or a restart before the checkpoint that the first rotation starts |
+| A scan across a change of the cluster secret | **Open** | [One fix was undone](bugs/scan-hangs-after-secret-rotation.md). [Narrower than documented](bugs/proxy-scan-fingerprint.md): by the code, a `SCAN` cursor misses the change in 1 of 127 × 256 shards. But a member keeps its seed until it loads its data again, so even a new scan restarts its table at each change of member: 60 calls returned about 300 of 1,000 keys (`test_new_scan_alternates_between_members_after_a_secret_rotation`). Fix: store the seed in the shard's state (`src/node/keyspace_state_machine.cpp`) |
 | `backup-status` lists unserved slots as restorable, and one `FLUSHALL` twice | Fixed | `test_reserved_slots_are_never_restored_as_empty`, `test_each_flush_of_a_proxy_is_one_event_beside_migrations`. A direct client's flushes of several primaries have no common ID, and equal those of several clients, so they cannot be joined exactly |
 | Of several files with one key, the last wins | Fixed | [They are refused](bugs/stale-file-overrides-newer-one.md) without `--allow-incomplete`: `test_older_file_of_a_replica_is_refused_after_a_restart` |
 | `--restart` revives deleted keys | Impossible | The flag exists to import again after a deletion. An operator's `DEL` equals a client's, so no rule restores the one and not the other |

@@ -4,30 +4,17 @@
 #include "config/secret_stretching.h"
 #include "storage/effects/slot_copier.h"
 #include "storage/transaction_table.h"
-#include "util/serialization.h"
 #include "util/sha1.h"
 
 namespace slotkv {
 namespace {
 
-constexpr std::string_view kHashSeedRecordName = "hash-seed";
-
 class KeyspaceSnapshot : public SnapshotSource {
  public:
   KeyspaceSnapshot(Keyspace& keyspace, size_t max_backlog_bytes)
-      : copier_(keyspace, max_backlog_bytes) {
-    if (const auto record = keyspace.get_records().find(kHashSeedRecordName);
-        record != keyspace.get_records().end()) {
-      encoded_hash_seed_ = record->second;
-    }
-  }
+      : copier_(keyspace, max_backlog_bytes) {}
 
   void read_chunk(size_t target_bytes, ByteBuffer& chunk) override {
-    // The copier emits the records last, but the receiver needs the seed before the first key.
-    if (const std::string value = std::exchange(encoded_hash_seed_, {}); !value.empty()) {
-      encode_effect({.kind = EffectKind::kSetRecord, .name = kHashSeedRecordName, .value = value},
-                    chunk);
-    }
     copier_.read_chunk(target_bytes, chunk);
   }
   size_t get_catch_up_bytes() const override { return copier_.get_catch_up_bytes(); }
@@ -36,7 +23,6 @@ class KeyspaceSnapshot : public SnapshotSource {
 
  private:
   SlotCopier copier_;
-  std::string encoded_hash_seed_;
 };
 
 }  // namespace
@@ -46,36 +32,9 @@ uint64_t derive_hash_seed(std::string_view cluster_secret, ShardId shard_id) {
       format_text("hash seed {} {}", format_identifier(shard_id), stretch_secret(cluster_secret))));
 }
 
-void KeyspaceStateMachine::store_hash_seed() {
-  if (hash_seed_ && !std::exchange(has_stored_hash_seed_, true) &&
-      !keyspace_.get_records().contains(kHashSeedRecordName)) [[unlikely]] {
-    keyspace_.set_record(kHashSeedRecordName, encode_value(*hash_seed_));
-  }
-}
-
-void KeyspaceStateMachine::select_hash_seed(std::string_view effects) {
-  std::optional<uint64_t> seed = hash_seed_;
-  ByteReader reader(effects);
-  for (Effect effect;
-       !is_hash_seed_final_ && !reader.is_at_end() && decode_effect(reader, effect);) {
-    if (effect.kind == EffectKind::kSetRecord && effect.name == kHashSeedRecordName) {
-      seed = decode_value<uint64_t>(effect.value);
-      has_adopted_hash_seed_ = true;
-      is_hash_seed_final_ = true;
-    } else if (effect.kind != EffectKind::kSetRecord && effect.kind != EffectKind::kDeleteRecord &&
-               effect.kind != EffectKind::kSetSlotStatus) {
-      is_hash_seed_final_ = true;
-    }
-  }
-  if (!seed || seed != hash_seed_) {
-    hash_seed_ = seed ? *seed : get_hash_seed_();
-    keyspace_.set_hash_seed(*hash_seed_);
-  }
-}
-
 Status KeyspaceStateMachine::apply_effects(std::string_view effects) {
-  if (!is_hash_seed_final_ || !hash_seed_) [[unlikely]] {
-    select_hash_seed(effects);
+  if (!std::exchange(has_hash_seed_, true)) [[unlikely]] {
+    keyspace_.set_hash_seed(get_hash_seed_());
   }
   return keyspace_.apply_effects(effects);
 }
@@ -151,7 +110,6 @@ bool KeyspaceStateMachine::requires_sync(const LogEntry& entry) const {
 
 void KeyspaceStateMachine::roll_back_proposals() {
   keyspace_.roll_back_batches();
-  has_stored_hash_seed_ = false;
   notifying_proposals_.clear();
   tracking_table_.invalidate_all_clients();
   replies_.roll_back_proposals();
@@ -172,10 +130,7 @@ void KeyspaceStateMachine::clear_state() {
   history_.evict_entries(/*max_bytes=*/0);  // The keyspace had the dependencies of these messages.
   replies_ = {};
   changes_.reset_to({});
-  hash_seed_.reset();
-  has_adopted_hash_seed_ = false;
-  is_hash_seed_final_ = false;
-  has_stored_hash_seed_ = false;
+  has_hash_seed_ = false;
   tracking_table_.invalidate_all_clients();
   pipeline_.handle_skipped_entries();
 }

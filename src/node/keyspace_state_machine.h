@@ -1,7 +1,6 @@
 #pragma once
 
 #include <functional>
-#include <optional>
 
 #include "commands/change_history.h"
 #include "node/commit_pipeline.h"
@@ -20,8 +19,7 @@ uint64_t derive_hash_seed(std::string_view cluster_secret, ShardId shard_id);
 // Presents the keyspace to the replicated log, and tells the commit pipeline what the log decides.
 class KeyspaceStateMachine : public StateMachine {
  public:
-  // `get_hash_seed` is called before the first change of an empty keyspace. A stored seed replaces
-  // its result if that arrives before any key.
+  // `get_hash_seed` is called before the first change of an empty keyspace.
   KeyspaceStateMachine(const ReplicationConfig& config, Durability durability, Keyspace& keyspace,
                        CommitPipeline& pipeline, TrackingTable& tracking_table,
                        std::function<uint64_t()> get_hash_seed,
@@ -57,20 +55,14 @@ class KeyspaceStateMachine : public StateMachine {
   FeedHistory& get_history() { return history_; }
   ReplyHistory& get_replies() { return replies_; }
   ChangeHistory& get_changes() { return changes_; }
-  // On a primary: adds its hash seed to the open batch, unless the shard has stored one.
-  void store_hash_seed();
-  // If false, a restart may derive the seed again, until the next checkpoint is written.
-  bool has_adopted_hash_seed() const { return has_adopted_hash_seed_; }
   // Follows each proposal.
   void handle_proposal(LogPosition position) {
-    is_hash_seed_final_ = true;
     if (keyspace_.take_notification_flag()) [[unlikely]] {
       notifying_proposals_.push_back(position);
     }
   }
 
  private:
-  void select_hash_seed(std::string_view effects);
   Status apply_effects(std::string_view effects);
   void record_change(const LogEntry& entry, bool is_own_proposal);
 
@@ -81,10 +73,7 @@ class KeyspaceStateMachine : public StateMachine {
   TrackingTable& tracking_table_;
   std::function<uint64_t()> get_hash_seed_;
   std::function<void()> unlock_handler_;
-  std::optional<uint64_t> hash_seed_;
-  bool is_hash_seed_final_ = false;  // The keyspace may hold hashes, or has the stored seed.
-  bool has_stored_hash_seed_ = false;
-  bool has_adopted_hash_seed_ = false;
+  bool has_hash_seed_ = false;
   std::deque<LogPosition> notifying_proposals_;
   FeedHistory history_;
   ReplyHistory replies_;

@@ -10,7 +10,6 @@ namespace {
 
 // An import changes such records in every batch. The control plane reacts to none of them at once.
 constexpr std::string_view kTransferRecordPrefix = "transfer/";
-constexpr Feature kStoredHashSeedsFeature{"stored hash seeds", kFormatVersion5};
 
 }  // namespace
 
@@ -56,10 +55,7 @@ void ShardReplica::replace_credentials(const NodeSettings& settings) {
   const std::set<std::string> revoked_names =
       list_revoked_users(settings_.credentials, settings.credentials);
   settings_.credentials = settings.credentials;
-  if (std::exchange(settings_.cluster_secret, settings.cluster_secret) != settings.cluster_secret &&
-      !state_machine_.has_adopted_hash_seed()) {
-    log_.request_checkpoint();
-  }
+  settings_.cluster_secret = settings.cluster_secret;
   links_.verify_users();
   std::vector<ClientId> revoked_ids;
   for (const ClientSummary& client : list_clients()) {
@@ -224,11 +220,6 @@ void ShardReplica::release_replies() {
 void ShardReplica::run_requests() {
   if (has_control_phases_) {
     manager_.run_before_requests();
-    // Anyone can compute the seed of an empty secret, so it must not outlast the setting of one.
-    if (!settings_.cluster_secret.empty() && manager_.is_confirmed_primary() &&
-        kStoredHashSeedsFeature.is_enabled(log_.get_format_version())) {
-      state_machine_.store_hash_seed();
-    }
   }
   manager_.sample_disk_space();
   report_routing_change();

@@ -26,7 +26,6 @@ Keyspace::~Keyspace() {
 void Keyspace::set_hash_seed(uint64_t hash_seed) {
   SLOTKV_CHECK(get_served_counters().key_count == 0 && state_.tables.get_staged_bytes() == 0);
   state_.context.hasher = KeyHasher(hash_seed);
-  state_.watches.signal_all_keys();
   state_.wait_queues.rehash_keys();
   state_.transactions->get_wait_queues().rehash_keys();
 }
