@@ -6,7 +6,8 @@ import json
 import signal
 import struct
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
+from contextlib import contextmanager
 from decimal import Decimal
 from pathlib import Path
 
@@ -426,12 +427,9 @@ def start_follower_ahead(
     return start
 
 
-def test_shards_end_together_in_the_downtime_of_a_follower_whose_clock_was_ahead(
-    start_cluster: StartCluster, start_follower_ahead: StartFollower
-) -> None:
-    cluster = start_cluster(2)
-    keys = [make_key(shard.get_slots()[0]) for shard in cluster.shards]
-    follower = start_follower_ahead(cluster, 2)
+@contextmanager
+def write_numbers_in_turn(cluster: Cluster, keys: list[str]) -> Iterator[list[Decimal]]:
+    """Yields the growing list of the times at which the numbers were acknowledged."""
     acknowledgement_times: list[Decimal] = []
 
     def write_next_number() -> None:
@@ -441,6 +439,17 @@ def test_shards_end_together_in_the_downtime_of_a_follower_whose_clock_was_ahead
 
     with repeat_in_background(write_next_number):
         wait_until(lambda: cluster.execute("EXISTS", keys[1]), "both keys exist")
+        yield acknowledgement_times
+
+
+def test_shards_end_together_in_the_downtime_of_a_follower_whose_clock_was_ahead(
+    start_cluster: StartCluster, start_follower_ahead: StartFollower
+) -> None:
+    cluster = start_cluster(2)
+    keys = [make_key(shard.get_slots()[0]) for shard in cluster.shards]
+    follower = start_follower_ahead(cluster, 2)
+
+    with write_numbers_in_turn(cluster, keys) as acknowledgement_times:
         follower.wait_until_current()
         follower.kill()
         # By the first run's clock, the backup ends at about this time.
@@ -462,15 +471,8 @@ def test_shards_end_together_after_a_small_step_of_the_clock_of_a_follower(
     cluster, target = start_cluster(2), start_cluster(1)
     keys = [make_key(shard.get_slots()[0]) for shard in cluster.shards]
     follower = start_follower_ahead(cluster, 0.25)
-    acknowledgement_times: list[Decimal] = []
 
-    def write_next_number() -> None:
-        number = len(acknowledgement_times)
-        cluster.execute("SET", keys[number % 2], number)
-        acknowledgement_times.append(read_wall_time())
-
-    with repeat_in_background(write_next_number):
-        wait_until(lambda: cluster.execute("EXISTS", keys[1]), "both keys exist")
+    with write_numbers_in_turn(cluster, keys) as acknowledgement_times:
         follower.wait_until_current()
         follower.kill()
         end_time = follower.list_ranges()[-1][1]
