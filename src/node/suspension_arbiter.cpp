@@ -13,6 +13,9 @@ constexpr Duration kRunInterval = 40ms;
 constexpr Duration kPollInterval = 200ms;
 constexpr int kMaxUnansweredCount = 5;
 constexpr size_t kCandidatesPerQuery = 3;
+constexpr int kMaxLateCount = 3;
+constexpr Duration kLateCountTimeout = 1s;
+constexpr Duration kHoldoffDuration = 10s;
 
 }  // namespace
 
@@ -157,11 +160,69 @@ void SuspensionArbiter::start_search(CandidateGroups groups, MonotonicTime now) 
   }
 }
 
+bool SuspensionArbiter::are_all_voters_acknowledging() const {
+  return std::ranges::all_of(log_.list_member_progress(), [&](const MemberProgress& progress) {
+    return !progress.member.is_voter ||
+           (progress.is_serving && progress.match_index >= previous_commit_index_);
+  });
+}
+
+// A witness in the primary's zone suffices, because a voter with a directory fault cannot vote for
+// a successor. That voter serves, so its zone has ZoneRank::kReplica too.
+bool SuspensionArbiter::are_only_in_replica_zones(
+    const std::vector<SuspensionWitness>& witnesses) const {
+  const std::vector<Endpoint> endpoints = group_candidates()[ZoneRank::kReplica];
+  return settings_.needs_suspension_witness && !witnesses.empty() &&
+         std::ranges::all_of(witnesses, [&](const SuspensionWitness& witness) {
+           return std::ranges::count(endpoints, witness.endpoint) > 0;
+         });
+}
+
+// Only an acknowledgement that arrives counts: a replica that has reset needs the suspension.
+bool SuspensionArbiter::ReplicaDelay::record_sample(LogIndex suspended_index,
+                                                    LogIndex replica_index, MonotonicTime now) {
+  if (replica_index < awaited_index) {
+    is_overdue = true;
+    return false;
+  }
+  awaited_index = suspended_index;
+  if (!std::exchange(is_overdue, false)) {
+    return false;
+  }
+  late_count = now < reset_time ? std::min(late_count + 1, kMaxLateCount) : 1;
+  reset_time = now + kLateCountTimeout;
+  return late_count == kMaxLateCount;
+}
+
+void SuspensionArbiter::lift_harmful_suspension(const Suspension& suspension, MonotonicTime now) {
+  if (!are_all_voters_acknowledging()) {
+    replica_delay_ = {};
+    return;
+  }
+  LogIndex suspended_index;
+  LogIndex replica_index;
+  for (const MemberProgress& progress : log_.list_member_progress()) {
+    if (progress.member.is_voter && progress.member.id != log_.get_node_id()) {
+      (progress.member.id == suspension.voter_id ? suspended_index : replica_index) =
+          progress.match_index;
+    }
+  }
+  if (replica_delay_.record_sample(suspended_index, replica_index, now) ||
+      are_only_in_replica_zones(suspension.witnesses)) {
+    holdoff_end_time_ = now + kHoldoffDuration;
+    log_.renew_suspension();
+  }
+}
+
 void SuspensionArbiter::suspend_voter(MonotonicTime now) {
   if (now < search_.end_time && !search_.is_complete()) {
     return;
   }
   std::vector<SuspensionWitness> witnesses = search_.select_witnesses();
+  if (are_all_voters_acknowledging() &&
+      (now < holdoff_end_time_ || are_only_in_replica_zones(witnesses))) {
+    return;
+  }
   if (witnesses.empty()) {
     CandidateGroups groups = group_candidates();
     if (settings_.needs_suspension_witness ||
@@ -243,6 +304,10 @@ void SuspensionArbiter::run_timers() {
     return;
   }
   next_run_time_ = now + kRunInterval;
+  if (now >= next_sample_time_) {
+    next_sample_time_ = now + kPollInterval;
+    previous_commit_index_ = std::exchange(latest_commit_index_, log_.get_commit_index());
+  }
   if (now >= search_.end_time + kPollInterval) {
     search_ = {};  // Its responders may have failed since.
     searched_id_ = {};
@@ -257,6 +322,7 @@ void SuspensionArbiter::run_timers() {
       return;
     }
     const Suspension suspension = *current;  // A renewal can replace the membership.
+    lift_harmful_suspension(suspension, now);
     poll_witnesses(suspension, now);
     if (!suspension.witnesses.empty()) {
       improve_witnesses(suspension, now);

@@ -39,6 +39,16 @@ class SuspensionArbiter {
     bool is_complete() const;
     std::vector<SuspensionWitness> select_witnesses() const;
   };
+  // Compares the acknowledgements of the required replica with those of the suspended voter.
+  struct ReplicaDelay {
+    LogIndex awaited_index;  // The suspended voter's match index at an earlier run.
+    bool is_overdue = false;
+    int late_count = 0;
+    MonotonicTime reset_time = MonotonicTime::min();  // Of `late_count`.
+
+    // Returns whether the replica has just sent another of several late acknowledgements.
+    bool record_sample(LogIndex suspended_index, LogIndex replica_index, MonotonicTime now);
+  };
 
   void answer_query(const Endpoint& sender, const GossipMessage::SurvivorQuery& query);
   void record_reply(const Endpoint& sender, const GossipMessage::SurvivorReply& reply);
@@ -47,6 +57,12 @@ class SuspensionArbiter {
   std::vector<const NodeRecord*> list_nodes_of_other_hosts() const;
   CandidateGroups group_candidates() const;
   void start_search(CandidateGroups groups, MonotonicTime now);
+  // Whether all voters serve and store entries, as one with only a directory fault does.
+  bool are_all_voters_acknowledging() const;
+  // Whether `witnesses` are required, and the loss of a replica's zone could include all of them.
+  bool are_only_in_replica_zones(const std::vector<SuspensionWitness>& witnesses) const;
+  // Lifts `suspension` if its voter acknowledges entries, and a plain majority would serve better.
+  void lift_harmful_suspension(const Suspension& suspension, MonotonicTime now);
   void suspend_voter(MonotonicTime now);
   void improve_witnesses(const Suspension& suspension, MonotonicTime now);
   void query_witnesses(const Suspension& suspension, NodeId proposed_id);
@@ -68,6 +84,13 @@ class SuspensionArbiter {
   bool has_unsuitable_witness_ = false;  // Each of its witnesses is on the host of a voter.
   LogPosition polled_id_;                // Of the suspension that `unanswered_counts_` describes.
   std::vector<int> unanswered_counts_;   // By witness index: the polls since its last reply.
+  // The last two samples of the commit index.
+  LogIndex latest_commit_index_;
+  LogIndex previous_commit_index_;
+  ReplicaDelay replica_delay_;
+  // Until then, a voter that acknowledges entries is not suspended.
+  MonotonicTime holdoff_end_time_ = MonotonicTime::min();
+  MonotonicTime next_sample_time_ = MonotonicTime::min();
   MonotonicTime next_run_time_ = MonotonicTime::min();
   MonotonicTime next_improvement_time_ = MonotonicTime::min();
   MonotonicTime next_poll_time_ = MonotonicTime::min();

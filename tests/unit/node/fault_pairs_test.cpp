@@ -1,5 +1,7 @@
 // Two voters of a shard fail two seconds apart, and one of them returns.
 
+#include <gtest/gtest-spi.h>
+
 #include "unit/node/shard_fixture.h"
 #include "unit/node/write_probe.h"
 
@@ -122,6 +124,22 @@ class StalledDirectoryTest : public testing::Test {
       cluster.get_world().run_for(1s);
     }
   }
+  // Returns the machines of that zone.
+  std::vector<Machine*> assign_candidates_to_replica_zone() {
+    std::vector<Machine*> zone_machines;
+    for (Machine& machine : cluster.get_machines()) {
+      if (machine.is_running()) {
+        NodeProfile& profile = machine.get_services().settings.profile;
+        // Host 1 has a replica, and host 3 has the only node outside the shard's hosts.
+        profile.zone = profile.host_id == "3" ? "1" : profile.host_id;
+        if (profile.zone == "1") {
+          zone_machines.push_back(&machine);
+        }
+      }
+    }
+    cluster.get_world().run_for(2s);
+    return zone_machines;
+  }
   // A write that precedes the probes of `machine` would prove nothing.
   void reset_and_expect_write(Machine& machine) {
     machine.lose_power();
@@ -148,6 +166,39 @@ TEST_F(StalledDirectoryTest, StalledReplicaAcknowledgesAfterTheOtherHasDied) {
   ASSERT_NO_FATAL_FAILURE(stall_directory(*shard.machines[2]));
   shard.machines[1]->lose_power();
   EXPECT_TRUE(wait_for_write(cluster, shard, kMaxOutage));
+}
+
+TEST_F(StalledDirectoryTest, SlowReplicaDoesNotDelayCommits) {
+  constexpr Duration kDelay = 90ms;
+  constexpr int kWriteCount = 100;
+  ASSERT_NO_FATAL_FAILURE(stall_directory(*shard.machines[2]));
+  cluster.get_network().set_extra_delay(*shard.machines[1], {.input = kDelay});
+  BlockingClient client = cluster.connect_to(*Cluster::find_primary(shard));
+  const Duration start_time = cluster.get_world().get_elapsed();
+
+  for (int count = 0; count < kWriteCount; ++count) {
+    ASSERT_EQ(client.run_command({"SET", get_hash_tag(make_slot(1)), "sold"}), "OK");
+  }
+
+  EXPECT_LT(cluster.get_world().get_elapsed() - start_time, kWriteCount * kDelay / 4);
+}
+
+TEST_F(StalledDirectoryTest, WritesContinueAfterTheLossOfAZoneWithAllWitnessCandidates) {
+  const std::vector<Machine*> zone_machines = assign_candidates_to_replica_zone();
+  ASSERT_EQ(zone_machines.size(), 3);
+  ASSERT_NO_FATAL_FAILURE(stall_directory(*shard.machines[2]));
+
+  std::ranges::for_each(zone_machines, &Machine::lose_power);
+
+  EXPECT_TRUE(wait_for_write(cluster, shard, kMaxOutage));
+}
+
+// An expected failure: see README.md#known-issues.
+TEST_F(StalledDirectoryTest, PrimaryResetsWithAllWitnessCandidatesInAReplicaZone) {
+  assign_candidates_to_replica_zone();
+  ASSERT_NO_FATAL_FAILURE(stall_directory(*shard.machines[2]));
+
+  EXPECT_NONFATAL_FAILURE(reset_and_expect_write(*shard.machines[0]), "wait_for_write");
 }
 
 // The parameter is the index of the machine whose disk stalls.
