@@ -12,3 +12,6 @@ The test also showed that a mirror did not find a replica that was promoted befo
 **Cost.** None.
 
 **Test.** `test_dead_former_primary_that_sentinel_lists_only_causes_a_warning`.
+
+**Open.** Another tester (a model) showed that the failure remains if the former primary died before the mirror started, or if `--to` has a host name and Sentinel an IP address. `unfence_servers`
+takes an unrecorded member for a replica. No fix has been tried. It must not exempt Sentinel's present primary, since this failure is the only guard against an unreachable successor.

@@ -23,3 +23,10 @@ name, and in `expired_keys`, which due expiries raise too. A stored histogram of
 `test_unplanned_promotion_detects_an_unobserved_step`.
 
 **Tests.** `tests/integration/test_mirror_clocks.py`.
+
+**Third round.** Another tester (a model) ran the tools on the target's host. `promote` compared the stored time with the same wrong clock, took it for elapsed, and exited with 0 with 1 of
+1,001 keys. The mirror now adds its host's lead over the source to the stored time. The cost is a refusal that lasts longer by that lead if the host's clock is corrected and no mirror runs.
+Test: `test_promotion_is_refused_on_a_host_with_the_same_clock_error`.
+
+**Open.** While one primary of a cluster is unreachable, `refresh_identity` fails, so the mirror stores no clock error of the others. The same tester kept 668 of 1,001 keys after also losing the
+source. No fix has been tried: the offsets of the primaries that answer would have to be returned with the error.

@@ -4,6 +4,7 @@ import pytest
 
 from harness import get_error_code, has_reply, wait_until
 from harness.certificates import create_certificate
+from harness.command_relay import run_relay
 from harness.imports import run_failing_import, run_import, unfence_source
 from harness.ports import HOST, reserve_port_range
 from harness.programs import run_program
@@ -71,6 +72,19 @@ def test_primary_that_sentinel_has_deposed_is_refused_without_follow(cluster, mo
 
     run_import(cluster, replica.url)
     assert cluster.execute("GET", "seat") == "sold"
+
+
+def test_demotion_during_the_sentinel_check_fails_the_import(cluster, monitored_source):
+    primary, replica, _ = monitored_source
+
+    def demote_primary():
+        replica.execute("REPLICAOF", "NO", "ONE")
+        replica.execute("SET", "seat", "sold")
+        primary.execute("REPLICAOF", HOST, replica.port)
+        primary.execute("CLIENT", "KILL", "TYPE", "normal")
+
+    with run_relay(primary.port, "SUBSCRIBE", demote_primary) as url:
+        assert "has failed over" in run_failing_import(cluster, url)
 
 
 def test_link_of_an_import_is_no_replica_of_a_sentinel(

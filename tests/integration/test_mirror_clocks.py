@@ -10,6 +10,13 @@ from harness.imports import KnownIssueError, mark_known_issue
 from harness.programs import LIBFAKETIME_PATH
 
 
+def preload_fake_clock(patch, offset_path):
+    patch.setenv("LD_PRELOAD", LIBFAKETIME_PATH)
+    patch.setenv("FAKETIME_TIMESTAMP_FILE", str(offset_path))
+    patch.setenv("FAKETIME_NO_CACHE", "1")
+    patch.setenv("FAKETIME_DONT_FAKE_MONOTONIC", "1")
+
+
 @pytest.fixture
 def mirrored_hold(start_cluster, start_reference, start_mirror, monkeypatch, tmp_path):
     """A source with a key that expires in 600 s, the target, the mirror, and the clock's setter."""
@@ -23,10 +30,7 @@ def mirrored_hold(start_cluster, start_reference, start_mirror, monkeypatch, tmp
     set_clock_offset(0)
     source = start_cluster(1)
     with monkeypatch.context() as patch:
-        patch.setenv("LD_PRELOAD", LIBFAKETIME_PATH)
-        patch.setenv("FAKETIME_TIMESTAMP_FILE", str(offset_path))
-        patch.setenv("FAKETIME_NO_CACHE", "1")
-        patch.setenv("FAKETIME_DONT_FAKE_MONOTONIC", "1")
+        preload_fake_clock(patch, offset_path)
         server = start_reference("valkey")
     source.execute("SET", "hold", "fan", "EX", 600)
     mirror = start_mirror(source, server)
@@ -95,6 +99,24 @@ def test_mirror_without_its_source_stores_the_error(mirrored_hold):
     expire_hold(server, set_clock_offset)
     wait_until(lambda: "clock is ahead" in mirror.read_output(), "the mirror reports the error")
     set_clock_offset(0)
+
+    result = mirror.run_promote("--source-fenced", check=False)
+
+    assert result.returncode == 1 and "clock is ahead" in result.stderr
+
+
+def test_promotion_is_refused_on_a_host_with_the_same_clock_error(
+    mirrored_hold, monkeypatch, tmp_path
+):
+    source, server, mirror, set_clock_offset = mirrored_hold
+    mirror.terminate()
+    preload_fake_clock(monkeypatch, tmp_path / "clock_offset")
+    mirror.start()
+    source.execute("SET", "seat", "sold")
+    wait_until(lambda: server.execute("GET", "seat") == "sold", "the mirror has read the source")
+    expire_hold(server, set_clock_offset)
+    wait_until(lambda: "clock is ahead" in mirror.read_output(), "the mirror reports the error")
+    mirror.terminate()
 
     result = mirror.run_promote("--source-fenced", check=False)
 

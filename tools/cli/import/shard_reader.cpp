@@ -57,10 +57,17 @@ Status ShardReader::spool_snapshot() {
   SLOTKV_ASSIGN_OR_RETURN(const client::Reply key_count, node_.run_command({"DBSIZE"}));
   context_.counters.total_source_key_count += key_count.integer;
   for (size_t attempt_count = 1;; ++attempt_count) {
+    const bool was_primary = is_primary_;
     Status status = try_spool_snapshot();
     if (status) {
       SLOTKV_RETURN_IF_ERROR(check_topology());
-      return context_.options.follows_source ? Status{} : check_not_replaced();
+      if (context_.options.follows_source) {
+        return {};
+      }
+      SLOTKV_RETURN_IF_ERROR(check_not_replaced());
+      // A demotion closes the connections of that check, and replaces the replication ID.
+      SLOTKV_RETURN_IF_ERROR(shard_.primary_id.empty() ? check_topology() : Status{});
+      return was_primary && !is_primary_ ? context_.report_incomplete(kFailoverMessage) : Status{};
     }
     const bool is_connected = is_scanning_ ? node_.is_connected() : link_.is_connected();
     if (is_connected || has_stalled_save_ || attempt_count == kMaxSnapshotAttemptCount) {
@@ -159,6 +166,7 @@ Status ShardReader::check_topology() {
       })) {
     return Error{"the source has failed over or moved slots during the import"};
   }
+  is_primary_ = client::find_info_field(topology.info, "role") == "master";
   return topology.check_owners(source_shards_);
 }
 

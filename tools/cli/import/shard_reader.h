@@ -78,6 +78,7 @@ class ShardReader {
   SourceNode node_;
   bool is_scanning_ = false;
   bool has_stalled_save_ = false;
+  bool is_primary_ = false;  // At the latest check_topology.
   std::mutex final_state_mutex_;
   WriteCounts final_counts_;
   bool is_final_state_fenced_ = false;  // The fence has preceded the reading of `final_counts_`.

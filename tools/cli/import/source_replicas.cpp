@@ -257,6 +257,12 @@ std::string_view find_statistics_gap(std::string_view info, int64_t client_id) {
 }
 
 Result<std::optional<Endpoint>> fetch_sentinel_primary(SourceNode& node) {
+  // A restart resets the statistics that show a former subscriber. The uptime can be 1 s too high.
+  SLOTKV_ASSIGN_OR_RETURN(const client::Reply info, node.run_checked_command({"INFO", "all"}));
+  if (has_loaded_keys(info.text)) {
+    const std::chrono::seconds uptime(parse_info_integer(info.text, "uptime_in_seconds"));
+    std::this_thread::sleep_for(kSentinelReconnectTimeout + 1s - uptime);
+  }
   SLOTKV_ASSIGN_OR_RETURN(const bool has_sentinel, detect_sentinel(node));
   if (!has_sentinel) {
     return std::optional<Endpoint>();

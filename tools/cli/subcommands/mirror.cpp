@@ -97,7 +97,12 @@ class Mirror {
     }
     is_target_current_ = false;
     print_new_warning("the target's clock is ahead of the source's, so it expires keys early");
-    const UnixTime time = compute_present_time(target_clock_offset_.value_or(Duration()));
+    UnixTime time = compute_present_time(target_clock_offset_.value_or(Duration()));
+    // `promote` compares the stored time with this host's clock, which may have the same error.
+    if (const std::optional<Duration> source_offset = feed_.estimate_clock_offset()) {
+      time += std::max<Milliseconds>(
+          estimate_source_time(state_) - compute_present_time(*source_offset), 0ms);
+    }
     return time > early_expiry_time_
                ? write_early_expiry_time(directory_,
                                          early_expiry_time_ = time + kTargetCheckInterval)
