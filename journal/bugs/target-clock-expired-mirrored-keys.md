@@ -28,5 +28,5 @@ name, and in `expired_keys`, which due expiries raise too. A stored histogram of
 1,001 keys. The mirror now adds its host's lead over the source to the stored time. The cost is a refusal that lasts longer by that lead if the host's clock is corrected and no mirror runs.
 Test: `test_promotion_is_refused_on_a_host_with_the_same_clock_error`.
 
-**Open.** While one primary of a cluster is unreachable, `refresh_identity` fails, so the mirror stores no clock error of the others. The same tester kept 668 of 1,001 keys after also losing the
-source. No fix has been tried: the offsets of the primaries that answer would have to be returned with the error.
+While one primary of a cluster was unreachable, `refresh_identity` failed, so the mirror stored no clock error of the others: the same tester kept 668 of 1,001 keys. A failed check now also uses
+the clocks that it has read. A primary that becomes unreachable while it is ahead counts as ahead until it answers. Test: `test_error_is_stored_while_another_primary_is_unreachable`.

@@ -8,6 +8,7 @@ import pytest
 from harness import wait_until
 from harness.imports import KnownIssueError, mark_known_issue
 from harness.programs import LIBFAKETIME_PATH
+from harness.reference_servers import form_reference_cluster
 
 
 def preload_fake_clock(patch, offset_path):
@@ -121,6 +122,30 @@ def test_promotion_is_refused_on_a_host_with_the_same_clock_error(
     result = mirror.run_promote("--source-fenced", check=False)
 
     assert result.returncode == 1 and "clock is ahead" in result.stderr
+
+
+def test_error_is_stored_while_another_primary_is_unreachable(
+    start_cluster, start_reference, start_mirror, monkeypatch, tmp_path
+):
+    offset_path = tmp_path / "clock_offset"
+    offset_path.write_text("+0")
+    source = start_cluster(1)
+    with monkeypatch.context() as patch:
+        preload_fake_clock(patch, offset_path)
+        first = start_reference("valkey", "--cluster-enabled", "yes")
+    second = start_reference("valkey", "--cluster-enabled", "yes")
+    form_reference_cluster([first, second])
+    source.execute("SET", "hold", "fan", "EX", 600)
+    mirror = start_mirror(source, first)
+    mirror.wait_until_current()
+    second.kill()
+    wait_until(lambda: "cannot update" in mirror.read_output(), "the mirror reports the outage")
+
+    temporary_path = offset_path.with_suffix(".tmp")
+    temporary_path.write_text("+900")
+    temporary_path.replace(offset_path)
+
+    wait_until((mirror.directory / "early-expiry").exists, "the mirror stores the error")
 
 
 def test_repeated_planned_switch_is_refused_while_the_clock_is_ahead(mirrored_hold):

@@ -22,6 +22,8 @@ class MirrorTarget {
 
   // Also finds the primaries, which the other functions require.
   virtual Result<TargetIdentity> refresh_identity() = 0;
+  // Returns TargetIdentity::clock_offset of the primaries that have answered, even after a failure.
+  virtual std::optional<Duration> get_clock_offset() const { return std::nullopt; }
   virtual Status set_fence() = 0;
   // Replaces TargetIdentity::fenced_servers, which refresh_identity then extends.
   virtual void set_fenced_servers(const std::vector<FencedServer>& /*servers*/) {}

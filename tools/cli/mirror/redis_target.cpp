@@ -99,6 +99,7 @@ class RedisTarget final : public MirrorTarget {
         status = line.get_error();
       }
     }
+    clock_offset_ = identity.clock_offset;
     SLOTKV_RETURN_IF_ERROR(status);
     for (const std::string& line : lines) {
       identity.data_history += "\n" + line;
@@ -110,6 +111,8 @@ class RedisTarget final : public MirrorTarget {
     identity.fenced_servers = fenced_servers_.get_servers();
     return identity;
   }
+
+  std::optional<Duration> get_clock_offset() const override { return clock_offset_; }
 
   Status store_fence_owner() override {
     for (const Endpoint& endpoint : std::views::keys(primaries_)) {
@@ -412,6 +415,7 @@ class RedisTarget final : public MirrorTarget {
   std::vector<Endpoint> members_;
   std::optional<std::set<Endpoint>> sentinel_members_;
   FencedServers::PrimaryInfos primary_infos_;  // From refresh_identity.
+  std::optional<Duration> clock_offset_;
   std::map<Endpoint, std::string> loaded_markers_;
   bool has_reported_marker_refusal_ = false;
   std::set<Endpoint> fenced_members_;

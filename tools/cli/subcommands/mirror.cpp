@@ -96,7 +96,6 @@ class Mirror {
       return {};
     }
     is_target_current_ = false;
-    print_new_warning("the target's clock is ahead of the source's, so it expires keys early");
     UnixTime time = compute_present_time(target_clock_offset_.value_or(Duration()));
     // `promote` compares the stored time with this host's clock, which may have the same error.
     if (const std::optional<Duration> source_offset = feed_.estimate_clock_offset()) {
@@ -126,6 +125,10 @@ class Mirror {
     }
     Result<TargetIdentity> identity = target_.refresh_identity();
     if (!identity) {
+      // An unreachable primary may still be ahead, so only a complete check ends the error.
+      target_clock_offset_ = std::max(target_clock_offset_, target_.get_clock_offset());
+      is_clock_ahead_ = is_clock_ahead_ || is_target_clock_ahead();
+      SLOTKV_RETURN_IF_ERROR(store_early_expiry_time());
       return record_target_status(identity.get_error());
     }
     if (!identity->is_owned()) {
@@ -137,6 +140,9 @@ class Mirror {
     const bool was_clock_ahead = std::exchange(is_clock_ahead_, is_target_clock_ahead());
     needs_copy_ |= was_clock_ahead && !is_clock_ahead_;
     SLOTKV_RETURN_IF_ERROR(store_early_expiry_time());
+    if (is_expiring_keys_early()) {
+      print_new_warning("the target's clock is ahead of the source's, so it expires keys early");
+    }
     if (!record_target_status(target_.store_fence_markers())) {
       return false;
     }
