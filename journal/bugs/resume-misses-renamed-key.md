@@ -20,3 +20,7 @@ Keeping the spool and resuming from it was not built. It would leave an uncompre
 **Cost.** One digest covers a whole run, so these harmless cases need the flag too: a change in unfinished slots only, an expiry, a file that was
 saved again, another `--slots` after an interruption, a change to or from `--scan`, a key that `SCAN` returns twice, and slots that 0.4.0 has
 finished from a server. The CLI hashes each element instead of each command, which was not measured.
+
+**Open.** A tester (a model) followed the advice of a refused `--resume`, which selects only the unfinished slots. No slot is then skipped, so
+nothing is compared, and the renamed key is missing with status 0. The advice now names that risk. Comparing the digest for finished slots outside
+`--slots` is untried. `test_import_of_the_unfinished_slots_keeps_a_renamed_key` is the expected failure.

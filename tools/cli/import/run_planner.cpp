@@ -149,7 +149,8 @@ Error refuse_resumption(const KnownRun& known, std::string_view cause, const Run
   if (!request.description.follows_source && !plan.pending_slots.is_empty()) {
     advice = format_text(
         ". --resume --slots {}, instead of any other --slots, imports only the "
-        "unfinished slots",
+        "unfinished slots, and so can miss a renamed key or part of a transaction. For a "
+        "continuous backup, pass the earlier run's time as --until instead",
         format_slot_set(plan.pending_slots));
   }
   return make_error("nothing was copied, because --resume cannot skip slots {}: {} {}. {}{}",
