@@ -33,7 +33,7 @@ from harness.transfers import wait_until_transfers_released
 MAX_DURATION_SECONDS = 1200
 RECORDER_EXIT_TIMEOUT_SECONDS = 200
 NO_DEADLINE = -1  # As PEXPIRETIME reports it.
-MAX_LISTED_KEYS = 1_000_000  # The names of many more exceed the limit of one reply.
+# For a node whose key names exceed the limit of one reply.
 DISJOINT_KEY_PATTERNS = ["*[0-1]", "*[2-3]", "*[4-5]", "*[6-7]", "*[8-9]", "*[^0-9]"]
 READ_COMMANDS = {
     "string": ["GET"],
@@ -162,11 +162,13 @@ def _audit_slot_counts(node: Node, owned_slots: set[int]) -> None:
     # A proxy that was killed late in the load may have left a prepare that has yet to time out.
     def try_recount() -> tuple[list[str], int, list[int]] | None:
         with node.connect(readonly=True) as client:
-            is_large = client.execute("DBSIZE") > MAX_LISTED_KEYS
-            replies = [
-                client.execute_transaction(["KEYS", pattern], ["DBSIZE"], *commands)
-                for pattern in (DISJOINT_KEY_PATTERNS if is_large else ["*"])
-            ]
+
+            def list_keys(pattern: str) -> Reply:
+                return client.execute_transaction(["KEYS", pattern], ["DBSIZE"], *commands)
+
+            replies = [list_keys("*")]
+            if get_error_code(replies[0]) == "ERR" and "reply exceeds the limit" in str(replies[0]):
+                replies = list(map(list_keys, DISJOINT_KEY_PATTERNS))
         for reply in replies:
             if get_error_code(reply) == "LOCKED":
                 return None
