@@ -134,7 +134,7 @@ SEEDED_BUGS = (
         "src/replication/leader.cpp",
         " || !has_quorum(log_, is_in_term)",
         "",
-        unit_tests="replication:*",
+        unit_tests="replication:CommitTest.DeposedPrimaryGivesALearnerNoReadIndex",
     ),
     SeededBug(
         "commit-without-claim",

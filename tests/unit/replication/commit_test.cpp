@@ -194,6 +194,8 @@ TEST_F(CommitTest, DeposedPrimaryGivesALearnerNoReadIndex) {
     };
     return is_in_minority(sender) == is_in_minority(recipient);
   });
+  // Later, the primary's unconfirmed clock would also withhold the read index.
+  EXPECT_FALSE(pass_read_index_barrier(shard, spare, 10ms));
   shard.wait_for_primary(initial_term);
   ASSERT_TRUE(primary.has_role(ServingRole::kPrimary));
   EXPECT_FALSE(pass_read_index_barrier(shard, spare, 50ms));
