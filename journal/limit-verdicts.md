@@ -45,7 +45,7 @@ fixes, the Python ones were run again. The C++ ones were not.
 | Cluster clients without timeouts wait indefinitely for a stopped machine | Impossible | The client waits on a socket whose peer sends nothing, and no other node can write to that socket. The client guide has the settings |
 | Nothing restarts the servers of a failed agent | Fixed | With the package: its unit restarts the agent after 1 s, which adopts them (`test_new_agent_adopts_and_supervises_the_running_nodes`). The manual omitted that |
 | Load or faults close subscribers | Impossible | In general: a subscriber that reads more slowly than messages arrive needs unbounded memory, a gap, a stopped publisher or a close. Closes without such a backlog are **open**. Fix for a checkpoint's load: keep the history in it (`src/pubsub/feed_producer.cpp`) |
-| Unauthenticated connections block new ones | **Open** | Fix: at the limit, close the oldest one of the address that has most, instead of the new one (`src/clients/client_table.cpp`) |
+| Unauthenticated connections block new ones | Fixed | [For other addresses](bugs/unauthenticated-clients-block-others.md). Connections of one address cannot be told apart before they authenticate |
 | Connections outlive a removed password or certificate | **Open** | [Fixed for a proxy's passwords](bugs/proxy-keeps-removed-password.md). Fix on nodes: compare each session's credential at a reload, not its user's name, and verify its certificate again (`src/node/shard_replica.cpp`, `src/config/users.cpp`) |
 | No key rules for roles, no encrypted files, optional TLS, static OpenSSL, a ticket key that changes only at a reload | **Open** | The first three are missing features. Fixes for the others: link OpenSSL dynamically, and replace the ticket key by a timer |
 

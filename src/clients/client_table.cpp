@@ -116,8 +116,7 @@ void ClientTable::open_connection(ClientId id, std::string remote_address) {
   unauthenticated_.update_connection(connection, now_);
   const bool is_below_client_limit =
       ++open_count_ <= settings_.clients.max_client_count + import_flow_.count_sources();
-  if (is_below_client_limit &&
-      unauthenticated_.count_connections() <= settings_.clients.max_unauthenticated_count) {
+  if (is_below_client_limit && admit_unauthenticated(connection)) {
     ++statistics_.accepted_connection_count;
     return;
   }
@@ -471,6 +470,18 @@ void ClientTable::evict_subscriber(ClientConnection& connection) {
   ++statistics_.pubsub.evicted_subscriber_count;
   evict_connection(connection, "subscriber output",
                    "ERR a message exceeds the free part of max-output-memory");
+}
+
+bool ClientTable::admit_unauthenticated(const ClientConnection& connection) {
+  if (!connection.unauthenticated_since ||
+      unauthenticated_.count_connections() <= settings_.clients.max_unauthenticated_count) {
+    return true;
+  }
+  const std::optional<ClientId> victim_id = unauthenticated_.select_victim(connection);
+  if (victim_id) {
+    evict_unauthenticated(get_connection(*victim_id));
+  }
+  return victim_id.has_value();
 }
 
 void ClientTable::evict_unauthenticated(ClientConnection& connection) {

@@ -160,6 +160,8 @@ class ClientTable final : private ConnectionControl {
   size_t count_unread_bytes(const ClientConnection& connection) override {
     return connection.is_closed ? 0 : io_.count_unread_bytes(connection.session.id);
   }
+  // At max-unauthenticated-clients, a new `connection` replaces one of a host that has more.
+  bool admit_unauthenticated(const ClientConnection& connection);
   void evict_unauthenticated(ClientConnection& connection);
   void evict_connection(ClientConnection& connection, std::string_view buffer_kind,
                         std::string_view error) override;

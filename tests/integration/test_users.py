@@ -3,6 +3,7 @@
 import contextlib
 import json
 import re
+import socket
 from pathlib import Path
 
 import pytest
@@ -223,6 +224,25 @@ def test_unauthenticated_connections_are_limited(connect_as):
     assert get_error_code(connect_as().try_execute("PING")) == "NOAUTH"
     second.close()
     wait_until(lambda: connect_as("shop"), "a closed connection no longer counts")
+
+
+def test_unauthenticated_connections_of_one_host_do_not_block_another(connect_as):
+    admin = connect_as("ops")
+    admin.execute("CONFIG", "SET", "max-unauthenticated-clients", 3, "auth-timeout-ms", 600_000)
+    oldest, *others = (connect_as() for _ in range(3))
+    for client in (oldest, *others):
+        assert get_error_code(client.try_execute("PING")) == "NOAUTH"
+
+    with socket.create_connection(
+        admin.socket.getpeername(), source_address=("127.0.0.2", 0)
+    ) as new:
+        assert oldest.socket.recv(1) == b""
+        expected = ReplyError("ERR max number of unauthenticated clients reached")
+        assert connect_as().read_reply() == expected  # It does not replace the other host's.
+        new.sendall(encode_command(["AUTH", DEFAULT_PASSWORD]))
+        assert new.recv(5) == b"+OK\r\n"
+    for client in others:
+        assert client.execute("AUTH", DEFAULT_PASSWORD) == "OK"
 
 
 def test_unauthenticated_client_cannot_fill_buffers(connect_as):
