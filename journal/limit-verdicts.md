@@ -66,7 +66,7 @@ fixes, the Python ones were run again. The C++ ones were not.
 | `make faults` had not run on the last commit | **Open** | A later run had 156 passes and one failure, a recount over the reply limit. `tests/faults/checked_load.py` now limits that listing. To do: run it on the final commit |
 | A restart took 108 s, and two runs of hot-slot spreading moved nothing | **Open** | To do: time the load of 18 GiB on a disk of 125 MiB/s, and count steal time as load (`src/node/loop_load_meter.cpp`) |
 | The mirror's untested cases | Fixed; **open** | A Redis cluster's failover and a forced recovery have tests (`test_mirror_follows_the_cluster_replica_of_a_dead_primary`, `test_standby_is_copied_again_after_a_forced_recovery`). To add: a promotion between a handoff and its activation, an added source shard, and a value over 64 MiB |
-| No test on real processes drops unsynced writes or tears blocks | **Open** | Fix: discard unsynced writes at a kill in `tests/harness/fault_injection.cpp`, under `tools/checker` |
+| No test on real processes drops unsynced writes or tears blocks | Fixed | `test_history_under_power_losses_has_no_violation`. It can fail: see `test_checkers_report_the_loss_of_synced_data`, and with `--durability replicated` it reported lost writes. The flag files and the agent's files lose nothing in it |
 | Runs that were never made | **Open** | The opening minute has run on separate machines, and collapsed. Still not run: over 120 machines, a power loss with the whole import, Docker, Kubernetes and Grafana |
 | The simulator omits `shard recreate`, the peer transport and data races | **Open** | Fix: add a recreation to `tests/simulation`, two deciders to the cross-shard model, and a ThreadSanitizer build. A model now covers the waits of reads for locks. The seeded witness bug was not checked again |
 | The soak omits TLS, membership changes, backups and large values | **Open** | Fix: add them to the rounds in `tests/soak` |

@@ -4,6 +4,9 @@ foreach(library fault_injection clock_faults)
   target_compile_options(${library} PRIVATE -fno-sanitize=all)
   target_link_options(${library} PRIVATE -fno-sanitize=all)
 endforeach()
+target_sources(fault_injection PRIVATE write_journal.cpp)
+# Its static C++ runtime must not replace the one of the program that preloads it.
+target_link_options(fault_injection PRIVATE LINKER:--exclude-libs,ALL)
 
 # The server with glibc's allocator, for clock faults: libfaketime and jemalloc call each other
 # while they initialize, and deadlock.

@@ -8,9 +8,12 @@
 // - While D/PORT/sync_stalled exists, only syncs block.
 // - While D/PORT/stderr_stalled exists, a thread that logs a message blocks.
 // - While D/PORT/accept_stalled exists, a new connection blocks the event loop.
+// - While the directory D/PORT/write_journal exists, it records the writes, name changes and syncs
+//   of src/wal/posix_file_system.cpp. See write_journal.h.
 //
 // In a shared server, these files are in its --server-dir and apply to its write-ahead log, and
-// connections are direct. Other processes are not affected.
+// connections are direct. Its journal also covers its nodes' files. Other processes are not
+// affected.
 
 #include <dlfcn.h>
 #include <fcntl.h>
@@ -22,13 +25,19 @@
 #include <array>
 #include <cerrno>
 #include <climits>
+#include <cstdarg>
 #include <cstdint>
 #include <cstdio>
 #include <cstdlib>
+#include <span>
 #include <string_view>
+
+#include "write_journal.h"
 
 namespace {
 
+using slotkv::harness::read_monotonic_ns;
+using slotkv::harness::WriteJournal;
 using PathBuffer = std::array<char, PATH_MAX>;
 
 constexpr uint32_t kProxyNetwork = 0x7F010000;  // 127.1.0.0
@@ -109,6 +118,31 @@ void wait_until_sync_allowed() {
   wait_until_cleared("sync_stalled");
 }
 
+// Returns nullptr unless the journal is enabled.
+const WriteJournal* find_write_journal() {
+  if (!is_fault_active("write_journal")) {
+    return nullptr;
+  }
+  static const WriteJournal journal(make_node_path("write_journal").data());
+  return &journal;
+}
+
+void record_name_change(int directory, std::initializer_list<const char*> names) {
+  if (const WriteJournal* journal = find_write_journal(); journal && directory != AT_FDCWD) {
+    journal->record_name_change(directory, names);
+  }
+}
+
+int run_sync(int descriptor, int (*sync_function)(int)) {
+  const int64_t start_time_ns = read_monotonic_ns();
+  wait_until_sync_allowed();
+  const int result = sync_function(descriptor);
+  if (const WriteJournal* journal = result == 0 ? find_write_journal() : nullptr) {
+    journal->record_sync(descriptor, start_time_ns);
+  }
+  return result;
+}
+
 // Returns the definition of `name` that the interposed function `Function` hides.
 template <auto Function>
 auto find_original(const char* name) {
@@ -145,12 +179,51 @@ ssize_t pwritev2(int descriptor, const iovec* buffers, int count, off_t offset, 
   if (!admit_write(descriptor)) {
     return -1;
   }
+  const WriteJournal* journal = find_write_journal();
+  if (journal) {
+    size_t byte_count = 0;
+    for (const iovec& buffer : std::span(buffers, count)) {
+      byte_count += buffer.iov_len;
+    }
+    journal->record_write(descriptor, offset, byte_count);
+  }
   const ssize_t result =
       find_original<pwritev2>("pwritev2")(descriptor, buffers, count, offset, flags);
   if (result >= 0 && (flags & RWF_DSYNC) != 0) {
     wait_until_sync_allowed();
+    if (journal) {
+      journal->record_range_sync(descriptor, read_monotonic_ns(), offset, result);
+    }
   }
   return result;
+}
+
+int openat(int directory, const char* name, int flags, ...) {
+  mode_t mode = 0;
+  if ((flags & O_CREAT) != 0 || (flags & O_TMPFILE) == O_TMPFILE) {
+    va_list arguments;
+    va_start(arguments, flags);
+    mode = va_arg(arguments, mode_t);
+    va_end(arguments);
+  }
+  if ((flags & O_CREAT) != 0) {
+    record_name_change(directory, {name});
+  }
+  return find_original<openat>("openat")(directory, name, flags, mode);
+}
+
+int renameat(int directory, const char* name, int new_directory, const char* new_name) {
+  if (directory == new_directory) {
+    record_name_change(directory, {name, new_name});
+  }
+  return find_original<renameat>("renameat")(directory, name, new_directory, new_name);
+}
+
+int unlinkat(int directory, const char* name, int flags) {
+  if ((flags & AT_REMOVEDIR) == 0) {
+    record_name_change(directory, {name});
+  }
+  return find_original<unlinkat>("unlinkat")(directory, name, flags);
 }
 
 int accept4(int descriptor, sockaddr* address, socklen_t* size, int flags) {
@@ -184,14 +257,10 @@ int statvfs(const char* path, struct statvfs* status) {
 }
 
 int fdatasync(int descriptor) {
-  wait_until_sync_allowed();
-  return find_original<fdatasync>("fdatasync")(descriptor);
+  return run_sync(descriptor, find_original<fdatasync>("fdatasync"));
 }
 
-int fsync(int descriptor) {
-  wait_until_sync_allowed();
-  return find_original<fsync>("fsync")(descriptor);
-}
+int fsync(int descriptor) { return run_sync(descriptor, find_original<fsync>("fsync")); }
 
 }  // extern "C"
 // NOLINTEND(readability-inconsistent-declaration-parameter-name)
