@@ -17,7 +17,7 @@ drew the same sequence, so their contents decided, and a rollback to unchanged c
 |---|---|
 | Direct, connected | It has not hung up once the node has read all shards |
 | Proxied, connected | The node refuses with its time, the proxy polls the client's socket, and repeats the change with that time. A paused proxy repeats nothing |
-| Closed or half-closed | The TCP handshake, which the kernel dates also for a connection in the backlog of a paused process |
+| Closed or half-closed | A [lower bound](half-closed-change-in-the-backlog.md) of its connect time, also for a connection in the backlog of a paused process |
 | Of a proxy of 0.4.0 | The change's arrival at the node. No close is needed |
 
 Equal content, other libraries and the connection's own changes overtake nothing. Without a sequencer, a round first stores a tombstone with

@@ -9,6 +9,9 @@ libraries, each `FUNCTION FLUSH` or `FUNCTION LOAD REPLACE` through a proxy got 
 one has repeated a change, so a paused proxy with many changes delays it once.
 
 **Cost.** A node's library changes pause for one round trip to the proxy for each proxied change. The changes of other nodes still compete at the sequencer.
-A proxy with a round trip over 500 ms can still starve.
 
-**Test.** `ProxyLibraryOrderTest.ChangeRunsAmidAStreamOfDirectChanges`.
+**Distant proxies.** A proxy with a round trip over 500 ms still starved, because each of its repetitions was late. A repetition carries the time of its
+refusal, so the node knows that round trip. It now waits for twice as long, up to 2.5 s, and the third attempt runs. A longer round trip cannot fit into the
+proxy's default `--retry-timeout-ms` of 5 s.
+
+**Tests.** `ProxyLibraryOrderTest.ChangeRunsAmidAStreamOfDirectChanges` and `ChangeOfADistantProxyRunsAmidAStreamOfDirectChanges`.

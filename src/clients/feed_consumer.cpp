@@ -33,14 +33,19 @@ ReadPosition to_read_position(FeedCursor cursor) {
   return make_read_position(cursor.epoch, cursor.index.value);
 }
 
-MessagePredecessors list_predecessors(std::string_view effects) {
-  MessagePredecessors predecessors;
+template <typename Visitor>
+void visit_predecessor_lists(std::string_view effects, const Visitor& visitor) {
   visit_notifications(effects, [&](const Effect& effect, std::string_view /*encoded*/) {
     if (effect.kind == EffectKind::kMessageOrder) {
-      std::ranges::copy(
-          decode_value<MessagePredecessors>(effect.value).value_or(MessagePredecessors()),
-          std::back_inserter(predecessors));
+      visitor(decode_value<MessagePredecessors>(effect.value).value_or(MessagePredecessors()));
     }
+  });
+}
+
+MessagePredecessors list_predecessors(std::string_view effects) {
+  MessagePredecessors predecessors;
+  visit_predecessor_lists(effects, [&](const MessagePredecessors& list) {
+    predecessors.insert(predecessors.end(), list.begin(), list.end());
   });
   return predecessors;
 }
@@ -433,22 +438,46 @@ bool FeedConsumer::awaits_predecessors(Feed& feed, Delivery& delivery) {
   if (!delivery.predecessors.empty()) {
     feed.predecessor_wait_time = feed.predecessor_wait_time.value_or(context_.now);
     std::erase_if(delivery.predecessors, [&](const MessagePredecessor& predecessor) {
-      return !awaits_predecessor(feed, predecessor);
+      if (!is_undelivered(feed, predecessor)) {
+        return true;
+      }
+      const bool is_given_up = !awaits_predecessor(feed, predecessor);
+      delivery.has_given_up_predecessor |= is_given_up;
+      return is_given_up;
     });
   }
-  if (delivery.predecessors.empty()) {
-    feed.predecessor_wait_time.reset();
+  if (!delivery.predecessors.empty()) {
+    return true;
   }
-  return !delivery.predecessors.empty();
+  feed.predecessor_wait_time.reset();
+  if (delivery.has_given_up_predecessor && has_unknown_predecessors(feed, delivery)) [[unlikely]] {
+    close_subscribers(feed, context_.confirmed_time,
+                      "has a message whose predecessors are all on silent shards");
+  }
+  return false;
+}
+
+bool FeedConsumer::is_undelivered(const Feed& feed, const MessagePredecessor& predecessor) {
+  const Feed* source = find_feed(predecessor.shard_id);
+  return source != nullptr && source != &feed &&
+         to_read_position(source->delivered_cursor) < predecessor.position;
+}
+
+// One delivered predecessor has already awaited those that a full list omits.
+bool FeedConsumer::has_unknown_predecessors(const Feed& feed, const Delivery& delivery) {
+  bool has_unknown = false;
+  visit_predecessor_lists(delivery.effects, [&](const MessagePredecessors& list) {
+    has_unknown |= list.size() >= kMaxFollowedPositionCount &&
+                   std::ranges::all_of(list, [&](const MessagePredecessor& predecessor) {
+                     return is_undelivered(feed, predecessor);
+                   });
+  });
+  return has_unknown;
 }
 
 // A source that is given up closes only the subscribers of its overtaken messages, if it has any.
 bool FeedConsumer::awaits_predecessor(const Feed& feed, const MessagePredecessor& predecessor) {
   Feed* source = find_feed(predecessor.shard_id);
-  if (source == nullptr || source == &feed ||
-      to_read_position(source->delivered_cursor) >= predecessor.position) {
-    return false;
-  }
   // No subscription has started in a source that has not responded before its confirmation.
   const bool owes_messages = source->reader.get_cursor() ||
                              source->reader.get_open_time() > context_.confirmed_time ||

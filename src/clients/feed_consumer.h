@@ -64,6 +64,7 @@ class FeedConsumer {
     MonotonicTime barrier_time;
     bool is_skip = false;              // The messages before `cursor` are missing.
     MessagePredecessors predecessors;  // Those that may be undelivered.
+    bool has_given_up_predecessor = false;
   };
   // The subscriptions through `time` have started in a feed, no later than in `epoch`.
   struct FeedStart {
@@ -114,6 +115,10 @@ class FeedConsumer {
   bool awaits_dependencies(Feed& feed, LogIndex index);
   // Whether `delivery`, the first of `feed`, must wait for earlier messages of its publishers.
   bool awaits_predecessors(Feed& feed, Delivery& delivery);
+  bool is_undelivered(const Feed& feed, const MessagePredecessor& predecessor);
+  // Whether `delivery` may have undelivered predecessors that no delivered entry has named.
+  bool has_unknown_predecessors(const Feed& feed, const Delivery& delivery);
+  // Requires is_undelivered.
   bool awaits_predecessor(const Feed& feed, const MessagePredecessor& predecessor);
   // Whether a chain of MessagePredecessors puts the first delivery of `feed` before that of
   // `source`.

@@ -10,6 +10,7 @@
 //   node refuses it with kOvertakenChangeError and its own time. The proxy then looks at its
 //   client, and repeats the change with that time.
 // - For a client that has hung up, which may be a half-close, only the time of its connect counts.
+//   That is a lower bound, so the reply to each change waits for its error.
 // - For a proxy of 0.4.0, the arrival of the change counts.
 
 #include <cstdint>

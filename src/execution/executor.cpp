@@ -424,11 +424,11 @@ ExecutionResult Executor::execute_unit(Unit& unit, Attempt& attempt) {
   const Duration start_time = last_batch_duration_;
   if (unit.requirements.is_exec) {
     CommandStatistics& statistics = get_statistics(*unit.request.command);
-    ++statistics.call_count;
     sample_call(statistics, [&] {
       run_transaction(unit, attempt, reply);
       return false;
     });
+    statistics.call_count += outcome.wait_reason == WaitReason::kNone ? 1 : 0;
   } else if (run_handler(unit.request, unit, attempt, reply)) {
     return {WaitReason::kHandler};
   }
@@ -728,7 +728,8 @@ bool Executor::dispatch_handler(const Request& request, Unit& unit, Attempt& att
     }
     reply.write_ok();
   }
-  ++statistics.call_count;
+  // A command that waits runs again.
+  statistics.call_count += unit.outcome.wait_reason == WaitReason::kNone ? 1 : 0;
   statistics.failed_count += reply.has_error() ? 1 : 0;
   return false;
 }

@@ -113,6 +113,9 @@ void CatalogReplicator::advance_work(bool is_primary, bool can_propose) {
   }
   const bool has_work = !rounds_.empty() || !inbox_.empty() || !held_messages_.empty();
   next_poll_time_ = has_work ? now + kPollInterval : MonotonicTime::max();
+  if (!held_changes_.empty()) {
+    next_poll_time_ = std::min(next_poll_time_, held_changes_.front().release_time);
+  }
 }
 
 void CatalogReplicator::handle_body(const Route& sender,

@@ -46,7 +46,8 @@ class CatalogReplicator {
   void run_timers(bool is_primary, bool can_propose) {
     next_poll_time_ = MonotonicTime::max();
     if (!node_.scripts.get_submitted_changes().empty() || !rounds_.empty() || !inbox_.empty() ||
-        !held_messages_.empty() || node_.now.monotonic >= next_repair_time_) [[unlikely]] {
+        !held_messages_.empty() || !held_changes_.empty() ||
+        node_.now.monotonic >= next_repair_time_) [[unlikely]] {
       advance_work(is_primary, can_propose);
     }
   }
@@ -91,6 +92,11 @@ class CatalogReplicator {
   struct AwaitedRenewal {
     uint64_t client_id = 0;
     MonotonicTime deadline;
+  };
+  // A stored change whose reply waits for kMaxConnectTimeError.
+  struct HeldChange {
+    std::shared_ptr<CatalogChange> change;
+    MonotonicTime release_time;
   };
   struct HeldMessage {
     Route recipient;
@@ -161,6 +167,7 @@ class CatalogReplicator {
   ClusterId settings_cluster_id_;
 
   std::list<Round> rounds_;
+  std::deque<HeldChange> held_changes_;
   // After its deadline, the queue awaits no other until some renewal has arrived.
   std::optional<AwaitedRenewal> awaited_renewal_;
   uint64_t next_round_id_;

@@ -14,7 +14,13 @@ using State = CatalogChange::State;
 constexpr Duration kRoundTimeout = 3s;
 // After this time, a change with skips_silent_shards needs only one confirmation.
 constexpr Duration kSilenceTimeout = 1s;
-constexpr Duration kRenewalTimeout = 500ms;
+// The wait for a renewal is twice the proxy's last round trip, within these limits.
+constexpr Duration kMinRenewalTimeout = 500ms;
+constexpr Duration kMaxRenewalTimeout = 2500ms;
+// By this much, the time of a ClientPresence can precede its client's connect: two kernel ticks.
+// The reply to a change waits that long, so that the change overtakes no client that connects after
+// it.
+constexpr Duration kMaxConnectTimeError = 20ms;
 constexpr Duration kRetryInterval = 100ms;
 constexpr Duration kRetryIntervalPerByte = std::chrono::microseconds(1);
 constexpr size_t kMaxSentBytesPerBatch = 4 * kMiB;
@@ -98,9 +104,20 @@ void CatalogReplicator::advance_rounds() {
     is_queue_blocked |= is_in_queue && change.state == State::kPending;
     has_queue_advanced |= is_in_queue && change.state == State::kStored;
   }
-  has_progress_ |= rounds_.remove_if([](const Round& round) {
-    return round.change->state != State::kPending;
+  has_progress_ |= rounds_.remove_if([this](const Round& round) {
+    CatalogChange& change = *round.change;
+    if (change.state == State::kStored && needs_sequencer(change)) {
+      change.state = State::kPending;
+      held_changes_.push_back({round.change, node_.now.monotonic + kMaxConnectTimeError});
+      return true;
+    }
+    return change.state != State::kPending;
   }) > 0;
+  for (; !held_changes_.empty() && held_changes_.front().release_time <= node_.now.monotonic;
+       held_changes_.pop_front()) {
+    held_changes_.front().change->state = State::kStored;
+    has_progress_ = true;
+  }
 }
 
 // Once its connection or term has ended, the client may have sent later changes, which this one
@@ -137,7 +154,12 @@ std::optional<State> CatalogReplicator::refuse_overtaken_change(Round& round) {
     return State::kUnknown;
   }
   if (needs_sequencer(change) && !awaited_renewal_) {
-    awaited_renewal_ = {change.presence.client_id, node_.now.monotonic + kRenewalTimeout};
+    const Duration round_trip = change.presence.time != MonotonicTime::min()
+                                    ? round.submit_time - change.presence.time
+                                    : Duration{};
+    awaited_renewal_ = {
+        change.presence.client_id,
+        node_.now.monotonic + std::clamp(2 * round_trip, kMinRenewalTimeout, kMaxRenewalTimeout)};
   }
   change.validation_status =
       make_error("{}{}", kOvertakenChangeError, node_.now.monotonic.time_since_epoch().count());

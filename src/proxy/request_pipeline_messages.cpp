@@ -9,13 +9,6 @@
 #include "util/serialization.h"
 
 namespace slotkv {
-namespace {
-
-// A consumer keeps the order although it lacks the entries of this many shards. See
-// message_order.h.
-constexpr size_t kMaxFollowedPositionCount = 8;
-
-}  // namespace
 
 bool RequestPipeline::has_message_on_other_shard(const ShardLinks& shard) const {
   return message_shard_count_ > (shards_[shard.index].message_position.value != 0 ? 1 : 0);

@@ -6,8 +6,9 @@
 //
 // The positions have committed before the entry is proposed, so they form no cycle. A feed carries
 // them whatever its filter, so the order also holds across messages that it omits.
-// A consumer still lacks the entries before the start of a feed, and those of a shard that it has
-// given up. So an entry also repeats the positions of the connection's last few other shards.
+// A consumer still lacks the entries of a shard that it has given up. So an entry also repeats the
+// positions of the connection's last few other shards. A consumer that has given up all of those
+// cannot know the earlier ones, and closes its subscribers.
 //
 // A cross-shard script can publish to a participant's shard channel. That message is logged with
 // the outcome, behind the position of the decision. The decision's reply names it, and the proxy
@@ -30,6 +31,9 @@ struct MessagePredecessor {
 
 // The encoded argument of PUBSUB FOLLOW, and the value of a kMessageOrder effect.
 using MessagePredecessors = std::vector<MessagePredecessor>;
+
+// A list of this size or more may omit earlier positions of its connection.
+inline constexpr size_t kMaxFollowedPositionCount = 8;
 
 struct ReturnedMessage {
   ShardId participant_id;

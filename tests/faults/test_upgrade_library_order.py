@@ -64,16 +64,10 @@ def test_change_on_an_old_node_does_not_undo_one_through_another_proxy(start_clu
         raise KnownIssueError(f"undone_count={undone_count}")
 
 
-@pytest.mark.parametrize(
-    ("is_unix_socket", "client_timeout"),
-    [
-        (False, 0),
-        (False, 0.1),
-        pytest.param(True, 0.1, marks=mark_known_issue("see README.md#known-issues")),
-    ],
-)
+@pytest.mark.parametrize("is_unix_socket", [False, True], ids=["tcp", "unix"])
+@pytest.mark.parametrize(("client_timeout", "resume_delay"), [(0, 0), (0, 0.1), (0.1, 0.1)])
 def test_change_that_waits_in_the_backlog_of_a_paused_proxy_does_not_undo_a_later_one(
-    start_cluster, start_proxy, tmp_path, is_unix_socket, client_timeout
+    start_cluster, start_proxy, tmp_path, is_unix_socket, client_timeout, resume_delay
 ):
     cluster = start_cluster(2)
     socket_path = str(tmp_path / "socket")
@@ -90,11 +84,30 @@ def test_change_that_waits_in_the_backlog_of_a_paused_proxy_does_not_undo_a_late
         time.sleep(client_timeout)
         connection.shutdown(socket.SHUT_WR)
         client.execute(*make_load(2))
-        time.sleep(0.1)  # The pause lasts several ticks of the kernel's clock.
+        time.sleep(resume_delay)
         paused_proxy.resume()
         is_refused = connection.recv(1) == b"-"
         version = client.execute("FCALL", "get", 0)
-        if is_unix_socket and version == 1:
-            raise KnownIssueError("version=1 has replaced version=2")
         assert is_refused
         assert version == 2
+
+
+@pytest.mark.parametrize("is_unix_socket", [False, True], ids=["tcp", "unix"])
+def test_change_of_a_half_closed_connection_replaces_one_that_was_just_acknowledged(
+    start_cluster, start_proxy, tmp_path, is_unix_socket
+):
+    cluster = start_cluster(2)
+    socket_path = str(tmp_path / "socket")
+    proxy = start_proxy(cluster, "--unix-socket", socket_path)
+    replies = []
+    with cluster.shards[0].wait_for_primary().connect() as client:
+        for version in range(0, 20, 2):
+            with socket.socket(socket.AF_UNIX if is_unix_socket else socket.AF_INET) as connection:
+                connection.settimeout(30)
+                client.execute(*make_load(version))
+                connection.connect(socket_path if is_unix_socket else ("127.0.0.1", proxy.port))
+                connection.sendall(encode_command(make_load(version + 1)))
+                connection.shutdown(socket.SHUT_WR)
+                replies.append(connection.recv(1))
+    # A Unix socket has no connect time, so a proxy that was not scheduled must refuse the change.
+    assert b"$" in replies if is_unix_socket else set(replies) == {b"$"}

@@ -17,6 +17,7 @@ constexpr size_t kMaxIterationInputBytes = 512 * kKiB;
 constexpr size_t kMaxConnectionInputBytes = 128 * kKiB;
 constexpr std::chrono::seconds kKeepaliveTime = 60s;
 constexpr Duration kLingerTime = 5s;
+constexpr Duration kBacklogProbeInterval = 10ms;
 constexpr uint64_t kTlsAcceptorId = 0;  // No listener has it.
 
 }  // namespace
@@ -29,9 +30,14 @@ ClientTransport::ClientTransport(Poller& poller, TlsContext tls, size_t max_conn
 
 Status ClientTransport::add_listener(FileDescriptor socket, ClientReceiver& receiver) {
   enable_keepalive(socket, kKeepaliveTime);
+  int domain = 0;
+  socklen_t size = sizeof(domain);
+  ::getsockopt(socket.get(), SOL_SOCKET, SO_DOMAIN, &domain, &size);
   Listener listener(poller_, EventSource::kClientListener, std::move(socket), ++last_listener_id_);
   SLOTKV_RETURN_IF_ERROR(listener.start_listening());
-  listeners_.emplace(last_listener_id_, ListenerEntry{std::move(listener), receiver});
+  listeners_.emplace(last_listener_id_,
+                     ListenerEntry{std::move(listener), receiver,
+                                   domain == AF_UNIX ? now_ : MonotonicTime::max()});
   return {};
 }
 
@@ -53,6 +59,10 @@ void ClientTransport::handle_events(std::span<const PollEvent> events, Monotonic
   in_place_input_bytes_ = 0;
   for (auto& [id, entry] : listeners_) {
     entry.listener.run_timers(now);
+    if (now >= entry.probe_time) [[unlikely]] {
+      entry.probe_time = now + kBacklogProbeInterval;
+      accept_connections(id);
+    }
   }
   while (!linger_deadlines_.empty() && linger_deadlines_.front().time <= now) {
     close_oldest_lingering_connection();
@@ -64,10 +74,7 @@ void ClientTransport::handle_events(std::span<const PollEvent> events, Monotonic
       handle_connection_event(event, max_input_bytes);
     } else if (event.token.source == EventSource::kClientListener &&
                listeners_.contains(event.token.id)) {
-      ListenerEntry& entry = listeners_.at(event.token.id);
-      entry.listener.accept_connections(now, [&](AcceptedSocket accepted) {
-        accept_connection(event.token.id, std::move(accepted));
-      });
+      accept_connections(event.token.id);
     } else if (event.token.source == EventSource::kClientListener &&
                event.token.id == kTlsAcceptorId) {
       for (IncomingConnection& incoming : tls_acceptor_.take_connections()) {
@@ -81,7 +88,7 @@ MonotonicTime ClientTransport::get_next_wakeup() const {
   MonotonicTime wakeup =
       linger_deadlines_.empty() ? MonotonicTime::max() : linger_deadlines_.front().time;
   for (const auto& [id, entry] : listeners_) {
-    wakeup = std::min(wakeup, entry.listener.get_next_wakeup());
+    wakeup = std::min({wakeup, entry.listener.get_next_wakeup(), entry.probe_time});
   }
   return wakeup;
 }
@@ -130,16 +137,18 @@ bool ClientTransport::has_hung_up(ClientId id) {
   return ::poll(&interest, 1, /*timeout=*/0) > 0;
 }
 
-// The kernel counts in ticks, so a late accept is rounded up. A prompt one can straddle a tick, and
-// counts as zero: a client that connects just after a reply must not precede that.
+// The result is an upper bound. The kernel counts in ticks.
 Duration ClientTransport::measure_accept_delay(ClientId id) {
+  const Connection& connection = connections_.at(id);
+  if (connection.is_unix) {
+    return now_ - min_unix_connect_time_;
+  }
   static const Duration tick = [] {
     timespec resolution{};
     ::clock_getres(CLOCK_MONOTONIC_COARSE, &resolution);
     return std::chrono::ceil<Milliseconds>(std::chrono::nanoseconds(resolution.tv_nsec));
   }();
-  const Duration duration = get_idle_output_duration(connections_.at(id).stream.get_socket());
-  return duration > tick ? duration + tick : Duration{};
+  return get_idle_output_duration(connection.stream.get_socket()) + tick;
 }
 
 void ClientTransport::close_client(ClientId id) {
@@ -160,6 +169,13 @@ void ClientTransport::close_client(ClientId id) {
 void ClientTransport::close_oldest_lingering_connection() {
   connections_.erase(linger_deadlines_.front().id);
   linger_deadlines_.pop_front();
+}
+
+void ClientTransport::accept_connections(uint64_t listener_id) {
+  Listener& listener = listeners_.at(listener_id).listener;
+  min_unix_connect_time_ = listener.get_empty_backlog_time();
+  listener.accept_connections(
+      now_, [&](AcceptedSocket accepted) { accept_connection(listener_id, std::move(accepted)); });
 }
 
 void ClientTransport::accept_connection(uint64_t listener_id, AcceptedSocket accepted) {
@@ -193,16 +209,17 @@ void ClientTransport::add_connection(IncomingConnection incoming) {
   }
   ClientReceiver& receiver = listener->second.receiver;
   const ClientId id = {++last_id_.value};
-  Connection connection{.stream = std::move(incoming.stream), .receiver = &receiver};
+  const SocketAddress& address = incoming.remote_address;
+  const bool is_unix = address.storage.ss_family == AF_UNIX;
+  Connection connection{
+      .stream = std::move(incoming.stream), .receiver = &receiver, .is_unix = is_unix};
   const Status status = poller_.add_descriptor(
       connection.stream.get_socket(), {EventSource::kClient, id.value}, connection.interest);
   if (!status) {
     return warnings_.write_warning(now_, "refusing clients: " + status.get_error().message);
   }
   connections_.emplace(id, std::move(connection));
-  const SocketAddress& address = incoming.remote_address;
-  receiver.handle_client_connected(
-      id, address.storage.ss_family == AF_UNIX ? "unix:0" : format_endpoint(to_endpoint(address)));
+  receiver.handle_client_connected(id, is_unix ? "unix:0" : format_endpoint(to_endpoint(address)));
   if (is_open(id)) {
     deliver_input(id, connections_.at(id), incoming.input.get_view(), incoming.has_input_ended);
   }

@@ -52,10 +52,14 @@ class ClientTransport final : public ClientIo {
     // Closed by the node. Its input is discarded for a while, because closing a socket with unread
     // input resets it, and a client that is still sending would never read the final error reply.
     bool is_lingering = false;
+    bool is_unix = false;
   };
   struct ListenerEntry {
     Listener listener;
     ClientReceiver& receiver;
+    // Of a Unix domain socket, whose connections the kernel does not date: when to accept without
+    // an event, which dates the empty backlog.
+    MonotonicTime probe_time = MonotonicTime::max();
   };
   struct LingerDeadline {
     MonotonicTime time;
@@ -64,6 +68,7 @@ class ClientTransport final : public ClientIo {
 
   // False once the node has closed the connection.
   bool is_open(ClientId id) const;
+  void accept_connections(uint64_t listener_id);
   void accept_connection(uint64_t listener_id, AcceptedSocket accepted);
   void add_connection(IncomingConnection incoming);
   void close_oldest_lingering_connection();
@@ -88,7 +93,8 @@ class ClientTransport final : public ClientIo {
   boost::unordered_flat_map<ClientId, Connection> connections_;
   std::deque<LingerDeadline> linger_deadlines_;
   MonotonicTime now_;
-  size_t in_place_input_bytes_ = 0;  // In this iteration.
+  MonotonicTime min_unix_connect_time_;  // Of the connection that is being added.
+  size_t in_place_input_bytes_ = 0;      // In this iteration.
   ClientId last_id_;
   ByteBuffer input_;
   WarningThrottle warnings_;

@@ -23,6 +23,9 @@ AcceptedSocket Listener::accept_connection(MonotonicTime now) {
   SocketAddress address;
   FileDescriptor socket(
       ::accept4(socket_.get(), address.get_pointer(), &address.size, SOCK_NONBLOCK | SOCK_CLOEXEC));
+  if (!socket && errno == EAGAIN) {
+    empty_backlog_time_ = now;
+  }
   // Any other error concerns only the connection that it has removed from the queue.
   if (!socket && (errno == EMFILE || errno == ENFILE || errno == ENOBUFS || errno == ENOMEM)) {
     warnings_.write_warning(now, make_system_error("cannot accept connections").message);

@@ -36,6 +36,9 @@ class Listener {
     }
   }
 
+  // Each connection that has been accepted since this time has connected after it.
+  MonotonicTime get_empty_backlog_time() const { return empty_backlog_time_; }
+
   void run_timers(MonotonicTime now);
   MonotonicTime get_next_wakeup() const { return resume_time_; }
 
@@ -46,6 +49,7 @@ class Listener {
   PollToken token_;
   FileDescriptor socket_;
   MonotonicTime resume_time_ = MonotonicTime::max();
+  MonotonicTime empty_backlog_time_;
   WarningThrottle warnings_;
 };
 

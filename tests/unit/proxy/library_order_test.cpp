@@ -95,8 +95,34 @@ TEST_F(ProxyLibraryOrderTest, ChangeRunsAmidAStreamOfDirectChanges) {
   ASSERT_EQ(connections.front().receive_text(), "seats");
   const uint64_t old_count = count_calls(foreign_primary, "function|load");
   ASSERT_EQ(loader.run_command(make_load(0)), "seats");
-  // A load can count as three calls, and the stream has 600 loads.
-  EXPECT_LT(count_calls(foreign_primary, "function|load") - old_count, 3 * 30);
+  // The stream has 600 loads.
+  EXPECT_LT(count_calls(foreign_primary, "function|load") - old_count, 30);
+}
+
+TEST_F(ProxyLibraryOrderTest, ChangeOfADistantProxyRunsAmidAStreamOfDirectChanges) {
+  std::deque<BlockingClient> connections;
+  for (int index = 0; index < 3; ++index) {
+    connections.push_back(cluster.connect_to(foreign_primary));
+    for (int version = 1; version <= 1000; ++version) {
+      connections.back().send_command(make_load(1000 * index + version));
+    }
+  }
+  ASSERT_EQ(connections.front().receive_text(), "seats");
+  loader.send_command(make_load(0));
+  // Each reply takes up to 700 ms to the proxy.
+  for (int round_trip_index = 0; round_trip_index < 10; ++round_trip_index) {
+    world.run_for(2ms);
+    proxy.pause_process(700ms);
+    world.run_for(700ms);
+  }
+  EXPECT_EQ(loader.receive_text(), "seats");
+}
+
+TEST_F(ProxyLibraryOrderTest, DeferredChangeCountsAsOneCall) {
+  ASSERT_EQ(client.run_command(make_load(1)), "seats");
+  client.run_command({"SCRIPT", "LOAD", "return 1"});
+  EXPECT_EQ(count_calls(primary, "function|load"), 1);
+  EXPECT_EQ(count_calls(primary, "script|load"), 1);
 }
 
 TEST_F(ProxyLibraryOrderTest, PipelineThatStartsWithTheLaterContentDoesNotUndoIt) {

@@ -352,6 +352,46 @@ TEST_F(ThreeShardMessageOrderTest, MessageBeforeAShardThatWasGivenUpDoesNotArriv
   EXPECT_FALSE(subscriber.get_socket().is_open());
 }
 
+// One connection publishes on each shard in turn, and the subscriber hears only the last in time.
+class SilentShardChainTest : public testing::TestWithParam<size_t> {
+ protected:
+  void set_feed_reading(std::span<const Shard> shards, bool is_enabled) {
+    for (const Shard& shard : shards) {
+      for (const Machine* member : shard.machines) {
+        subscriber_proxy.set_link_reading(*member, is_enabled);
+      }
+    }
+  }
+
+  Cluster cluster{{.shard_count = GetParam() + 1}};
+  ProxyMachine proxy{cluster};
+  ProxyMachine subscriber_proxy{cluster};
+};
+
+TEST_P(SilentShardChainTest, EarlierMessageDoesNotFollowALaterOne) {
+  World& world = cluster.get_world();
+  world.run_for(500ms);
+  const std::vector<Shard>& shards = cluster.get_shards();
+  RecordingSubscriber subscriber(world, subscriber_proxy, "SUBSCRIBE seats");
+  RecordingSubscriber other_subscriber(world, subscriber_proxy, "SUBSCRIBE prices");
+  BlockingClient publisher = proxy.connect();
+  set_feed_reading(std::span(shards).first(GetParam()), false);
+  for (const Shard& shard : shards) {
+    const bool is_subscribed = &shard == &shards.front() || &shard == &shards.back();
+    publisher.run_transaction(
+        {{"SET", get_hash_tag(shard.pinned_slot), "1"},
+         {"PUBLISH", is_subscribed ? "seats" : "news", &shard == &shards.front() ? "1" : "2"}});
+  }
+  world.run_for(12s);
+  set_feed_reading(shards, true);
+  EXPECT_THAT(subscriber.take_texts(5s), testing::Not(testing::Contains("[message, seats, 1]")));
+  EXPECT_FALSE(subscriber.get_socket().is_open());
+  // The last entry names the first shard, or no subscriber can be known to be unaffected.
+  EXPECT_EQ(other_subscriber.get_socket().is_open(), GetParam() < 8);
+}
+
+INSTANTIATE_TEST_SUITE_P(SilentShardCounts, SilentShardChainTest, testing::Values(7, 10));
+
 TEST_F(MessageOrderTest, UnreachableShardClosesOnlyTheSubscribersOfOvertakenMessages) {
   RecordingSubscriber other_subscriber(world, other_proxy, "SUBSCRIBE news");
   set_feed_reading(shard, false);
