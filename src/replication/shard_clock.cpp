@@ -11,6 +11,8 @@ constexpr Duration kMaxConfirmedError = 200ms;
 // Bounds the lag of a confirmed time plus what a slow monotonic clock loses afterwards. It exceeds
 // kMaxWallDisagreement, so that the rounding of wall clock readings ends no confirmation.
 constexpr Duration kMaxTotalLag = kMaxWallDisagreement + 10ms;
+// A confirmed time may be behind the correct wall clocks, and the next one ahead of them.
+constexpr Duration kMaxForwardCorrection = kMaxWallDisagreement + kOrdinarySkew;
 // Shorter gaps are ordinary scheduling delays, whatever the heartbeat interval.
 constexpr Duration kMinHeartbeatGap = 125ms;
 // Every quorum round yields a sample. Those that follow another within this time are skipped.
@@ -96,7 +98,7 @@ std::optional<UnixTime> ShardClock::compute_upper_bound() const {
   const Duration elapsed = std::max<Duration>(reading_.monotonic - echo_->reading.monotonic,
                                               reading_.wall - echo_->reading.wall);
   return std::chrono::ceil<Milliseconds>(
-      std::max(echo_->receive_time + 1ms + elapsed * 5 / 4,
+      std::max(echo_->receive_time + 1ms + elapsed * 5 / 4 + kMaxForwardCorrection,
                lower_bound_ + echo_->round_trip + max_heartbeat_gap_));
 }
 

@@ -4,8 +4,6 @@ namespace slotkv::simulation {
 namespace {
 
 constexpr Milliseconds kLifetime = 300ms;
-// A replica cannot foresee that its primary steps forward by the skew between correct wall clocks.
-constexpr Milliseconds kReplicaTolerance = 25ms;
 
 }  // namespace
 
@@ -30,9 +28,7 @@ void ExpiryProbe::read_on_primary(const Shard& shard, const std::string& key) {
   send_with_redirects(*world_.draw_element(shard.machines), {"GETEX", key},
                       [this, &shard, key](const Reply& reply) {
                         if (reply.is_null()) {
-                          schedule_before_end(kReplicaTolerance, [this, &shard, key] {
-                            read_on_all_nodes(shard, key);
-                          });
+                          read_on_all_nodes(shard, key);
                         }
                       });
 }

@@ -116,7 +116,7 @@ TEST_F(ReplicaExpiryTest, ReadShortlyBeforeADeadlineNeedsNoLogEntry) {
   ASSERT_EQ(client.run_command({"SET", key, "held", "PX", "2000"}), "OK");
   ASSERT_EQ(replica_client.run_command({"DBSIZE"}), "1");  // The first barrier also takes an entry.
   const ReplicatedLog& log = primary.get_services().log;
-  // The replica's upper bound of the primary's time is 75 to 125 ms ahead, depending on the age of
+  // The replica's upper bound of the primary's time is 155 to 180 ms ahead, depending on the age of
   // the last heartbeat.
   run_until_primary_time(log.get_state_time() + 1940ms);
   const LogIndex last_index = log.get_last_position().index;
@@ -166,6 +166,27 @@ TEST_F(ReplicaExpiryTest, ConstantDelayAndSlowClocksKeepNoKeyAlive) {
     EXPECT_EQ(reader.run_command({"EXISTS", key}), "0") << "rate=" << rate;
   }
 }
+
+// The parameter is the number of milliseconds from the step of the wall clocks to the deadline.
+class ForwardStepExpiryTest : public ReplicaExpiryTest, public testing::WithParamInterface<int> {};
+
+TEST_P(ForwardStepExpiryTest, ReplicaReturnsNoKeyThatThePrimaryHasExpired) {
+  world.run_for(3s);
+  ASSERT_EQ(client.run_command({"SET", key, "held", "PX", "2000"}), "OK");
+  const UnixTime deadline = primary.get_services().log.get_state_time() + 2s;
+  ASSERT_EQ(replica_client.run_command({"READONLY"}), "OK");
+  run_until_primary_time(deadline - Milliseconds(GetParam()));
+
+  network.isolate_machine(replica);
+  primary.set_wall_clock_error(49ms);
+  other_replica.set_wall_clock_error(49ms);
+  run_until_primary_time(deadline + 1ms);
+
+  ASSERT_EQ(client.run_command({"EXISTS", key}), "0");
+  EXPECT_NE(replica_client.run_command({"GET", key}), "held");
+}
+
+INSTANTIATE_TEST_SUITE_P(All, ForwardStepExpiryTest, testing::Range(50, 200, 20));
 
 TEST_F(ReplicaExpiryTest, KeyspaceCommandsDependOnNoReplicaClock) {
   ASSERT_EQ(client.run_command({"SET", key, "held", "PX", "2000"}), "OK");
