@@ -21,6 +21,4 @@ about three commits every 10 s. Each node samples its commit index every 200 ms.
 **Tests.** `StalledDirectoryTest.WritesContinueAfterTheLossOfAZoneWithAllWitnessCandidates` and
 `StalledDirectoryTest.SlowReplicaDoesNotDelayCommits`.
 
-**Open observation.** With flushes of 250 ms on all disks during checkpoints, the tester counted 27 suspensions in one run of 45 s, and none on
-the earlier build. The longest gaps between writes were 16.6 s and 13.6 s. It is not known whether the directory probe caused the suspensions,
-and the run was not repeated with this fix.
+The same tester saw suspensions on uniformly slow disks, which had [another cause](slow-disks-suspend-voters.md).

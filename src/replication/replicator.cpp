@@ -39,9 +39,11 @@ SnapshotSender* Replicator::find_snapshot_sender() const {
   return state != nullptr ? state->sender.get() : nullptr;
 }
 
-bool Replicator::has_failed() const {
+bool Replicator::has_failed(Duration expected_stall) const {
   const Duration fault_duration = clock_.get_time() - disk_fault_time_.value_or(clock_.get_time());
-  return std::max(detector_.get_silence(), fault_duration) >= detector_.get_response_timeout() ||
+  const Duration timeout = detector_.get_response_timeout();
+  return detector_.get_silence() >= timeout ||
+         fault_duration >= std::max(timeout, expected_stall) ||
          (last_reply_ && last_reply_->has_directory_fault);
 }
 

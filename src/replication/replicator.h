@@ -52,8 +52,8 @@ class Replicator {
   bool is_usable() const { return can_acknowledge() && !last_reply_->has_directory_fault; }
   bool has_disk_fault() const { return disk_fault_time_.has_value(); }
   // Whether it has been silent, or has reported an unhealthy disk, for a response timeout, or has
-  // reported a fault of its data directory.
-  bool has_failed() const;
+  // reported a fault of its data directory. The unhealthy disk must also outlast `expected_stall`.
+  bool has_failed(Duration expected_stall) const;
   bool is_replicating() const {
     return std::holds_alternative<ReplicateState>(progress_) && is_responsive();
   }

@@ -87,6 +87,38 @@ INSTANTIATE_TEST_SUITE_P(All, FaultPairTest,
                                           testing::Bool(), testing::Values(1ms, 4s)),
                          format_fault_pair);
 
+class SlowDisksTest : public ShardTest {
+ protected:
+  void SetUp() override {
+    for (Machine* machine : {&primary, &replica, &other_replica}) {
+      machine->set_extra_disk_latency(250ms);
+    }
+    ASSERT_FALSE(write_until_suspended(3s));
+  }
+
+  bool write_until_suspended(Duration timeout) {
+    const ReplicatedLog& log = primary.get_services().log;
+    for (const Duration end = world.get_elapsed() + timeout; world.get_elapsed() < end;) {
+      client.send_command({"SET", key, "sold"});
+      if (world.run_until([&] { return log.find_suspension() != nullptr; }, 100ms)) {
+        return true;
+      }
+    }
+    return false;
+  }
+};
+
+// A log write waits that long for the syncs of a checkpoint.
+TEST_F(SlowDisksTest, StallOfSeveralSyncsSuspendsNoVoter) {
+  other_replica.stall_disk(3s);
+  EXPECT_FALSE(write_until_suspended(6s));
+}
+
+TEST_F(SlowDisksTest, PermanentStallSuspendsTheVoter) {
+  other_replica.stall_disk(3600s);
+  EXPECT_TRUE(write_until_suspended(17s));
+}
+
 // The index of the faulty machine, and whether its disk stalls instead of failing.
 using DirectoryFault = std::tuple<size_t, bool>;
 
