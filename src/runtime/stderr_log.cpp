@@ -9,6 +9,7 @@
 #include <mutex>
 
 #include "runtime/process.h"
+#include "util/abort_handler.h"
 #include "util/byte_size.h"
 #include "util/file_descriptor.h"
 #include "util/log.h"
@@ -129,6 +130,7 @@ Status start_log_thread() {
   thread.detach();
   set_log_handler(write_to_log_queue);
   std::atexit(flush_log);
+  set_abort_handler(flush_log);
   return {};
 }
 
