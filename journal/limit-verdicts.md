@@ -11,7 +11,7 @@ fixes, the Python ones were run again. The C++ ones were not.
 | Limit | Verdict | Evidence, proof or fix |
 |---|---|---|
 | A resumed import mixes instants of the source | Fixed | [It is refused](bugs/resume-misses-renamed-key.md) without `--allow-incomplete`: `test_resumed_import_refuses_to_miss_a_renamed_key` |
-| A cut-off original counts as an old disk after its copy has succeeded it during a suspension | **Open** | A loss needs a second old disk, but nothing proves this one unavoidable, and `models/copies.pml` has no suspension. Fix: store the copy's address epoch on the witnesses, which then refuse the original as survivor (`src/node/suspension_arbiter.cpp`, `src/replication/address_exchange.cpp`). Model it first |
+| A cut-off original counts as an old disk after its copy has succeeded it during a suspension | Impossible | While a reboot beside a lost witness must resume ([model and proof](bugs/copy-during-suspension.md)). `OldDiskLosesNoWriteBesideTheOriginalOfACopy` is an expected failure |
 | A recovery that loses entries keeps part of a transaction | Impossible | The lost part is on no disk. Clients may have read the surviving part and written on top of it, so undoing it discards acknowledged writes of a healthy shard |
 | The list of broken transactions can have only counts or slots | **Open** | Fix: let each part record key names of the other parts, at the cost of log bytes (`src/transaction/broken_transactions.cpp`) |
 | With old disks on a whole quorum, a plan prefers a later ownership's copy | Impossible | The reverted quorum cannot tell its state from a power loss, so it acknowledges writes to a slot that it had handed off. Both copies then have acknowledged writes that the other lacks, and [no order is right](copy-order.md#what-failed) |
@@ -25,7 +25,7 @@ fixes, the Python ones were run again. The C++ ones were not.
 | A proxy's `KEYS`, `DBSIZE`, `SCAN` and `FLUSHALL` are not atomic | **Open** | Beside `RENAME`s of the only key, 850 of 1,193 `KEYS` returned none or two, and 829 `DBSIZE`s were wrong. 78 of 100 flushes left half of a concurrent `MSET` (`test_proxied_flush_keeps_no_part_of_a_transaction`, `test_proxied_listing_shows_no_part_of_a_transaction`). Fix: run them as cross-shard transactions that lock each shard's slots, or in the pause of a backup's cut (`src/proxy/cluster_operation.cpp`). A `SCAN` of several calls has no instant in any store without snapshots |
 | Separate replica reads see half of a cross-shard transaction | **Open** | Each shard still gives a growing prefix. Fix, for one connection through a proxy: a reply carries the positions of the other parts, and the next read of those shards waits for them (`src/proxy/request_pipeline_order.cpp`, `src/execution/executor_proxy.cpp`) |
 | A write after a pause with stopped clocks takes effect at the earlier time if the primary fails | Failed attempt | [`drop-late-entries.patch`](bugs/pause-with-stopped-clocks.md) starves writes or misses short pauses. A round trip before every write would fix it, and was not built. `WriteAfterAMissedPauseHasNoEffectIfThePrimaryDies` is an expected failure |
-| A replica returns an expired key after a forward correction | **Open** | The excess is bounded by the permitted difference of wall clocks, so only keys that close to their deadline need a barrier. Fix: add it to `compute_upper_bound` (`src/replication/shard_clock.cpp`), and remove `kReplicaTolerance` from the simulator |
+| A replica returns an expired key after a forward correction | Fixed | [Its bound includes the correction](bugs/replica-misses-forward-correction.md): `ForwardStepExpiryTest` |
 | One wrong clock shifts expiry by 100 ms, or 450 ms more | **Open** | Only the round trip's share is unavoidable. Fix for the rest: a primary confirms the time by a round trip before it answers from a key within the tolerance of its deadline (`src/replication/shard_clock.cpp`, `clock_witnesses.cpp`). That does not cover a pause, which is the row on stopped clocks |
 | A restore or promotion has the later of two close writes without the earlier | Impossible | While the follower delays no write. Shifting one shard's events by less than the one-way delay, and its links' delays to match, changes no observation but reverses the order ([proof](bugs/restore-order-depends-on-clocks.md)). That note also has the part after a new primary's restart, which is **open**: it needs commit times in the log |
 | A standby's readers see part of a transaction | Fixed | On slotkv: `test_readers_and_backups_get_whole_transactions_under_load`. A Redis target is a known issue |

@@ -11,4 +11,8 @@ The first fix counted such a record only if the process had seen an earlier one 
 then ran `shard recover` on a node that had joined and been replaced within one term, and lost every later write
 (`ShardTest.NodeThatWasReplacedSoonAfterJoiningRefusesARecovery`).
 
+**A learner (seed 41004465).** A learner installed a snapshot, and all members rebooted before the map that listed it had committed. It reported that it was
+replaced and refused `CLUSTER RECOVER`, although it had the newest log. A record from a node's own log now never counts as its removal while its
+membership lists it. That rule existed, but only for voters of format 2. It costs nothing (`ShardTest.LearnerDoesNotTakeAnOlderRecordForItsRemoval`).
+
 **Tests.** `ShardTest.NewMemberDoesNotTakeAnOlderRecordForItsRemoval`, `test_recover_accepts_a_member_that_has_just_joined`.

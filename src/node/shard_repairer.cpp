@@ -96,14 +96,13 @@ void ShardRepairer::collect_problems(std::vector<HealthProblem>& problems) const
   }
 }
 
-// A primary of an earlier release stores its map seconds after a membership change. A record of
-// this node's removal would follow that removal in the log, so a stored one that omits a voter is
-// older.
+// A learner can have a log before the map that lists it has committed. So can a voter whose primary
+// was of an earlier release. A record of this node's removal would follow that removal in the log,
+// so a stored one that omits a member is older.
 bool ShardRepairer::is_older_than_membership(const ShardRecord& shard) const {
   const auto record = keyspace_.get_records().find(kMapRecordName);
   ClusterMap stored_map;
-  if (kPromptMapRecordsFeature.is_enabled(log_.get_format_version()) ||
-      !log_.get_committed_membership().has_voter(log_.get_node_id()) ||
+  if (std::ranges::count(log_.list_members(), log_.get_node_id(), &Member::id) == 0 ||
       record == keyspace_.get_records().end() || !stored_map.merge_encoded(record->second)) {
     return false;
   }

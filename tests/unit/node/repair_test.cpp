@@ -1,3 +1,5 @@
+#include <gtest/gtest-spi.h>
+
 #include <algorithm>
 
 #include "node/spare_node.h"
@@ -605,6 +607,22 @@ TEST_P(LostSecondZoneTest, CopyContinuesAfterAPowerLossOfTheSpare) {
   expect_two_zone_service();
 }
 
+// An expected failure: see README.md#known-issues.
+TEST_P(LostSecondZoneTest, CopyContinuesAfterAPowerLossOfAVoter) {
+  ASSERT_NO_FATAL_FAILURE(start_blocked_copy());
+  Machine* leader = find_waiting_leader();
+  for (Machine& machine : cluster.get_machines()) {
+    if (&machine != leader && machine.is_running() &&
+        find_member_at(get_membership(*leader), machine) != nullptr) {
+      machine.lose_power();
+      machine.start_process();
+    }
+  }
+  network.set_message_filter({});
+  const bool is_promoted = wait_until_voter(new_machine, shard);
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_promoted), "is_promoted");
+}
+
 TEST_P(LostSecondZoneTest, LearnerInTheSharedZoneRestartsNothingAndCanBeSuperseded) {
   ASSERT_NO_FATAL_FAILURE(stage_new_machine("zone0"));
   EXPECT_FALSE(world.run_until([&] { return Cluster::find_primary(shard) != nullptr; }, 5s));
@@ -664,6 +682,28 @@ TEST_F(ShardTest, NewMemberDoesNotTakeAnOlderRecordForItsRemoval) {
 
   EXPECT_EQ(cluster.connect_to(new_machine).run_command({"CLUSTER", "RECOVER"}), "OK");
   EXPECT_TRUE(world.run_until([&] { return new_machine.is_serving(); }, 5s));
+}
+
+// The learner gets a snapshot, but no stored map that lists it commits.
+TEST_F(ShardTest, LearnerDoesNotTakeAnOlderRecordForItsRemoval) {
+  world.run_for(2500ms);
+  Machine& new_machine = *shard.machines.back();
+  new_machine.start_process();
+  network.set_message_filter([](const Endpoint&, PeerChannel channel, std::string&) {
+    return channel != PeerChannel::kGossip;
+  });
+  const std::string old_id = format_node_id(other_replica);
+  replica.lose_power();
+  other_replica.lose_power();
+  client.send_command(append_identity({"CLUSTER", "REPLACEMEMBER", old_id}, new_machine));
+  world.run_for(200ms);
+  ASSERT_GT(new_machine.get_services().log.get_commit_index(), LogIndex{});
+  primary.lose_power();
+  new_machine.lose_power();
+  new_machine.start_process();
+  world.run_for(1s);
+
+  EXPECT_EQ(cluster.connect_to(new_machine).run_command({"CLUSTER", "RECOVER"}), "OK");
 }
 
 TEST_F(ShardTest, NodeThatWasReplacedSoonAfterJoiningRefusesARecovery) {

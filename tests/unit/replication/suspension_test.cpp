@@ -1,5 +1,7 @@
 // Restarts beside silent voters: suspensions among three voters, and shards of five.
 
+#include <gtest/gtest-spi.h>
+
 #include "unit/replication/shard_fixture.h"
 #include "unit/replication/test_witness.h"
 
@@ -112,6 +114,33 @@ TEST_F(SuspensionTest, ResetNodeWaitsForTheWitness) {
 }
 
 // `primary` still takes the suspension for current, and has none of the later writes.
+// An expected failure: see README.md#known-issues.
+TEST_F(SuspensionTest, OldDiskLosesNoWriteBesideTheOriginalOfACopy) {
+  const MemoryFileSystem old_primary_disk = primary.get_disk();
+  const LogIndex old_index = primary.get_log().get_commit_index();
+  shard.isolate_node(replica);
+  get_reachable_witnesses = [&](const TestNode& node) {
+    return &node == &replica ? std::vector<size_t>{} : std::vector<size_t>{0};
+  };
+  spare.share_address(replica);
+  spare.lose_power();
+  spare.restore_disk(replica.get_disk());
+  spare.start_process();
+  ASSERT_TRUE(resumes_service(primary, spare));
+
+  spare.kill_process();
+  primary.lose_power();
+  primary.restore_disk(old_primary_disk);
+  shard.get_checker().abandon_history_after(old_index);  // The last line reports the loss instead.
+  shard.heal_links();
+  primary.start_process();
+  other_replica.start_process();
+
+  const bool has_lost_write = run_until([&] { return shard.find_primary() != nullptr; }, 5s) &&
+                              shard.find_primary()->get_state().get_registers() != committed;
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(has_lost_write), "has_lost_write");
+}
+
 TEST_F(SuspensionTest, VoterThatWasLeftBehindVouchesForNobody) {
   shard.isolate_node(primary);
   other_replica.start_process();
