@@ -17,17 +17,35 @@ source, and is fenced. The statistics remain as a reason to refuse.
 - Client IDs survive `CONFIG RESETSTAT`, and from version 7.0 each loaded file of an AOF takes one. The ID of a new connection exceeds `total_connections_received` by 2 on a new
   Redis 6.2 or Valkey 9.1, and by 3 on Redis 8.8 with its built-in module. A greater difference needs `--confirm-primary` on Redis 6.2, and on any server with an AOF.
 
-Redis 6.2 takes no ID for its AOF, and other modules take an unknown number. Such a server that has restarted and then rewritten its AOF shows neither trace.
-
 **Tried and undone.** We first required the flag, or `none`, for every standalone source without Sentinel. That refused every such cut-over that the manual of 0.4.0 describes, also from
 servers that never had a replica, and an operator who does not know of the promotion would still answer `none`. So without the flag the loss stays open, by the argument above.
 
-**Cost.** A failed TLS handshake also takes an ID, and so does `FUNCTION FLUSH` on Redis 8.8. After either, those servers need `--confirm-primary` without having restarted.
+**Cost.** A failed TLS handshake also takes an ID. After one, those servers need `--confirm-primary` without having restarted.
 INFO counts no failed handshake, so the import cannot tell one from a loaded file, and refuses. `test_cutover_accepts_a_server_that_has_never_restarted` is the expected failure.
 
 **Third fix.** The check also allowed one ID for each rejected connection. A tester (a model) showed that a rejection for `maxclients` takes none, so five of them hid a restart.
 That allowance is gone, at the cost of a refusal after a rejection by protected mode. The test is `test_rejected_connections_do_not_hide_a_restart`.
 
+**Fourth fix.** Redis 6.2 takes no ID for its AOF, so a rewrite erases its only trace. Other modules take an unknown number of IDs, and from version 7.0 `aof_base_size` omits the
+incremental files. These servers cannot show that they have not restarted, so with an AOF they now need `--source-replicas` or `--confirm-primary`. That is the cost, also for one that has
+never restarted. The tests are the cases of Redis 6.2 in `test_writes_do_not_hide_a_restart_from_an_append_only_file`, and `ModuleWithUnknownClientsHidesTheLoadOfAnAof`, which uses no real module.
+
+**Fifth fix.** `FUNCTION FLUSH` caused a refusal. In the source of each release from 7.4.0 to 8.12.2 it creates one client, and in none from 7.0.0 to 7.2.17. The check now allows one ID for each successful call
+from version 7.4. Valkey reports 7.2. `test_function_flush_neither_imitates_nor_hides_a_restart` checks both directions.
+
+**What stays open.** A developer (a model) compared `INFO EVERYTHING` of each pair of servers below, after the same writes. They differed only in identifiers, times and memory, and the third pair in
+`rdb_changes_since_last_save`. That counts replayed commands too, but one `MSET` can add any number, and a save resets it.
+
+| Unsafe server | Safe server | Decision |
+|---|---|---|
+| Valkey 9.1 that has restarted empty | A new one | Accepted, or every standalone source would need a flag |
+| Redis 6.2 that has loaded a snapshot, and has saved since | A new one that has saved | Accepted, or every source of that version would, since the import itself forks |
+| Valkey 9.1 that has loaded and rewritten its AOF | A new one with two failed TLS handshakes and a rewrite | Refused |
+
+The first pair confirms the argument above. Before any rewrite, the third could be separated by `aof_base_size` if the base file had a preamble. `CONFIG GET` shows only today's setting,
+so trusting it would accept a restart after a change of `aof-use-rdb-preamble`. That would trade a refusal for a loss. A rejection by protected mode takes an ID and one for `maxclients` does
+not, and both count in `rejected_connections`. So a new server with the first equals a restarted one with the second, which is the third fix's case.
+
 **Tests.** `test_writes_do_not_hide_a_restart_from_an_append_only_file`, `test_rehearsal_does_not_hide_a_reset_of_redis_6`,
 `test_former_primary_is_refused_if_its_promoted_replica_is_listed` and `test_listed_replicas_may_be_chained_and_include_the_primary`.
-`test_cutover_refuses_a_former_primary_that_restarted_empty` is the expected failure.
+`test_cutover_refuses_a_former_primary_that_restarted_empty` and the next test are the expected failures.

@@ -21,6 +21,19 @@ Keeping the spool and resuming from it was not built. It would leave an uncompre
 saved again, another `--slots` after an interruption, a change to or from `--scan`, a key that `SCAN` returns twice, and slots that 0.4.0 has
 finished from a server. The CLI hashes each element instead of each command, which was not measured.
 
-**Open.** A tester (a model) followed the advice of a refused `--resume`, which selects only the unfinished slots. No slot is then skipped, so
-nothing is compared, and the renamed key is missing with status 0. The advice now names that risk. Comparing the digest for finished slots outside
-`--slots` is untried. `test_import_of_the_unfinished_slots_keeps_a_renamed_key` is the expected failure.
+## With only the unfinished slots
+
+**Found by** a tester (a model) who followed the advice of a refused `--resume`, which selected only the unfinished slots. No slot was then skipped, so
+nothing was compared, and the renamed key was missing with status 0. `--follow` had the same gap after an `unfence`.
+
+**Fix.** If the selected slots have claims, `--resume` adds the finished slots of their run to its selection, and verifies them like any others. From a
+server it also reads that run's omitted unfinished slots, so the digest is reproducible, and another `--slots` after an interruption no longer needs the flag.
+A resumed run that is killed has displaced the first run's claims. So its own claims carry the digest of the run that it continues, in a field that was zero.
+
+**Rejected.** Comparing all finished slots of the same source would refuse separate imports of slot ranges from a server that takes writes. Refusing every narrower
+`--slots` would refuse an unchanged source, of which one slot exceeds the budget.
+
+**Cost.** Such a run needs the records of all shards of the target, and reads the interrupted run's whole selection. `--allow-incomplete` avoids both, and warns.
+
+**Tests.** `test_import_of_the_unfinished_slots_refuses_to_miss_a_renamed_key`, whose four cases exited with 0 before. `test_unchanged_source_is_resumed_in_parts` and
+`test_resumption_ignores_a_separate_import_of_other_slots` cover the ordinary cases.

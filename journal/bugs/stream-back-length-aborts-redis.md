@@ -11,6 +11,11 @@ Redis reads the compact one only in RDB versions 14 and 15, which Valkey refuses
 **No encoding suits all.** Such a string has only the 32-bit header, so the item's size is fixed, and a stream has no RDB form without listpacks. Every reader validates
 the back length of each item that it reaches. The low seven bits of the first byte must be 127 for one kind of reader and 0 for the other.
 
+A second developer (a model) looked for bytes that both readers accept, including back lengths that end early or continue into the value. The standard field is one byte
+longer. Its last byte holds the length's low seven bits, 127, and the continuation bit, so it is 0xFF. The compact reader expects the next item there, and takes 0xFF for
+the listpack's end. That is valid only at the listpack's last byte, but the standard reader needs its own end marker behind it, and a stream's value is never the last item.
+Moving a field name into the master entry keeps it in a listpack. Only commands instead of RDB would avoid listpacks, and neither `RESTORE` nor an RDB file can hold those.
+
 **Fix.** The mirror selects the encoding by the release of each slot's primary. The encoder also limits a group's read count to the added entries,
 because Redis 8.10 refuses a greater one.
 

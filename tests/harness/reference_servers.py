@@ -79,6 +79,9 @@ class ReferenceServer:
         self.execute("SAVE")
         return self.directory / "dump.rdb"
 
+    def send_signal(self, signal_number: int) -> None:
+        self._process.send_signal(signal_number)
+
     def kill(self) -> None:
         self._process.kill()
         self._process.wait()

@@ -4,27 +4,11 @@ from concurrent.futures import ThreadPoolExecutor
 
 from harness import get_error_code, make_key, wait_until
 from harness.background import repeat_in_background
-from harness.imports import KnownIssueError, mark_known_issue, run_failing_import, run_import
+from harness.imports import KnownIssueError, mark_known_issue
 from harness.keys import make_strings, write_strings
 from harness.transfers import migrate_slots
 
 FIRST_KEY, LAST_KEY = make_key(0), make_key(16383)
-
-
-@mark_known_issue("--resume does not verify the finished slots that --slots omits")
-def test_import_of_the_unfinished_slots_keeps_a_renamed_key(start_cluster, start_reference):
-    cluster = start_cluster(1, {"import-budget": "2mb"})
-    source = start_reference("valkey")
-    source.execute("MSET", make_key(0, "other"), 1, LAST_KEY, "sold")
-    source.execute("RPUSH", make_key(16383, "large"), *["x" * 1000] * 4000)
-    assert "does not fit" in run_failing_import(cluster, source.url)
-    source.execute("DEL", make_key(16383, "large"))
-    source.execute("RENAME", LAST_KEY, FIRST_KEY)
-
-    result = run_import(cluster, source.url, "--resume", "--slots", 16383, check=False)
-
-    if result.returncode == 0 and cluster.execute("GET", FIRST_KEY) is None:
-        raise KnownIssueError("the import has succeeded without the renamed key")
 
 
 @mark_known_issue("the shards of a proxy's FLUSHALL commit independently", strict=False)

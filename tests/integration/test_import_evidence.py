@@ -14,6 +14,7 @@ from harness.datasets import read_cluster_contents
 from harness.imports import run_failing_import, run_import, unfence_source
 from harness.ports import HOST
 from harness.programs import find_optional_program, run_program
+from harness.reference_servers import REFERENCE_NAMES
 from harness.transfers import ImportSource
 
 VOLATILE_FLAG = "--allow-volatile-fence"
@@ -60,10 +61,8 @@ def test_former_primary_without_statistics_needs_a_confirmation(
     run_import(cluster, primary.url, "--follow", VOLATILE_FLAG, "--confirm-primary")
 
 
-@pytest.mark.parametrize(
-    ("name", "is_rewritten"),
-    [("valkey", False), ("valkey", True), ("redis", False), ("redis", True), ("redis6", False)],
-)
+@pytest.mark.parametrize("name", ["valkey", "redis", "redis6"])
+@pytest.mark.parametrize("is_rewritten", [False, True])
 @pytest.mark.parametrize("preamble", ["yes", "no"])
 def test_writes_do_not_hide_a_restart_from_an_append_only_file(
     cluster, start_reference, name, preamble, is_rewritten
@@ -78,6 +77,35 @@ def test_writes_do_not_hide_a_restart_from_an_append_only_file(
     if is_rewritten:
         primary.execute("BGREWRITEAOF")
         wait_until(lambda: "aof_rewrite_in_progress:0" in primary.execute("INFO"), "it has ended")
+
+    assert "does not know its earlier replicas" in run_failing_import(*command)
+
+
+def test_listed_replicas_confirm_redis_6_with_a_rewritten_append_only_file(
+    cluster, start_reference
+):
+    primary, replica = start_pair(start_reference, "redis6", "--appendonly", "yes")
+    primary.execute("BGREWRITEAOF")
+    wait_until(lambda: "aof_rewrite_in_progress:0" in primary.execute("INFO"), "it has ended")
+
+    run_import(
+        cluster, primary.url, "--follow", VOLATILE_FLAG, "--source-replicas", replica.address
+    )
+
+
+@pytest.mark.parametrize("name", REFERENCE_NAMES)
+def test_function_flush_neither_imitates_nor_hides_a_restart(cluster, start_reference, name):
+    flags = ["--appendonly", "yes", "--appendfsync", "always", "--aof-use-rdb-preamble", "no"]
+    source = start_reference(name, *flags)
+    command = (cluster, source.url, "--follow", VOLATILE_FLAG, "--dry-run")
+    source.execute_script("SET seat free; FUNCTION FLUSH; FUNCTION FLUSH ASYNC")
+    run_import(*command)
+    source.restart()
+    with source.connect() as client:
+        for _ in range(5):
+            client.execute("FUNCTION", "FLUSH")
+            client.try_execute("FUNCTION", "FLUSH", "invalid")
+    source.execute("SET", "seat", "held")
 
     assert "does not know its earlier replicas" in run_failing_import(*command)
 

@@ -207,6 +207,64 @@ def test_resumed_import_refuses_to_miss_a_renamed_key(start_cluster, source):
     assert read_cluster_contents(cluster) == read_contents(source)
 
 
+@pytest.mark.parametrize("mode", ["file", "snapshot", "follow", "killed_resumption"])
+def test_import_of_the_unfinished_slots_refuses_to_miss_a_renamed_key(
+    start_cluster, source, start_stopped_import, mode
+):
+    cluster = start_cluster(1)
+    source.execute("RPUSH", LARGE_KEY, *["x" * 1000] * 4000)
+    location = source.save_snapshot() if mode == "file" else source.url
+    flags = ["--follow"] if mode == "follow" else []
+    set_import_budget(cluster, "2mb")
+    assert "does not fit" in run_failing_import(cluster, location, *flags)
+    if mode == "killed_resumption":
+        start_stopped_import(cluster, source, "--resume").kill()
+    if mode == "follow":
+        unfence_source(source)
+    source.execute("RENAME", HOLD_KEY, make_key(0, "renamed"))
+    wait_until(source.save_snapshot, "the source saves")
+    flags += ["--resume", "--slots", "16383"]
+
+    assert "0-7999" in run_failing_import(cluster, location, *flags)
+
+    assert cluster.execute("GET", COUNTER_KEY) is None
+    assert "not compared" in run_import(cluster, location, *flags, "--allow-incomplete").stderr
+    assert cluster.execute("GET", COUNTER_KEY) == "10"
+
+
+@pytest.mark.parametrize("mode", ["file", "snapshot", "follow"])
+def test_unchanged_source_is_resumed_in_parts(start_cluster, source, mode):
+    cluster = start_cluster(1)
+    source.execute("RPUSH", LARGE_KEY, *["x" * 1000] * 4000)
+    source.execute("SET", make_key(9000), 1)
+    location = source.save_snapshot() if mode == "file" else source.url
+    flags = ["--follow"] if mode == "follow" else []
+    set_import_budget(cluster, "2mb")
+    assert "does not fit" in run_failing_import(cluster, location, *flags)
+
+    for slots in ("8001-9000", "9001-16383"):
+        run_import(cluster, location, *flags, "--resume", "--slots", slots)
+
+    assert cluster.execute("LLEN", LARGE_KEY) == 0
+    set_import_budget(cluster, "64mb")
+    run_import(cluster, location, *flags, "--resume")
+    assert read_cluster_contents(cluster) == read_contents(source)
+
+
+def test_resumption_ignores_a_separate_import_of_other_slots(start_cluster, source):
+    cluster = start_cluster(1)
+    source.execute("RPUSH", LARGE_KEY, *["x" * 1000] * 4000)
+    run_import(cluster, source.url, "--slots", 0)
+    set_import_budget(cluster, "2mb")
+    assert "does not fit" in run_failing_import(cluster, source.url, "--slots", "1-16383")
+    set_import_budget(cluster, "64mb")
+    source.execute("SET", SMALL_KEY, 2)
+
+    run_import(cluster, source.url, "--resume", "--slots", "1-16383")
+
+    assert cluster.execute("MGET", SMALL_KEY, COUNTER_KEY) == ["1", "10"]
+
+
 def test_resumption_accepts_a_source_that_has_reordered_its_elements(start_cluster, source):
     cluster = start_cluster(1)
     source.execute("SADD", make_key(2, "set"), "a", "b")

@@ -1,5 +1,8 @@
 """An import finds every node of its source, and does not disturb their failover or shutdown."""
 
+import signal
+import time
+
 import pytest
 
 from harness import get_error_code, has_reply, wait_until
@@ -54,9 +57,7 @@ def test_fence_and_unfence_hold_across_a_sentinel_failover(cluster, monitored_so
     assert primary.execute("CONFIG", "GET", "min-replicas-to-write")[1] == "0"
 
 
-def test_primary_that_sentinel_has_deposed_is_refused_without_follow(cluster, monitored_source):
-    primary, replica, sentinel = monitored_source
-    run_import(cluster, replica.url, "--dry-run")
+def depose_primary(primary, replica, sentinel):
     # Sentinel would make it a replica after some seconds.
     primary.execute("ACL", "SETUSER", "default", "-slaveof", "-replicaof")
     wait_until(lambda: sentinel.execute("SENTINEL", "FAILOVER", "shop"), "the failover starts")
@@ -68,10 +69,96 @@ def test_primary_that_sentinel_has_deposed_is_refused_without_follow(cluster, mo
     )
     replica.execute("SET", "seat", "sold")
 
+
+def count_sentinels(server):
+    return server.execute("PUBSUB", "NUMSUB", "__sentinel__:hello")[1]
+
+
+def test_primary_that_sentinel_has_deposed_is_refused_without_follow(cluster, monitored_source):
+    primary, replica, sentinel = monitored_source
+    run_import(cluster, replica.url, "--dry-run")
+    depose_primary(primary, replica, sentinel)
+
     assert f"names the primary {replica.address}" in run_failing_import(cluster, primary.url)
 
     run_import(cluster, replica.url)
     assert cluster.execute("GET", "seat") == "sold"
+
+
+@pytest.mark.parametrize("flags", [[], ["--follow"]], ids=["snapshot", "follow"])
+def test_deposed_primary_that_restarts_empty_is_refused(cluster, monitored_source, flags):
+    primary, replica, sentinel = monitored_source
+    depose_primary(primary, replica, sentinel)
+    sentinel.send_signal(signal.SIGSTOP)
+    primary.restart()
+    primary.execute_script("SET seat free; ACL SETUSER default -slaveof -replicaof")
+
+    def reconnect_sentinel():
+        sentinel.send_signal(signal.SIGCONT)
+        wait_until(lambda: count_sentinels(primary), "Sentinel has subscribed")
+
+    with run_relay(primary.port, "SERVER", reconnect_sentinel) as url:
+        assert replica.address in run_failing_import(cluster, url, *flags)
+
+    assert cluster.execute("GET", "seat") is None
+
+
+@pytest.mark.parametrize("flags", [[], ["--follow"]], ids=["snapshot", "follow"])
+def test_import_outlasts_the_reconnection_of_a_sentinel(cluster, start_reference, flags):
+    start_time = time.monotonic()
+
+    run_import(cluster, start_reference("valkey").url, *flags)
+
+    assert time.monotonic() - start_time >= 3
+
+
+@pytest.mark.parametrize(
+    "cause", ["unreachable_successor", "forbidden_subscription", "disconnected_sentinel"]
+)
+def test_source_that_sentinel_may_have_deposed_needs_a_confirmation(
+    cluster, monitored_source, cause
+):
+    primary, replica, sentinel = monitored_source
+    depose_primary(primary, replica, sentinel)
+    primary.execute("ACL", "SETUSER", "importer", "on", ">secret", "~*", "&*", "+@all")
+    if cause == "unreachable_successor":
+        replica.kill()
+    elif cause == "disconnected_sentinel":
+        wait_until(lambda: "cmdstat_publish" in primary.execute("INFO", "ALL"), "it has announced")
+        sentinel.kill()
+    else:
+        primary.execute("ACL", "SETUSER", "importer", "-subscribe")
+    url = f"redis://importer:secret@{primary.address}"
+
+    assert "--confirm-primary" in run_failing_import(cluster, url)
+
+    assert cluster.execute("GET", "seat") is None
+    assert "cannot verify" in run_import(cluster, url, "--confirm-primary").stderr
+
+
+@pytest.mark.parametrize("has_replica", [False, True])
+def test_application_with_subscribers_is_no_disconnected_sentinel(
+    cluster, start_reference, has_replica
+):
+    source = start_reference("valkey")
+    source.execute_script("CLIENT SETNAME shop; PING; PUBLISH news 1; SUBSCRIBE news")
+    if has_replica:
+        start_reference("valkey").replicate_from(source)
+    run_import(cluster, source.url, "--dry-run")
+
+    assert not run_import(cluster, source.url).stderr
+
+
+@pytest.mark.parametrize("source_index", [0, 1], ids=["primary", "replica"])
+def test_sentinel_confirms_a_source_without_a_connection_to_its_primary(
+    cluster, monitored_source, source_index
+):
+    source = monitored_source[source_index]
+    source.execute("ACL", "SETUSER", "importer", "on", ">secret", "~*", "&*", "+@all")
+    wait_until(lambda: count_sentinels(source), "Sentinel has subscribed")
+
+    # The primary does not know the replica's user.
+    assert not run_import(cluster, f"redis://importer:secret@{source.address}").stderr
 
 
 def test_demotion_during_the_sentinel_check_fails_the_import(cluster, monitored_source):

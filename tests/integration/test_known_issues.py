@@ -1,9 +1,14 @@
 """Expected failures: see README.md#known-issues. Move a test to its topic's file with its fix."""
 
+import socket
+from contextlib import suppress
+
 import pytest
 
 from harness import wait_until
+from harness.certificates import create_certificate
 from harness.imports import KnownIssueError, mark_known_issue, run_import
+from harness.ports import HOST
 
 
 @mark_known_issue("a restart without data leaves no trace of the promoted replica in INFO")
@@ -17,6 +22,26 @@ def test_cutover_refuses_a_former_primary_that_restarted_empty(start_cluster, st
     replica.execute("SET", "seat", "sold")
     primary.restart()
     primary.execute("SET", "seat", "free")
+
+    result = run_import(cluster, primary.url, "--follow", "--allow-volatile-fence", check=False)
+
+    if result.returncode == 0 and cluster.execute("GET", "seat") == "free":
+        raise KnownIssueError(result.stdout)
+    assert "--confirm-primary" in result.stderr
+
+
+@mark_known_issue("Redis 6.2 does not report the keys that it has loaded from a snapshot")
+def test_cutover_refuses_a_former_primary_of_redis_6_that_has_saved_since_its_restart(
+    start_cluster, start_reference
+):
+    cluster = start_cluster(1)
+    primary, replica = start_reference("redis6"), start_reference("redis6")
+    replica.replicate_from(primary)
+    replica.execute_script("REPLICAOF NO ONE; SET seat sold")
+    primary.execute("SET", "seat", "free")
+    wait_until(primary.save_snapshot, "the primary saves")
+    primary.restart()
+    primary.execute_script("SET visits 1; SAVE")
 
     result = run_import(cluster, primary.url, "--follow", "--allow-volatile-fence", check=False)
 
@@ -72,10 +97,18 @@ def test_promotion_detects_a_promoted_server_that_no_mirror_has_seen(
         raise KnownIssueError(result.stdout)
 
 
-@mark_known_issue("FUNCTION FLUSH takes a client ID, like a loaded append-only file")
-def test_cutover_accepts_a_server_that_has_never_restarted(start_cluster, start_reference):
-    source = start_reference("redis", "--appendonly", "yes")
-    source.execute_script("SET seat free; FUNCTION FLUSH")
+@mark_known_issue("a failed TLS handshake takes a client ID, like a loaded append-only file")
+def test_cutover_accepts_a_server_that_has_never_restarted(
+    start_cluster, start_reference, reserve_ports, tmp_path
+):
+    files = create_certificate(tmp_path, "source")
+    flags = [text for name, path in files.items() for text in (f"--{name}", path)]
+    [tls_port] = reserve_ports(1)
+    source = start_reference("valkey", "--appendonly", "yes", "--tls-port", tls_port, *flags)
+    source.execute("SET", "seat", "free")
+    with socket.create_connection((HOST, tls_port)) as connection, suppress(ConnectionError):
+        connection.sendall(b"PING\r\n")
+        connection.recv(100)
 
     result = run_import(start_cluster(1), source.url, "--follow", "--dry-run", check=False)
 

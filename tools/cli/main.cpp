@@ -614,11 +614,9 @@ class CommandLine {
                       "All servers that have replicated a standalone source without Sentinel")
         ->type_name("HOST:PORT,...|none")
         ->needs(follow);
-    command
-        .add_flag(
-            "--confirm-primary", import_.is_primary_confirmed,
-            "Confirm that no former or unreachable replica of a standalone source takes writes")
-        ->needs(follow);
+    command.add_flag(
+        "--confirm-primary", import_.is_primary_confirmed,
+        "Confirm that no former or unreachable replica of a standalone source takes writes");
     command
         .add_flag("--allow-volatile-fence", import_.allows_volatile_fence,
                   "Accept a fence that a restart of a source node would end")

@@ -3,6 +3,7 @@
 #include <map>
 
 #include "cli/import/command_spool.h"
+#include "cli/import/source_replicas.h"
 #include "cli/import/source_url.h"
 #include "util/random.h"
 
@@ -51,6 +52,18 @@ TEST(CommandSpoolTest, EachPassReturnsNewCommandsOfItsSlotsInOrder) {
     }
     ASSERT_EQ(actual, expected);
   }
+}
+
+TEST(SourceStatisticsTest, ModuleWithUnknownClientsHidesTheLoadOfAnAof) {
+  const auto make_info = [](int is_aof_enabled, std::string_view module_name) {
+    return format_text(
+        "# Server\r\nredis_version:8.8.0\r\naof_enabled:{}\r\nmodule:name={},ver=1\r\n",
+        is_aof_enabled, module_name);
+  };
+
+  EXPECT_TRUE(may_hide_aof_load(make_info(1, "search")));
+  EXPECT_FALSE(may_hide_aof_load(make_info(0, "search")));
+  EXPECT_FALSE(may_hide_aof_load(make_info(1, "vectorset")));
 }
 
 }  // namespace

@@ -23,6 +23,18 @@ Status ImportContext::report_incomplete(std::string_view message) const {
   return {};
 }
 
+Status ImportContext::report_unconfirmed_primary(std::string_view message,
+                                                 const Endpoint& primary) const {
+  if (!options.is_primary_confirmed && !options.allows_incomplete_files) {
+    return make_error(
+        "{}. Add --confirm-primary if no server but {} has accepted writes, and no unreachable "
+        "replica will be promoted",
+        message, format_endpoint(primary));
+  }
+  print_warning("{}", message);
+  return {};
+}
+
 SlotSet ImportContext::find_spooled_slots(const SlotSet& selected_slots) const {
   return filter_slots(selected_slots,
                       [this](Slot slot) { return spool.estimate_staged_bytes(slot) > 0; });

@@ -45,6 +45,8 @@ struct ImportContext {
   Status report_unsupported(std::string_view subject, std::string_view description);
   // Fails with `message`, which says why the copy may lack writes, or warns if that is allowed.
   Status report_incomplete(std::string_view message) const;
+  // Fails with `message`, or warns if the operator has confirmed a standalone source's `primary`.
+  Status report_unconfirmed_primary(std::string_view message, const Endpoint& primary) const;
   // Returns those of `selected_slots` that have commands in `spool`.
   SlotSet find_spooled_slots(const SlotSet& selected_slots) const;
   // Splits `selected_slots` into the smallest sets that a job can publish: slots and moving groups.

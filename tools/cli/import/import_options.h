@@ -25,14 +25,14 @@ struct ImportOptions {
   bool restarts_run = false;
   bool uses_scan = false;
   bool allows_incomplete_files = false;
-  bool has_stable_slots = false;  // No slot moved while the files of the source were saved.
+  bool has_stable_slots = false;      // No slot moved while the files of the source were saved.
+  bool is_primary_confirmed = false;  // No unreachable replica of the source accepts writes.
   bool is_dry_run = false;
   std::optional<UnixTime> until_time;
   std::optional<UnixTime> event_time;  // Of the event that a restore precedes.
 
   bool follows_source = false;
-  std::string cutover_file;           // If not empty, the cut-over waits until it exists.
-  bool is_primary_confirmed = false;  // No unreachable replica of the source accepts writes.
+  std::string cutover_file;  // If not empty, the cut-over waits until it exists.
   // Servers that have replicated a standalone source, which forgets them at a restart.
   std::vector<Endpoint> source_replicas;
   bool skips_fence = false;

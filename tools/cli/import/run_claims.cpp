@@ -114,11 +114,22 @@ Result<TargetRecords> RunClaims::fetch_records(const SlotSet& slots) const {
   return all_records;
 }
 
+Result<InterruptedSlots> RunClaims::fetch_interrupted_slots(const SlotSet& slots) const {
+  SLOTKV_ASSIGN_OR_RETURN(const TargetRecords selected_records, fetch_records(slots));
+  const std::vector<SlotRun> claims = list_interrupted_claims(request_, selected_records);
+  if (claims.empty()) {
+    return InterruptedSlots{};
+  }
+  SLOTKV_ASSIGN_OR_RETURN(const TargetRecords records, fetch_records({{kAllSlots}}));
+  return find_interrupted_slots(claims, records);
+}
+
 Status RunClaims::claim_slots(const SlotSet& slots, bool is_dry_run) {
   SLOTKV_ASSIGN_OR_RETURN(const TargetRecords initial_records, fetch_records(slots));
   request_.description.sequence = compute_next_sequence(initial_records);
   SLOTKV_ASSIGN_OR_RETURN(plan_, plan_run(request_, initial_records));
   add_resumed_sources(request_, plan_);
+  request_.description.content_digest = get_resumed_digest(plan_);
   plan_.stored_runs.clear();
   plan_.displaced_runs.clear();
   if (is_dry_run) {

@@ -13,6 +13,8 @@ class RunClaims {
   RunClaims(TargetCluster& target, const TaskGroup& tasks, Duration timeout, RunRequest request)
       : target_(target), tasks_(tasks), timeout_(timeout), request_(std::move(request)) {}
 
+  // Finds the other slots of the runs that were interrupted in `slots`.
+  Result<InterruptedSlots> fetch_interrupted_slots(const SlotSet& slots) const;
   // Fails without a change if the records of `slots` refuse the run. Unless `is_dry_run`, it then
   // claims the pending slots, shard by shard in ascending order of their slots.
   Status claim_slots(const SlotSet& slots, bool is_dry_run);

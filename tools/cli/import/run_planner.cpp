@@ -33,6 +33,19 @@ struct KnownRun {
     return description && description->keeps_target_keys && request.description.keeps_target_keys &&
            !is_continued_by(request);
   }
+  bool has_content_of(const KnownRun& other) const {
+    return description->content_digest != 0 &&
+           description->content_digest == other.description->content_digest &&
+           description->options_digest == other.description->options_digest;
+  }
+  // Whether this claim belongs to the run of `finished`, or to one that has resumed it. A revoked
+  // claim has lost its ID.
+  bool continues_run(const KnownRun& finished) const {
+    const bool is_same_run = run.run_id == kLegacyRunId
+                                 ? description->start_time == finished.description->start_time
+                                 : run.run_id == finished.run.run_id;
+    return is_same_run || has_content_of(finished);
+  }
 };
 
 uint64_t compute_text_digest(std::string_view text) {
@@ -145,10 +158,9 @@ Status check_first_run(const RunRequest& request, std::vector<KnownRun> runs) {
 Error refuse_resumption(const KnownRun& known, std::string_view cause, const RunRequest& request,
                         const RunPlan& plan) {
   std::string advice;
-  // A cut-over verifies no slot that --slots omits.
   if (!request.description.follows_source && !plan.pending_slots.is_empty()) {
     advice = format_text(
-        ". --resume --slots {}, instead of any other --slots, imports only the "
+        ". --resume --slots {} --allow-incomplete, instead of any other --slots, imports only the "
         "unfinished slots, and so can miss a renamed key or part of a transaction. For a "
         "continuous backup, pass the earlier run's time as --until instead",
         format_slot_set(plan.pending_slots));
@@ -289,6 +301,44 @@ void add_resumed_sources(RunRequest& request, const RunPlan& plan) {
   for (const SlotRun& run : plan.skipped_runs) {
     request.resumed_source_digests.insert(decode_run(run).description->source_digest);
   }
+}
+
+uint64_t get_resumed_digest(const RunPlan& plan) {
+  const auto latest = std::ranges::max_element(
+      plan.skipped_runs, {}, [](const SlotRun& run) { return decode_run(run).get_priority(); });
+  return latest == plan.skipped_runs.end() ? 0 : decode_run(*latest).description->content_digest;
+}
+
+std::vector<SlotRun> list_interrupted_claims(const RunRequest& request,
+                                             const TargetRecords& records) {
+  std::vector<SlotRun> claims;
+  for (const KnownRun& known : list_runs(records, records.slots)) {
+    if (!known.run.is_done && known.description && !known.can_claim_beside(request)) {
+      claims.push_back(known.run);
+    }
+  }
+  return claims;
+}
+
+InterruptedSlots find_interrupted_slots(const std::vector<SlotRun>& claims,
+                                        const TargetRecords& records) {
+  std::vector<KnownRun> runs = list_runs(records, records.slots);
+  std::erase_if(runs, [](const KnownRun& known) { return !known.description; });
+  InterruptedSlots slots;
+  for (const KnownRun& finished : runs) {
+    if (!finished.run.is_done || std::ranges::none_of(claims, [&](const SlotRun& claim) {
+          return decode_run(claim).continues_run(finished);
+        })) {
+      continue;
+    }
+    slots.finished_slots.insert_set(finished.run.slots);
+    for (const KnownRun& known : runs) {
+      if (known.continues_run(finished)) {
+        slots.digested_slots.insert_set(known.run.slots);
+      }
+    }
+  }
+  return slots;
 }
 
 Result<RunPlan> plan_run(RunRequest request, const TargetRecords& records) {

@@ -27,9 +27,10 @@ struct RunDescription {
   bool follows_source = false;
   bool keeps_target_keys = false;  // Such runs can claim a slot together, for different sources.
 
+  // In a claim, that of the latest run whose finished slots this one skips, or zero.
+  uint64_t content_digest = 0;
   // The rest is set once the run has published the slots.
-  uint64_t content_digest = 0;  // Without --follow.
-  std::string replication_id;   // With --follow, the position up to which the source was drained.
+  std::string replication_id;  // With --follow, the position up to which the source was drained.
   int64_t drained_offset = 0;
   std::optional<int64_t> write_call_count;  // See DrainedOffset.
 };
@@ -59,12 +60,28 @@ struct RunPlan {
   std::vector<SlotRun> displaced_runs;  // What the claims remove from the records.
 };
 
+// What belongs to the interrupted runs that --resume continues, inside or outside its --slots.
+struct InterruptedSlots {
+  SlotSet finished_slots;
+  SlotSet digested_slots;  // Those that the content digest of `finished_slots` covers in a server.
+};
+
 // `source_location` is the source's address or its paths, without credentials.
 RunRequest make_run_request(const ImportOptions& options, std::string_view source_location,
                             ShardId destination_id, uint64_t run_id, UnixTime now);
 uint64_t compute_next_sequence(const TargetRecords& records);
 // Adds the sources of `plan.skipped_runs` to `request.resumed_source_digests`.
 void add_resumed_sources(RunRequest& request, const RunPlan& plan);
+
+// Returns the value of RunDescription::content_digest for the claims of `plan`.
+uint64_t get_resumed_digest(const RunPlan& plan);
+
+// Returns the claims in `records` that a run with `request` would displace.
+std::vector<SlotRun> list_interrupted_claims(const RunRequest& request,
+                                             const TargetRecords& records);
+// `records` covers all slots.
+InterruptedSlots find_interrupted_slots(const std::vector<SlotRun>& claims,
+                                        const TargetRecords& records);
 
 // `records` may cover any part of the run's slots. Those that it has already claimed stay pending.
 Result<RunPlan> plan_run(RunRequest request, const TargetRecords& records);

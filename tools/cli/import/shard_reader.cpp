@@ -64,10 +64,13 @@ Status ShardReader::spool_snapshot() {
       if (context_.options.follows_source) {
         return {};
       }
-      SLOTKV_RETURN_IF_ERROR(check_not_replaced());
+      status = check_not_replaced();
       // A demotion closes the connections of that check, and replaces the replication ID.
       SLOTKV_RETURN_IF_ERROR(shard_.primary_id.empty() ? check_topology() : Status{});
-      return was_primary && !is_primary_ ? context_.report_incomplete(kFailoverMessage) : Status{};
+      if (was_primary && !is_primary_) {
+        SLOTKV_RETURN_IF_ERROR(context_.report_incomplete(kFailoverMessage));
+      }
+      return status;
     }
     const bool is_connected = is_scanning_ ? node_.is_connected() : link_.is_connected();
     if (is_connected || has_stalled_save_ || attempt_count == kMaxSnapshotAttemptCount) {
@@ -198,12 +201,11 @@ Status ShardReader::check_not_replaced() {
   return {};
 }
 
-// A deposed primary keeps its role until Sentinel reconfigures it, which takes 8 s or more. A
-// source that cannot be checked passes, since its user may lack permissions or be behind a port
-// mapping.
+// A deposed primary keeps its role until Sentinel reconfigures it, which takes 8 s or more.
 Status ShardReader::check_sentinel_primary() {
+  SLOTKV_RETURN_IF_ERROR(wait_for_sentinel_reconnection(node_));
   const Result<std::optional<Endpoint>> primary = fetch_sentinel_primary(node_);
-  if (primary && !*primary) {
+  if (primary && (!*primary || is_sentinel_primary(node_, **primary))) {
     return {};
   }
   client::ConnectionOptions options = connection_options_;
@@ -212,9 +214,10 @@ Status ShardReader::check_sentinel_primary() {
   const Result<client::Reply> primary_info =
       primary ? SourceNode(**primary, options).run_checked_command(command) : primary.get_error();
   if (!primary_info) {
-    print_warning("cannot verify that no Sentinel has replaced the source: {}",
-                  sanitize_text(primary_info.get_error().message));
-    return {};
+    return context_.report_unconfirmed_primary(
+        format_text("cannot verify that no Sentinel has replaced the source ({})",
+                    sanitize_text(primary_info.get_error().message, kKiB)),
+        shard_.endpoint);
   }
   SLOTKV_ASSIGN_OR_RETURN(const client::Reply info, node_.run_checked_command(command));
   if (client::find_info_field(info.text, "master_replid") ==

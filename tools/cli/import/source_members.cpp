@@ -75,6 +75,7 @@ Status SourceMembers::add_sentinel_servers() {
     return {};
   }
   SourceNode primary(followed_shards_.front().endpoint, options_);
+  SLOTKV_RETURN_IF_ERROR(wait_for_sentinel_reconnection(primary));
   const Result<std::set<Endpoint>> servers = fetch_sentinel_servers(primary);
   if (!servers) {
     has_sentinel_failure_ = true;
@@ -114,6 +115,11 @@ Status SourceMembers::check_no_former_replica(const Endpoint& endpoint,
   } else if (const std::string_view gap = find_statistics_gap(info, inspection.client_id);
              member.is_followed && !gap.empty()) {
     cause = format_text("{}, and does not know its earlier replicas", gap);
+  } else if (member.is_followed && context_.options.source_replicas.empty() &&
+             may_hide_aof_load(info)) {
+    cause =
+        "may have loaded an append-only file, and does not know its earlier replicas, which "
+        "--source-replicas can list";
   }
   if (excess_count > 0) {
     cause = format_text("has served {} synchronizations, but only {} replicas are known",
@@ -388,14 +394,7 @@ Status SourceMembers::report_volatile_fence(const Endpoint& endpoint, std::strin
 }
 
 Status SourceMembers::report_unverified_replica(const std::string& message) const {
-  if (!context_.options.is_primary_confirmed && !context_.options.allows_incomplete_files) {
-    return make_error(
-        "{}. Add --confirm-primary if no server but {} has accepted writes, and no unreachable "
-        "replica will be promoted",
-        message, format_endpoint(followed_shards_.front().endpoint));
-  }
-  print_warning("{}", message);
-  return {};
+  return context_.report_unconfirmed_primary(message, followed_shards_.front().endpoint);
 }
 
 Status SourceMembers::report_member_failure(const Endpoint& endpoint, std::string_view action,

@@ -131,25 +131,51 @@ bool has_loaded_keys(std::string_view info) {
   return key_count > parse_info_integer(info, "rdb_changes_since_last_save");
 }
 
+bool is_version_at_least(std::string_view info, SourceVersion version) {
+  return parse_source_version(client::find_info_field(info, "redis_version").value_or("")) >=
+         version;
+}
+
+// Returns nothing if a module may create any number of clients.
+std::optional<int64_t> count_internal_clients(std::string_view info) {
+  std::istringstream lines{std::string(info)};
+  int64_t client_count = 2;
+  for (std::string line; std::getline(lines, line);) {
+    if (line.starts_with("module:name=vectorset,")) {
+      ++client_count;
+    } else if (line.starts_with("module:") && !line.starts_with("module:name=lua,")) {
+      return std::nullopt;
+    }
+  }
+  // From Redis 7.4, each flush creates the client of the function engine again.
+  if (is_version_at_least(info, {7, 4})) {
+    client_count += parse_info_counter(info, "cmdstat_function|flush", "calls") -
+                    parse_info_counter(info, "cmdstat_function|flush", "failed_calls");
+  }
+  return client_count;
+}
+
+// Sentinel names its connections, subscribes, and sends PING and PUBLISH. Applications can too.
+bool may_have_had_sentinel(std::string_view info) {
+  const auto has_field = [&](const char* name) {
+    return client::find_info_field(info, name).has_value();
+  };
+  return has_field("cmdstat_subscribe") && has_field("cmdstat_publish") &&
+         has_field("cmdstat_ping") &&
+         (has_field("cmdstat_client|setname") || has_field("cmdstat_client"));
+}
+
 // Client IDs survive CONFIG RESETSTAT, unlike the count of connections. From version 7.0, each
 // loaded file of an AOF also takes one. So do a link to a primary, and the clients of a module.
 bool has_unexplained_client_ids(std::string_view info, int64_t client_id) {
   using client::find_info_field;
-  std::istringstream lines{std::string(info)};
-  int64_t internal_count = 2;
-  for (std::string line; std::getline(lines, line);) {
-    if (line.starts_with("module:name=vectorset,")) {
-      ++internal_count;
-    } else if (line.starts_with("module:") && !line.starts_with("module:name=lua,")) {
-      return false;
-    }
-  }
+  const std::optional<int64_t> internal_count = count_internal_clients(info);
   // Other servers report both events in INFO, and a failed TLS handshake also takes an ID.
   // rejected_connections explains none, because a rejection for maxclients takes no ID.
   const bool needs_evidence = find_info_field(info, "aof_enabled") == "1" ||
                               !find_info_field(info, "rdb_last_load_keys_loaded");
-  return needs_evidence && parse_info_integer(info, "second_repl_offset") < 0 &&
-         client_id > internal_count + parse_info_integer(info, "total_connections_received");
+  return needs_evidence && internal_count && parse_info_integer(info, "second_repl_offset") < 0 &&
+         client_id > *internal_count + parse_info_integer(info, "total_connections_received");
 }
 
 }  // namespace
@@ -256,15 +282,55 @@ std::string_view find_statistics_gap(std::string_view info, int64_t client_id) {
              : "";
 }
 
-Result<std::optional<Endpoint>> fetch_sentinel_primary(SourceNode& node) {
-  // A restart resets the statistics that show a former subscriber. The uptime can be 1 s too high.
-  SLOTKV_ASSIGN_OR_RETURN(const client::Reply info, node.run_checked_command({"INFO", "all"}));
-  if (has_loaded_keys(info.text)) {
-    const std::chrono::seconds uptime(parse_info_integer(info.text, "uptime_in_seconds"));
-    std::this_thread::sleep_for(kSentinelReconnectTimeout + 1s - uptime);
+// Redis 6.2 shows the load only in aof_base_size, until the next rewrite. Later versions may show
+// it only in the client IDs, because that size omits the incremental files.
+bool may_hide_aof_load(std::string_view info) {
+  if (client::find_info_field(info, "aof_enabled") != "1") {
+    return false;
   }
+  return is_version_at_least(info, {7, 0})
+             ? !count_internal_clients(info)
+             : parse_info_integer(info, "aof_last_rewrite_time_sec") >= 0;
+}
+
+Status wait_for_sentinel_reconnection(SourceNode& node) {
+  // The reported uptime can be 1 s too high. The deadline covers a clock that has stepped back.
+  constexpr Duration kMinUptime = kSentinelReconnectTimeout + 1s;
+  const MonotonicTime deadline = read_monotonic_clock() + kSentinelReconnectTimeout;
+  for (;; std::this_thread::sleep_for(kSentinelPollInterval)) {
+    SLOTKV_ASSIGN_OR_RETURN(const client::Reply info, node.run_checked_command({"INFO", "SERVER"}));
+    if (std::chrono::seconds(parse_info_integer(info.text, "uptime_in_seconds")) >= kMinUptime ||
+        read_monotonic_clock() > deadline) {
+      return {};
+    }
+  }
+}
+
+bool is_sentinel_primary(SourceNode& node, const Endpoint& primary) {
+  const Result<client::Reply> info = node.run_checked_command({"INFO", "replication"});
+  if (info && parse_upstream(info->text) == primary) {
+    return client::find_info_field(info->text, "master_link_status") == "up";
+  }
+  const Result<client::Reply> clients =
+      node.run_checked_command({"CLIENT", "LIST", "TYPE", "pubsub"});
+  std::istringstream lines(clients ? clients->text : "");
+  for (std::string line; std::getline(lines, line);) {
+    auto fields = parse_named_values(line, ' ');
+    if (fields["name"].starts_with("sentinel-") && fields["laddr"] == format_endpoint(primary)) {
+      return true;
+    }
+  }
+  return false;
+}
+
+Result<std::optional<Endpoint>> fetch_sentinel_primary(SourceNode& node) {
   SLOTKV_ASSIGN_OR_RETURN(const bool has_sentinel, detect_sentinel(node));
   if (!has_sentinel) {
+    SLOTKV_ASSIGN_OR_RETURN(const client::Reply info, node.run_checked_command({"INFO", "all"}));
+    if (may_have_had_sentinel(info.text) && count_replica_synchronizations(info.text) > 0 &&
+        count_good_replicas(info.text, INT64_MAX) == 0) {
+      return Error{"it has lost its replicas, and its statistics suggest a disconnected Sentinel"};
+    }
     return std::optional<Endpoint>();
   }
   SLOTKV_ASSIGN_OR_RETURN(const SentinelAnnouncement announcement, receive_announcement(node));

@@ -38,8 +38,16 @@ int64_t count_write_calls(std::string_view info);
 // Returns why the count of synchronizations may not cover the whole history of the server's data,
 // or an empty text. `client_id` is that of a new connection that has preceded `info`, or zero.
 std::string_view find_statistics_gap(std::string_view info, int64_t client_id);
+// Whether find_statistics_gap can miss that the server has loaded its append-only file.
+bool may_hide_aof_load(std::string_view info);
 
+// Waits until `node` has run for 3 s. Before that, it equals a server that has no Sentinel.
+Status wait_for_sentinel_reconnection(SourceNode& node);
+// Whether `node`, or the primary that it replicates, is the server that its Sentinel reaches at
+// `primary`. This needs no connection to that address, which may be behind a port mapping.
+bool is_sentinel_primary(SourceNode& node, const Endpoint& primary);
 // Returns the primary that a Sentinel of `node` announces within about 2 s, if `node` has one.
+// Fails if `node` appears to have lost both a Sentinel and all of its replicas.
 Result<std::optional<Endpoint>> fetch_sentinel_primary(SourceNode& node);
 // Returns the primary and the replicas, even disconnected ones, that a Sentinel of `node` knows.
 // Returns none if no Sentinel monitors `node`. Otherwise it waits about 2 s for an announcement.

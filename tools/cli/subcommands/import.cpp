@@ -26,10 +26,10 @@ constexpr Feature kClampedReadCountsFeature{"clamped read counts of imports", kF
 
 class Importer {
  public:
-  Importer(ClusterClient& cluster, const ImportOptions& options)
+  Importer(ClusterClient& cluster, ImportOptions options)
       : cluster_(cluster),
-        options_(options),
-        context_{options, cluster.get_timeout(), options.slots},
+        options_(std::move(options)),
+        context_{options_, cluster.get_timeout(), options_.slots},
         target_(cluster) {}
 
   Status import_source() {
@@ -95,9 +95,43 @@ class Importer {
     return {};
   }
 
+  // The source can have renamed a key into a slot that the interrupted run has finished. So
+  // --resume selects those slots too, and then verifies and skips them. Returns the added ones.
+  Result<SlotSet> select_finished_slots() {
+    if (!options_.resumes_run || options_.slots.count_slots() == kSlotCount) {
+      return SlotSet{};
+    }
+    if (options_.allows_incomplete_files) {
+      print_warning("finished slots outside --slots are not compared with the source");
+      return SlotSet{};
+    }
+    Result<InterruptedSlots> interrupted = claims_->fetch_interrupted_slots(options_.slots);
+    if (!interrupted) {
+      return make_error(
+          "cannot find the finished slots of the interrupted run: {}. --allow-incomplete reads "
+          "only the records of --slots",
+          interrupted.get_error().message);
+    }
+    SlotSet added_slots = interrupted->finished_slots;
+    added_slots.erase_set(options_.slots);
+    options_.slots.insert_set(added_slots);
+    context_.slots = options_.slots;
+    if (!topology_.shards.empty() && !options_.follows_source) {
+      context_.slots.insert_set(interrupted->digested_slots);
+    }
+    return added_slots;
+  }
+
   Status plan_import() {
+    SLOTKV_ASSIGN_OR_RETURN(const SlotSet added_slots, select_finished_slots());
     SLOTKV_RETURN_IF_ERROR(claims_->claim_slots(options_.slots, options_.is_dry_run));
     const RunPlan& plan = claims_->get_plan();
+    if (plan.pending_slots.overlaps(added_slots)) {
+      return make_error(
+          "nothing was copied, because slots {} of the interrupted run are no longer finished. "
+          "Add them to --slots",
+          sanitize_text(format_slot_set(intersect_slots(plan.pending_slots, added_slots))));
+    }
     // Only the source's content shows whether another address or path had the same data, and
     // whether the missing groups belong to the finished slots.
     const RunRequest& request = claims_->get_request();
@@ -240,7 +274,7 @@ class Importer {
       return claims_->get_request().description.source_digest;
     }
     return readers_.empty() ? compute_content_digest(file_sources_)
-                            : context_.spool.compute_digest(options_.slots);
+                            : context_.spool.compute_digest(context_.slots);
   }
 
   // Slots of two instants can both lack a key that was renamed between them.
@@ -295,8 +329,9 @@ class Importer {
           sanitize_text(format_slot_set(emptied_slots)));
     }
     if (!options_.follows_source) {
-      context_.slots = plan.pending_slots;
-      for (const Slot slot : skipped_slots.list_slots()) {
+      SlotSet compared_slots = std::exchange(context_.slots, plan.pending_slots);
+      compared_slots.erase_set(plan.pending_slots);
+      for (const Slot slot : compared_slots.list_slots()) {
         context_.spool.clear_slot(slot);
       }
     }
@@ -314,7 +349,7 @@ class Importer {
   // A cut-over also pauses and follows the source shards whose slots are all finished.
   void create_readers() {
     for (const SourceShard& shard : topology_.shards) {
-      if (shard.slots.overlaps(options_.slots)) {
+      if (shard.slots.overlaps(context_.slots)) {
         read_shards_.push_back(shard);
         context_.followed_shard_slots.push_back(shard.slots);
         readers_.emplace_back(context_, shard, read_shards_, source_options_);
@@ -488,7 +523,7 @@ class Importer {
   }
 
   ClusterClient& cluster_;
-  const ImportOptions& options_;
+  ImportOptions options_;  // `slots` grows in select_finished_slots.
   ImportContext context_;
   TargetCluster target_;
   std::optional<RunClaims> claims_;
