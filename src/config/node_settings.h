@@ -38,6 +38,7 @@ struct ClientLimits {
   size_t max_tracking_bytes = 64 * kMiB;
   size_t max_tracked_key_count = 1'000'000;  // Zero is no limit.
   size_t max_feed_history_bytes = 32 * kMiB;
+  size_t max_reply_history_bytes = 40 * kMiB;      // It has no setting.
   size_t max_subscriber_output_bytes = 32 * kMiB;  // For each connection.
 };
 

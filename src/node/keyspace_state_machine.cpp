@@ -128,7 +128,7 @@ std::unique_ptr<SnapshotSource> KeyspaceStateMachine::open_snapshot() {
 void KeyspaceStateMachine::clear_state() {
   keyspace_.clear();
   history_.evict_entries(/*max_bytes=*/0);  // The keyspace had the dependencies of these messages.
-  replies_ = {};
+  replies_.clear();
   changes_.reset_to({});
   has_hash_seed_ = false;
   tracking_table_.invalidate_all_clients();

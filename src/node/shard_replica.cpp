@@ -49,6 +49,7 @@ void ShardReplica::set_log_time(ClockReading now) {
 void ShardReplica::apply_memory_limits() {
   log_.set_memory_limits(settings_.memory, services_.cluster_settings->has_memory_limit());
   keyspace_.set_max_memory_bytes(settings_.memory.max_memory_bytes);
+  state_machine_.get_replies().set_capacity(settings_.clients.max_reply_history_bytes);
 }
 
 void ShardReplica::replace_credentials(const NodeSettings& settings) {

@@ -21,6 +21,7 @@ NodeSettings fit_defaults_to_memory(uint64_t available_bytes, size_t server_node
                                  &clients.max_subscription_bytes,
                                  &clients.max_feed_history_bytes,
                                  &clients.max_tracking_bytes,
+                                 &clients.max_reply_history_bytes,
                                  &settings.replication.max_backlog_bytes,
                                  &settings.replication.max_uncommitted_bytes};
   uint64_t total_mebibytes = 0;

@@ -13,8 +13,6 @@ constexpr size_t kBlockBytes = 16 * kKiB;
 constexpr size_t kMaxOpenUnchangingBytes = 16 * kKiB;
 // Denied holds and failed assertions are below it. A read-only transaction is rarely worth more.
 constexpr size_t kMaxUnchangingReplyBytes = 192;
-// Of the large replies in one entry.
-constexpr size_t kMaxOpenLargeBytes = ReplyHistory::kMaxLargeBytes / 2;
 constexpr size_t kMaxIdleCapacity = kMiB;
 
 template <typename Visitor>
@@ -39,8 +37,8 @@ void ReplyHistory::add_write(uint64_t term, uint64_t write_id, std::string_view 
   begin_term(term);
   const bool is_large = reply.size() > kMaxReplyBytes;
   const bool is_stored = is_large ? reply.size() <= kMaxLargeReplyBytes &&
-                                        open_large_bytes_ + reply.size() <= kMaxOpenLargeBytes
-                                  : open_records_.size() - open_large_bytes_ < kMaxBytes;
+                                        open_large_bytes_ + reply.size() <= max_large_bytes_ / 2
+                                  : open_records_.size() - open_large_bytes_ < max_block_bytes_;
   open_large_bytes_ += is_large && is_stored ? reply.size() : 0;
   append_fixed(open_records_, write_id);
   append_sized_bytes(open_records_, is_stored ? reply : std::string_view());
@@ -86,7 +84,7 @@ void ReplyHistory::append_entry(uint64_t index, UnixTime time, std::string_view 
   skip_to(index - 1);
   last_index_ = index;
   while (!blocks_.empty() &&
-         (block_bytes_ > kMaxBytes || time - blocks_.front().last_time > kMaxAge)) {
+         (block_bytes_ > max_block_bytes_ || time - blocks_.front().last_time > kMaxAge)) {
     start_index_ = blocks_.front().last_index;
     block_bytes_ -= blocks_.front().records.capacity();
     blocks_.pop_front();
@@ -97,7 +95,7 @@ void ReplyHistory::append_entry(uint64_t index, UnixTime time, std::string_view 
     records = small_records.get_view();
   }
   for (; !large_replies_.empty() &&
-         (large_reply_bytes_ > kMaxLargeBytes || time - large_replies_.front().time > kMaxAge);
+         (large_reply_bytes_ > max_large_bytes_ || time - large_replies_.front().time > kMaxAge);
        large_replies_.pop_front()) {
     large_reply_bytes_ -= large_replies_.front().reply.size();
   }
@@ -126,6 +124,12 @@ ByteBuffer ReplyHistory::extract_large_replies(std::string_view records, UnixTim
     append_sized_bytes(small_records, reply);
   });
   return small_records;
+}
+
+void ReplyHistory::clear() {
+  const size_t capacity = max_block_bytes_ + max_large_bytes_;
+  *this = {};
+  set_capacity(capacity);
 }
 
 void ReplyHistory::skip_to(uint64_t index) {

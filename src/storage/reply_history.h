@@ -26,6 +26,12 @@ class ReplyHistory {
   static constexpr size_t kMaxLargeBytes = 32 * kMiB;
   static constexpr Duration kMaxAge = 30s;
 
+  // Lowers kMaxBytes and kMaxLargeBytes, in proportion, to a sum of `byte_count`.
+  void set_capacity(size_t byte_count) {
+    max_block_bytes_ = byte_count / (1 + kMaxLargeBytes / kMaxBytes);
+    max_large_bytes_ = byte_count - max_block_bytes_;
+  }
+
   // On a primary.
 
   // The write has added effects to the open batch. An empty `reply` is an unavailable one.
@@ -43,6 +49,8 @@ class ReplyHistory {
   // Takes each committed entry that confirm_proposal does not. It restarts the history unless
   // `index` is the next one.
   void append_entry(uint64_t index, UnixTime time, std::string_view records);
+  // Forgets all replies and proposals, and keeps the capacity.
+  void clear();
   // The log continues after `index`, as when a snapshot has replaced the state.
   void skip_to(uint64_t index);
 
@@ -69,6 +77,8 @@ class ReplyHistory {
   // Stores the large replies among `records`, and returns the records with those replies emptied.
   ByteBuffer extract_large_replies(std::string_view records, UnixTime time);
 
+  size_t max_block_bytes_ = kMaxBytes;
+  size_t max_large_bytes_ = kMaxLargeBytes;
   uint64_t open_term_ = 0;
   ByteBuffer open_records_;
   size_t open_large_bytes_ = 0;  // Of the large replies among them.

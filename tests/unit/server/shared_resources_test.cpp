@@ -65,7 +65,7 @@ TEST(MemoryDefaultsTest, LimitsSumToLessThanTheAvailableMemory) {
     const uint64_t total_bytes = settings.memory.max_memory_bytes + clients.max_input_bytes +
                                  clients.max_queued_transaction_bytes + clients.max_output_bytes +
                                  clients.max_subscription_bytes + clients.max_feed_history_bytes +
-                                 clients.max_tracking_bytes +
+                                 clients.max_tracking_bytes + clients.max_reply_history_bytes +
                                  settings.replication.max_backlog_bytes +
                                  settings.replication.max_uncommitted_bytes;
     EXPECT_LE(total_bytes, available_bytes / 10 * 9);

@@ -85,5 +85,22 @@ TEST_F(ReplyHistoryTest, LargeRepliesEvictOnlyEachOther) {
   EXPECT_EQ(find_reply(last_index + 1), std::nullopt);
 }
 
+TEST_F(ReplyHistoryTest, KeepsNoMoreThanItsCapacityAfterAClear) {
+  constexpr size_t kCapacity = kMiB;
+  history.set_capacity(kCapacity);
+  history.clear();
+  for (const size_t reply_bytes : {kKiB, 16 * kKiB}) {
+    const uint64_t min_index = last_index;
+    const size_t reply_count = 2 * kCapacity / reply_bytes;
+    const std::string reply(reply_bytes, 'x');
+    while (last_index < min_index + reply_count) {
+      history.add_write(1, last_index + 1, reply);
+      commit_entry();
+    }
+    EXPECT_EQ(find_reply(last_index - reply_count / 2, min_index), "");
+    EXPECT_TRUE(find_reply(last_index, min_index) == reply);
+  }
+}
+
 }  // namespace
 }  // namespace slotkv
