@@ -119,6 +119,9 @@ void Executor::begin_batch() {
   work_limiter_.set_max_element_count(node_.settings.max_command_element_count);
   transactions_.expire_drains(shard_time_);
   read_validations_.remove_expired_reads(node_.now.monotonic);
+  if (!fences_.is_empty()) [[unlikely]] {
+    fences_.remove_expired_fences(node_.now.monotonic);
+  }
   writer_.reset();
   admission_state_.write_credit_bytes =
       admission_state_.role == ServingRole::kPrimary ? log.get_write_credit() : UINT64_MAX;
@@ -360,6 +363,10 @@ bool Executor::is_paused(const Unit& unit) const {
   // An export lets another shard read the key, or change it.
   if (unit.part != nullptr && !unit.part->header.exports.empty() &&
       (node_.client_pause.includes_reads || unit.part->has_writable_export())) {
+    return true;
+  }
+  // Otherwise the fence would expire while its flush is paused.
+  if (unit.part != nullptr && unit.part->header.kind == PartKind::kAddFlushFence) {
     return true;
   }
   return !unit.is_premature && is_affected(*unit.request.command);

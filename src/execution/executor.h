@@ -8,6 +8,7 @@
 #include "execution/admission.h"
 #include "metrics/load_profile.h"
 #include "transaction/lock_set.h"
+#include "transaction/prepare_fences.h"
 #include "transaction/read_validations.h"
 
 namespace slotkv {
@@ -221,6 +222,7 @@ class Executor {
                                const Session& session);
   Admission register_read(const PartHeader& header, const Session& session);
   void validate_read(Unit& unit, ReplyWriter& reply);
+  void run_fence_part(Unit& unit, Attempt& attempt, ReplyWriter& reply);
 
   // executor_copies.cpp, on the owner of the exported keys.
   // The exports of `vote` point into `effects`.
@@ -319,6 +321,7 @@ class Executor {
   LockSet part_keys_;
   ByteBuffer encoded_vote_;
   ReadValidations read_validations_;
+  PrepareFences fences_;
   LockClaims lock_claims_;
   ByteBuffer unlogged_notifications_;
   LoadProfile load_profile_{node_.statistics.run_id, node_.now.monotonic};

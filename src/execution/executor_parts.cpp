@@ -152,11 +152,12 @@ ExecutionResult Executor::execute_part(const Request& request, Attempt& attempt)
     return refuse_part(status.get_error());
   }
   const PartKind kind = part.header.kind;
-  if (kind == PartKind::kDecide && !session.permissions.contains(Permission::kWrite) &&
-      !std::ranges::all_of(part.votes, &Vote::is_read_only)) {
+  if (!session.permissions.contains(Permission::kWrite) &&
+      (kind == PartKind::kAddFlushFence ||
+       (kind == PartKind::kDecide && !std::ranges::all_of(part.votes, &Vote::is_read_only)))) {
     return refuse_part(make_denial_error(session, *request.command));
   }
-  const bool is_read = kind == PartKind::kRead || kind == PartKind::kValidate;
+  const bool is_read = kind == PartKind::kRead || kind == PartKind::kValidate || part.is_fence();
   // Every part needs the primary, also one without keys.
   Unit unit{request,
             {.is_write = !is_read || !writer_,
@@ -220,6 +221,9 @@ void Executor::run_part(Unit& unit, Attempt& attempt, ReplyWriter& reply) {
     unit.outcome = release_part(header, attempt.session);
     return reply.write_ok();
   }
+  if (unit.part->is_fence()) [[unlikely]] {
+    return run_fence_part(unit, attempt, reply);
+  }
   unit.outcome = header.observes_watches ? admit_watched_keys(unit, attempt) : Admission{};
   if (!unit.outcome.is_granted()) {
     return;
@@ -248,7 +252,36 @@ Admission Executor::release_part(const PartHeader& header, const Session& sessio
     keyspace_.change_transactions({PrepareRemoval{header.id}});
   }
   read_validations_.remove_read(header.id);
+  fences_.remove_fence(header.id, node_.now.monotonic);
   return {};
+}
+
+void Executor::run_fence_part(Unit& unit, Attempt& attempt, ReplyWriter& reply) {
+  const PartHeader& header = unit.part->header;
+  const MonotonicTime now = node_.now.monotonic;
+  const bool is_blocked = transactions_.has_prepares() ||
+                          (header.kind == PartKind::kAddFence && fences_.has_exclusive_fence());
+  // An overdue prepare may last for any time, so it must delay no other prepare.
+  if (header.kind == PartKind::kRemoveFence ||
+      find_overdue_prepare(transactions_, shard_time_) != nullptr) {
+    fences_.remove_fence(header.id, now);
+  } else {
+    fences_.add_fence(header.id, get_lock_wait(attempt.session).start_time + header.timeout,
+                      header.kind == PartKind::kAddFlushFence);
+    if (Admission admission = is_blocked ? wait_for_lock({}, unit, attempt) : Admission{};
+        admission.wait_reason != WaitReason::kNone) {
+      unit.outcome = std::move(admission);
+      return;
+    }
+  }
+  uint64_t outcome_sum = 0;
+  for (const auto& [shard_id, peer] : transactions_.get_peers()) {
+    outcome_sum += peer.applied_sequence.value;
+  }
+  reply.write_array_header(3);
+  reply.write_integer(is_blocked ? -1 : static_cast<int64_t>(outcome_sum & INT64_MAX));
+  reply.write_count(fences_.count_added_exclusive_fences());
+  reply.write_integer(fences_.compute_cooldown(now) / 1ms);
 }
 
 void Executor::run_part_commands(Unit& unit, Attempt& attempt, ReplyWriter& reply) {
@@ -325,6 +358,12 @@ void Executor::run_part_commands(Unit& unit, Attempt& attempt, ReplyWriter& repl
 
 Admission Executor::admit_part(const Unit& unit, Attempt& attempt) {
   const PartHeader& header = unit.part->header;
+  if (!fences_.is_empty() && (header.kind == PartKind::kPrepare ||
+                              (header.kind == PartKind::kRead && fences_.has_exclusive_fence())))
+      [[unlikely]] {
+    fences_.record_refusal(node_.now.monotonic);
+    return {.refusal = Error{std::string(kFenceRefusal)}};
+  }
   const LockObstacle obstacle{get_first_slot(unit.requirements.keys).value_or(Slot{})};
   if (header.kind == PartKind::kPrepare) {
     if (node_.cluster_map.find_shard(header.decider_id) == nullptr ||

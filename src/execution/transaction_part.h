@@ -21,6 +21,7 @@ struct TransactionPart {
     return header.kind == PartKind::kPrepare ||
            (header.kind == PartKind::kRead && header.needs_validation);
   }
+  bool is_fence() const { return header.kind >= PartKind::kAddFence; }
   bool is_exported(std::string_view name) const {
     return std::ranges::binary_search(header.exports, name, {}, &ExportedKey::name);
   }

@@ -5,6 +5,7 @@
 #include "commands/argument_parsing.h"
 #include "commands/data/scan_cursor.h"
 #include "commands/data/scan_options.h"
+#include "proxy/fenced_operation.h"
 
 namespace slotkv {
 namespace {
@@ -42,25 +43,33 @@ void write_elements(std::span<const std::string_view> elements, ReplyWriter& rep
 }
 
 // FLUSHALL and FLUSHDB. Each slot is named to one shard at a time, until that shard has owned it.
-class FlushOperation final : public ClusterOperation {
+class FlushOperation final : public FencedOperation {
  public:
-  FlushOperation(const Request& request, ProxyServices& proxy)
-      : has_valid_options_(has_valid_flush_options(request.arguments, 1)),
+  FlushOperation(const Request& request, ProxyServices& proxy, const RequestPipeline& pipeline)
+      : FencedOperation(proxy, pipeline),
+        has_valid_options_(has_valid_flush_options(request.arguments, 1)),
         routes_(proxy.routes),
         command_id_(std::to_string(proxy.random.draw_below(INT64_MAX) + 1)) {}
 
   bool has_effects() const override { return true; }
-
-  // A node of format version 4 takes no command ID, and refuses to queue the command.
-  bool can_repeat_after_error(std::string_view error) const override {
-    return !command_id_.empty() && error.starts_with("EXECABORT");
-  }
 
   std::optional<Round> plan_round(std::vector<ShardReply> replies, ReplyWriter& reply) override {
     if (!has_valid_options_) {
       reply.write_error(kSyntaxError);
       return std::nullopt;
     }
+    return FencedOperation::plan_round(std::move(replies), reply);
+  }
+
+ private:
+  // A node of format version 4 takes no command ID, and refuses to queue the command.
+  bool can_repeat_fenced_round(std::string_view error) const override {
+    return !command_id_.empty() && error.starts_with("EXECABORT");
+  }
+
+  void write_result(ReplyWriter& reply) const override { reply.write_ok(); }
+
+  std::optional<Round> plan_fenced_round(std::vector<ShardReply> replies) override {
     for (size_t index = 0; index < replies.size(); ++index) {
       if (replies[index].bytes.get_view().starts_with('-')) {
         command_id_.clear();
@@ -74,7 +83,6 @@ class FlushOperation final : public ClusterOperation {
     SlotSet missing_slots = routes_.list_assigned_slots();
     missing_slots.erase_set(flushed_slots_);
     if (missing_slots.is_empty()) {
-      reply.write_ok();
       return std::nullopt;
     }
     Round round{{encode_command({"CLUSTER", "MYSLOTS"})},
@@ -93,7 +101,6 @@ class FlushOperation final : public ClusterOperation {
     return round;
   }
 
- private:
   bool has_valid_options_;
   const RoutingTable& routes_;
   std::string command_id_;            // With it, a continuous backup lists all rounds as one event.
@@ -103,14 +110,22 @@ class FlushOperation final : public ClusterOperation {
 
 // DBSIZE and KEYS. A slot that moves meanwhile can be in two replies or in none. The
 // shards involved are then asked again, until the replies cover each slot once.
-class WholeKeyspaceOperation final : public ClusterOperation {
+class WholeKeyspaceOperation final : public FencedOperation {
  public:
-  WholeKeyspaceOperation(const Request& request, const RoutingTable& routes)
-      : spec_(*request.command), command_(encode_command(request.arguments)), routes_(routes) {}
+  WholeKeyspaceOperation(const Request& request, ProxyServices& proxy,
+                         const RequestPipeline& pipeline)
+      : FencedOperation(proxy, pipeline),
+        spec_(*request.command),
+        command_(encode_command(request.arguments)),
+        routes_(proxy.routes) {}
 
   bool has_large_replies() const override { return spec_.name == "keys"; }
 
-  std::optional<Round> plan_round(std::vector<ShardReply> replies, ReplyWriter& reply) override {
+ private:
+  std::optional<Round> plan_fenced_round(std::vector<ShardReply> replies) override {
+    if (replies.empty()) {
+      results_.clear();
+    }
     for (ShardReply& shard_reply : replies) {
       results_.insert_or_assign(shard_reply.shard->id, CoveredReply(std::move(shard_reply.bytes)));
     }
@@ -123,11 +138,9 @@ class WholeKeyspaceOperation final : public ClusterOperation {
       return make_covered_round(command_, routes_.select_slot_per_owner(missing_slots),
                                 /*is_repetition=*/!replies.empty());
     }
-    write_result(reply);
     return std::nullopt;
   }
 
- private:
   void discard_overlapping_results() {
     SlotSet seen_slots;
     SlotSet repeated_slots;
@@ -143,7 +156,7 @@ class WholeKeyspaceOperation final : public ClusterOperation {
                   [&](const auto& entry) { return entry.second.slots.overlaps(repeated_slots); });
   }
 
-  void write_result(ReplyWriter& reply) const {
+  void write_result(ReplyWriter& reply) const override {
     int64_t key_count = 0;
     std::vector<std::string_view> keys;
     for (const auto& [id, covered] : results_) {
@@ -392,7 +405,7 @@ std::unique_ptr<ClusterOperation> create_cluster_operation(const Request& reques
     return std::make_unique<ScanOperation>(request);
   }
   if (request.command->is_write()) {
-    return std::make_unique<FlushOperation>(request, proxy);
+    return std::make_unique<FlushOperation>(request, proxy, pipeline);
   }
   if (request.command->flags.is_pubsub) {
     return std::make_unique<ShardChannelOperation>(request, proxy.routes);
@@ -403,7 +416,7 @@ std::unique_ptr<ClusterOperation> create_cluster_operation(const Request& reques
   if (name.starts_with("wait")) {
     return std::make_unique<BroadcastOperation>(request, pipeline);
   }
-  return std::make_unique<WholeKeyspaceOperation>(request, proxy.routes);
+  return std::make_unique<WholeKeyspaceOperation>(request, proxy, pipeline);
 }
 
 }  // namespace slotkv

@@ -12,6 +12,9 @@ class ClusterOperation {
     std::vector<Slot> slots;                // The owner of each runs them.
     bool is_repetition = false;             // It waits briefly for the map to change.
     std::vector<std::string> own_commands;  // If any, one for each slot. It precedes `commands`.
+    bool is_fence = false;                  // It needs the primaries, and has no effect on keys.
+    // Only for the first round of an attempt, which discards all earlier replies.
+    std::optional<MonotonicTime> attempt_time;
   };
 
   virtual ~ClusterOperation() = default;

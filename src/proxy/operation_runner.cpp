@@ -33,8 +33,8 @@ OperationRunner::Progress OperationRunner::run_round(ReplyWriter& reply) {
   std::string_view error;
   for (const ShardReply& shard_reply : replies_) {
     const std::string_view bytes = shard_reply.bytes.get_view();
-    may_have_applied_ |= has_started_ && operation_->has_effects() &&
-                         (!bytes.starts_with('-') || bytes.starts_with("-UNKNOWN"));
+    may_have_applied_ |=
+        has_round_with_effects_ && (!bytes.starts_with('-') || bytes.starts_with("-UNKNOWN"));
     if (error.empty() && bytes.starts_with('-') &&
         !operation_->can_repeat_after_error(extract_command_error(bytes))) {
       error = extract_command_error(bytes);
@@ -66,7 +66,11 @@ OperationRunner::Progress OperationRunner::run_round(ReplyWriter& reply) {
   if (!round) {
     return Progress::kFinished;
   }
-  if (round->is_repetition) {
+  has_round_with_effects_ = operation_->has_effects() && !round->is_fence;
+  if (round->attempt_time) {
+    deadline_.reset();
+    pipeline_.release_operation_bytes();
+  } else if (round->is_repetition) {
     deadline_ = deadline_.value_or(proxy_.now + proxy_.settings.retry_timeout);
     if (proxy_.now >= *deadline_) {
       return write_error(format_text("CLUSTERDOWN No shard serves slot {}", round->slots[0].value),
@@ -108,13 +112,14 @@ void OperationRunner::submit_round(const ClusterOperation::Round& round) {
         round.own_commands.empty() ? "" : round.own_commands[replies_.size()];
     replies_.push_back({.slot = slot, .available_bytes = &available_bytes_});
     auto request = std::make_unique<PendingRequest>();
-    request->route = route_;
+    request->route = round.is_fence ? RequestRoute{.reads_keys = true} : route_;
     request->route.slot = slot;
     request->generated_bytes.get_mutable().append(prefix).append(own_command).append(suffix);
     request->preceding_reply_count = is_transaction ? 1 + command_count : 0;
     request->capture = &replies_.back();
-    request->retry.get_mutable().retry_time =
-        round.is_repetition ? proxy_.now + kRepetitionDelay : MonotonicTime();
+    request->retry.get_mutable().retry_time = round.is_repetition
+                                                  ? proxy_.now + kRepetitionDelay
+                                                  : round.attempt_time.value_or(MonotonicTime());
     pipeline_.submit_request(std::move(request));
   }
 }

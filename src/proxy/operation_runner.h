@@ -30,6 +30,7 @@ class OperationRunner {
   // In ProxyServices::collecting_client_ids.
   std::optional<std::list<ClientId>::iterator> queue_position_;
   bool has_started_ = false;
+  bool has_round_with_effects_ = false;  // `replies_` are those of one.
   bool may_have_applied_ = false;
   std::optional<MonotonicTime> deadline_;  // For repetitions.
   size_t available_bytes_ = 0;             // For the replies of this round.

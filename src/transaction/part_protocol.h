@@ -38,6 +38,13 @@ enum class PartKind : uint8_t {
   // Replies OK if the keys of the kRead with `id` have been unchanged and free of write locks since
   // then, a null array if a watched key has changed, and otherwise kConflictCode.
   kValidate,
+  // Refuses new prepares for `timeout`, or until a kRemoveFence or kRelease of `id`, and waits for
+  // the present ones. The reply has three integers: a sum that each applied outcome raises, or -1
+  // while a prepare exists; the number of kAddFlushFence so far; and the milliseconds for which the
+  // proxy should add no further fence. A node of 0.4.0 answers kMalformedPartError.
+  kAddFence,
+  kAddFlushFence,  // It also refuses a kRead, and a kAddFence waits for it.
+  kRemoveFence,    // It has the same reply, and does not wait.
 };
 
 // "TXFAILED <index> <error>": the part's command at the zero-based `index` has failed.
@@ -50,6 +57,7 @@ inline constexpr std::string_view kStalledDeciderRefusal = "TXCONFLICT the decid
 // has been recovered. Retry with a longer `timeout`.
 inline constexpr std::string_view kStaleVoteCode = "TXSTALE";
 inline constexpr std::string_view kExpiredVoteRefusal = "TXSTALE a key has expired since the vote";
+inline constexpr std::string_view kFenceRefusal = "TXSTALE a listing or flush has fenced the shard";
 // Two causes of kStaleVoteCode that the next attempt must address. The first is followed by pairs
 // of a participant's ID and the PartHeader::allowance_bytes that it needs, and the second by the
 // milliseconds between the parts that have relative deadlines.
@@ -108,7 +116,7 @@ struct PartHeader {
   bool shares_read_exports = false;
 
   bool is_valid() const {
-    return kind <= PartKind::kValidate && timeout.count() > 0 && timeout <= kMaxPrepareTimeout;
+    return kind <= PartKind::kRemoveFence && timeout.count() > 0 && timeout <= kMaxPrepareTimeout;
   }
 };
 

@@ -1,49 +1,11 @@
 """Expected failures for limits that the manual states: see README.md#known-issues."""
 
-from concurrent.futures import ThreadPoolExecutor
-
-from harness import get_error_code, make_key, wait_until
-from harness.background import repeat_in_background
+from harness import get_error_code, make_key
 from harness.imports import KnownIssueError, mark_known_issue
 from harness.keys import make_strings, write_strings
 from harness.transfers import migrate_slots
 
-FIRST_KEY, LAST_KEY = make_key(0), make_key(16383)
-
-
-@mark_known_issue("the shards of a proxy's FLUSHALL commit independently", strict=False)
-def test_proxied_flush_keeps_no_part_of_a_transaction(cluster, start_proxy):
-    decider, participant = (shard.wait_for_primary() for shard in cluster.shards)
-    proxy = start_proxy(cluster)
-    # DBSIZE makes the shard of FIRST_KEY the decider.
-    transaction = [["MULTI"], ["SET", FIRST_KEY, 1], ["DBSIZE"], ["SET", LAST_KEY, 1], ["EXEC"]]
-    with proxy.connect() as writer, proxy.connect() as admin, ThreadPoolExecutor(2) as executor:
-        decider.execute("SET", FIRST_KEY, 0)
-        participant.execute("CLIENT", "PAUSE", 60_000, "WRITE")
-        write = executor.submit(writer.execute_pipeline, transaction)
-        wait_until(lambda: participant.get_info()["blocked_clients"], "the prepare waits")
-        flush = executor.submit(admin.execute, "FLUSHALL")
-        wait_until(lambda: decider.execute("DBSIZE") == 0, "the decider is flushed")
-        participant.execute("CLIENT", "UNPAUSE")
-        write.result()
-        assert flush.result() == "OK"
-
-        values = admin.execute("MGET", FIRST_KEY, LAST_KEY)
-
-    if values[0] != values[1]:
-        raise KnownIssueError(f"MGET returned {values}, expected equal values")
-
-
-@mark_known_issue("the shards of a proxy's listing answer at different times", strict=False)
-def test_proxied_listing_shows_no_part_of_a_transaction(cluster, start_proxy):
-    with start_proxy(cluster).connect() as writer, start_proxy(cluster).connect() as reader:
-        writer.execute("SET", FIRST_KEY, 1)
-        renames = [["RENAME", FIRST_KEY, LAST_KEY], ["RENAME", LAST_KEY, FIRST_KEY]]
-        with repeat_in_background(lambda: writer.execute_pipeline(renames)):
-            key_counts = {len(reader.execute("KEYS", "*")) for _ in range(100)}
-
-    if key_counts != {1}:
-        raise KnownIssueError(f"KEYS returned {key_counts} keys, expected 1")
+LAST_KEY = make_key(16383)
 
 
 @mark_known_issue("SCRIPT LOAD succeeds after 1 s without the answer of a shard")

@@ -10,6 +10,7 @@ namespace {
 
 constexpr size_t kDeciderIndex = TransactionPlan::kDeciderIndex;
 constexpr Duration kRefusalRetryDelay = 2ms;
+constexpr Duration kMaxFenceRetryDelay = 10ms;
 
 // If several parts fail, the first of these kinds decides.
 enum class FailureKind : uint8_t {
@@ -306,6 +307,9 @@ void CrossShardRequest::schedule_retry(ShardLinks& shard, std::string_view error
   } else if (has_code(error, kStaleVoteCode) && error.find("has timed out") != error.npos) {
     // No other cause may lengthen the time for which a dead proxy's locks last.
     timeout_ = std::min(2 * timeout_, kMaxPrepareTimeout);
+  } else if (has_code(error, kFenceRefusal)) {
+    retry_time_ =
+        proxy_.now + std::clamp(retry_duration / 4, kRefusalRetryDelay, kMaxFenceRetryDelay);
   } else if (!is_adapted) {
     if (has_code(error, kExpiredVoteRefusal) && ++expired_vote_count_ == 2) {
       move_decider_to_expiring_copy();

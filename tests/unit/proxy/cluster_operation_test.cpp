@@ -3,17 +3,41 @@
 namespace slotkv::simulation {
 namespace {
 
-using ProxyOperationTest = ProxyTest;
+class ProxyOperationTest : public ProxyTest {
+ protected:
+  // Only the other shard receives the deletions.
+  void start_partial_flush() {
+    application.send_command({"FLUSHALL"});
+    // The first part is the probe, and the second adds the fence.
+    while (count_calls(primary, "txn") < 2 || count_calls(foreign_primary, "txn") < 2) {
+      world.run_for(10us);
+    }
+    proxy.pause_process(20ms);
+    world.run_for(10ms);
+    hold_seed_links();
+    world.run_for(30ms);
+  }
+};
 
 TEST_F(ProxyOperationTest, PartialFlushAnswersUnknown) {
+  ASSERT_EQ(application.run_command({"SET", foreign_key, "1"}), "OK");
+  start_partial_flush();
+  for (Machine* machine : shard.machines) {
+    machine->kill_process();
+  }
+  EXPECT_THAT(application.receive_text(), StartsWith("-UNKNOWN"));
+  EXPECT_EQ(application.run_command({"GET", foreign_key}), "nil");
+}
+
+TEST_F(ProxyOperationTest, FlushBesideADeadShardDeletesNothing) {
   ASSERT_EQ(application.run_command({"SET", foreign_key, "1"}), "OK");
   for (Machine* machine : shard.machines) {
     machine->kill_process();
   }
   world.run_for(10ms);
   EXPECT_THAT(application.run_command({"FLUSHALL", "NOW"}), StartsWith("-ERR syntax"));
-  EXPECT_THAT(application.run_command({"FLUSHALL"}), StartsWith("-UNKNOWN"));
-  EXPECT_EQ(application.run_command({"GET", foreign_key}), "nil");
+  EXPECT_THAT(application.run_command({"FLUSHALL"}), StartsWith("-CLUSTERDOWN"));
+  EXPECT_EQ(application.run_command({"GET", foreign_key}), "1");
 }
 
 TEST_F(ProxyOperationTest, ConfigSetWaitsForPausedAndUnlinkedMembers) {
@@ -95,9 +119,7 @@ TEST_F(ProxyOperationTest, RequestWaitsForThePipelinedSubscriptionBeforeIt) {
 TEST_F(ProxyOperationTest, FlushEmptiesEachSlotOnceWhileOneMoves) {
   ASSERT_EQ(application.run_command({"MSET", key, "old", other_key, "old"}), "OK");
   ASSERT_EQ(application.run_command({"SET", foreign_key, "old"}), "OK");
-  hold_seed_links();
-  application.send_command({"FLUSHALL"});
-  world.run_for(20ms);
+  start_partial_flush();
   ASSERT_EQ(other_application.run_command({"SET", foreign_key, "new", "NX"}), "OK");
   migrate_slot(1);
   proxy.release_links();

@@ -108,14 +108,13 @@ TEST_F(ProxyMemoryTest, ConcurrentListingsCollectOneAtATime) {
     client.send_command({"SET", key + std::string(1000, 'x') + std::to_string(index), "1"});
   }
   world.run_for(200ms);
-  proxy.hold_link(foreign_primary);
+  ASSERT_EQ(cluster.connect_to(foreign_primary).run_command({"CLIENT", "PAUSE", "300"}), "OK");
   for (int index = 0; index < 20; ++index) {
     applications.emplace_back(proxy.connect()).send_command({"KEYS", "*"});
   }
   world.run_for(200ms);
   EXPECT_EQ(count_calls(primary, "keys"), 1);
   EXPECT_GT(proxy.get_services().clients.get_totals().buffer_bytes, kKeyCount * 1000);
-  proxy.release_links();
   for (BlockingClient& connection : applications) {
     ASSERT_EQ(connection.receive_reply().elements.size(), kKeyCount);
   }

@@ -1,5 +1,7 @@
 #include "cli/mirror/position_transaction.h"
 
+#include <thread>
+
 #include "cli/concurrency.h"
 #include "cli/random_id.h"
 #include "transaction/part_protocol.h"
@@ -78,6 +80,20 @@ Result<client::Reply> run_attempt(std::span<const PositionPart> parts, Milliseco
              : std::move(reply);
 }
 
+// A proxy's listing fences the shards briefly, which is no reason to apply the parts separately.
+Result<client::Reply> run_unfenced_attempt(std::span<const PositionPart> parts,
+                                           Milliseconds timeout) {
+  constexpr Milliseconds kRetryDelay = 5ms;
+  for (Milliseconds delay{}; delay < kMaxPrepareTimeout; delay += kRetryDelay) {
+    if (Result<client::Reply> reply = run_attempt(parts, timeout);
+        !reply || reply->text != kFenceRefusal) {
+      return reply;
+    }
+    std::this_thread::sleep_for(kRetryDelay);
+  }
+  return Error{std::string(kFenceRefusal)};
+}
+
 // A read waits for the lock of its key.
 Status wait_until_resolved(std::span<const PositionPart> participants) {
   for (const PositionPart& part : participants) {
@@ -96,7 +112,7 @@ Result<bool> run_position_transaction(std::vector<PositionPart> parts) {
   std::ranges::sort(parts, std::greater(),
                     [](const PositionPart& part) { return part.commands.size(); });
   for (Milliseconds timeout = kFirstPrepareTimeout; timeout <= kMaxPrepareTimeout; timeout *= 2) {
-    SLOTKV_ASSIGN_OR_RETURN(const client::Reply reply, run_attempt(parts, timeout));
+    SLOTKV_ASSIGN_OR_RETURN(const client::Reply reply, run_unfenced_attempt(parts, timeout));
     if (!reply.elements.empty()) {
       SLOTKV_RETURN_IF_ERROR(wait_until_resolved(std::span(parts).first(parts.size() - 1)));
       return true;

@@ -1,0 +1,181 @@
+#include "proxy/fenced_operation.h"
+
+#include <algorithm>
+
+namespace slotkv {
+namespace {
+
+// For as long, an unavailable shard or a dead proxy delays the transactions of other shards. A
+// flush has the longer one, because it cannot be repeated.
+constexpr Milliseconds kListingLease{50};
+constexpr Milliseconds kFlushLease{1000};
+constexpr Milliseconds kMaxLease{2000};
+constexpr Duration kAttemptDelay = 20ms;
+constexpr uint32_t kMinAttemptCount = 4;
+
+// The second is from a node of 0.3.0, and the third from a shard that is being upgraded from that.
+bool is_legacy_refusal(std::string_view error) {
+  return error.starts_with(kMalformedPartError) || error.starts_with("ERR unknown command") ||
+         error.starts_with("CROSSSLOT");
+}
+
+}  // namespace
+
+FencedOperation::~FencedOperation() { release_fences(); }
+
+bool FencedOperation::can_repeat_after_error(std::string_view error) const {
+  return phase_ == Phase::kRunning ? can_repeat_fenced_round(error) : is_legacy_refusal(error);
+}
+
+std::optional<ClusterOperation::Round> FencedOperation::plan_round(std::vector<ShardReply> replies,
+                                                                   ReplyWriter& reply) {
+  switch (phase_) {
+    case Phase::kIdle: {
+      // No fence is added before all shards have answered, and have reported their cooldown.
+      lease_ = has_effects() ? kFlushLease : kListingLease;
+      phase_ = Phase::kProbing;
+      Round probe = make_fence_round(PartKind::kRemoveFence);
+      return probe.slots.size() > 1 ? probe : continue_attempt({}, reply);
+    }
+    case Phase::kProbing:
+      parse_versions(replies);
+      return has_legacy_node_ ? continue_attempt({}, reply) : begin_attempt();
+    case Phase::kAddingFences:
+      return handle_added_fences(replies, reply);
+    case Phase::kRunning:
+      return continue_attempt(std::move(replies), reply);
+    case Phase::kRemovingFences:
+      break;
+  }
+  return end_attempt(replies, reply);
+}
+
+ClusterOperation::Round FencedOperation::begin_attempt() {
+  TransactionId& last_id = proxy_.cross_shard.last_id;
+  id_ = last_id = {last_id.origin, last_id.sequence + 1};
+  initial_versions_.clear();
+  has_run_ = false;
+  attempt_time_ = std::max(cooldown_end_time_,
+                           proxy_.now + (failed_attempt_count_ > 0 ? kAttemptDelay : Duration{}));
+  if (failed_attempt_count_ == 0) {
+    first_attempt_time_ = attempt_time_;
+  }
+  phase_ = Phase::kAddingFences;
+  Round round = make_fence_round(has_effects() ? PartKind::kAddFlushFence : PartKind::kAddFence);
+  round.attempt_time = attempt_time_;
+  for (const Slot slot : round.slots) {
+    fenced_shard_indexes_.push_back(proxy_.routes.get_owner_index(slot));
+  }
+  return round;
+}
+
+std::optional<ClusterOperation::Round> FencedOperation::handle_added_fences(
+    std::span<const ShardReply> replies, ReplyWriter& reply) {
+  initial_versions_ = parse_versions(replies);
+  if (has_legacy_node_) {
+    release_fences();
+    return continue_attempt({}, reply);
+  }
+  const bool has_prepares = std::ranges::any_of(
+      initial_versions_, [](const auto& entry) { return entry.second.outcome_sum < 0; });
+  // On slow links no attempt has half of its lease left.
+  const bool may_outlast_lease = has_effects() && proxy_.now - attempt_time_ > lease_ / 2 &&
+                                 failed_attempt_count_ + 1 < kMinAttemptCount;
+  Round removal = make_fence_round(PartKind::kRemoveFence);
+  const bool has_new_owner = std::ranges::any_of(removal.slots, [this](Slot slot) {
+    return !initial_versions_.contains(proxy_.routes.find_owner(slot)->id);
+  });
+  if (has_prepares || may_outlast_lease || has_new_owner) {
+    phase_ = Phase::kRemovingFences;
+    return removal;
+  }
+  return continue_attempt({}, reply);
+}
+
+std::optional<ClusterOperation::Round> FencedOperation::continue_attempt(
+    std::vector<ShardReply> replies, ReplyWriter& reply) {
+  phase_ = Phase::kRunning;
+  has_run_ = true;
+  for (const ShardReply& shard_reply : replies) {
+    if (shard_reply.shard != nullptr) {
+      initial_versions_.try_emplace(shard_reply.shard->id);
+    }
+  }
+  if (std::optional<Round> round = plan_fenced_round(std::move(replies))) {
+    return round;
+  }
+  if (has_legacy_node_ || (fenced_shard_indexes_.empty() && initial_versions_.size() <= 1)) {
+    write_result(reply);
+    return std::nullopt;
+  }
+  phase_ = Phase::kRemovingFences;
+  return make_fence_round(PartKind::kRemoveFence);
+}
+
+std::optional<ClusterOperation::Round> FencedOperation::end_attempt(
+    std::span<const ShardReply> replies, ReplyWriter& reply) {
+  ShardVersions versions = parse_versions(replies);
+  std::erase_if(fenced_shard_indexes_, [&](ShardIndex index) {
+    return versions.contains(proxy_.routes.get_shard_at(index).id);
+  });
+  release_fences();
+  // A shard without a fence passes if it has never been a participant.
+  for (const auto& [shard_id, version] : versions) {
+    initial_versions_.try_emplace(shard_id);
+  }
+  if (has_run_ && (has_legacy_node_ || versions == initial_versions_)) {
+    write_result(reply);
+    return std::nullopt;
+  }
+  if (has_run_ && has_effects()) {
+    ++proxy_.statistics.unknown_outcome_count;
+    reply.write_error(
+        "UNKNOWN All shards have applied the command, but a part of a concurrent cross-shard "
+        "transaction may remain. Repeat the command");
+    return std::nullopt;
+  }
+  if (++failed_attempt_count_ >= kMinAttemptCount &&
+      proxy_.now - first_attempt_time_ >= proxy_.settings.retry_timeout) {
+    reply.write_error(make_error(
+        "LOCKED Cross-shard transactions have overlapped each attempt for {} ms (retry-timeout-ms)",
+        proxy_.settings.retry_timeout / 1ms));
+    return std::nullopt;
+  }
+  // One late reply, as during a failover, must not lengthen the lease much.
+  lease_ = std::clamp(std::chrono::ceil<Milliseconds>(2 * (proxy_.now - attempt_time_)), lease_,
+                      std::min(4 * lease_, kMaxLease));
+  return begin_attempt();
+}
+
+ClusterOperation::Round FencedOperation::make_fence_round(PartKind kind) const {
+  ByteBuffer request;
+  append_part_request(request, {.kind = kind, .id = id_, .timeout = lease_}, {});
+  return {.commands = {std::string(request.get_view())},
+          .slots = proxy_.routes.select_slot_per_owner(proxy_.routes.list_assigned_slots()),
+          .is_fence = true};
+}
+
+FencedOperation::ShardVersions FencedOperation::parse_versions(
+    std::span<const ShardReply> replies) {
+  ShardVersions versions;
+  for (const ShardReply& shard_reply : replies) {
+    const std::vector<std::string_view> elements = split_array_reply(shard_reply.bytes.get_view());
+    if (elements.size() != 3) {
+      has_legacy_node_ = true;
+      continue;
+    }
+    versions[shard_reply.shard->id] = {get_reply_integer(elements[0]),
+                                       has_effects() ? 0 : get_reply_integer(elements[1])};
+    cooldown_end_time_ =
+        std::max(cooldown_end_time_, proxy_.now + Milliseconds(get_reply_integer(elements[2])));
+  }
+  return versions;
+}
+
+void FencedOperation::release_fences() {
+  for (const ShardIndex index : std::exchange(fenced_shard_indexes_, {})) {
+    proxy_.cross_shard.releases.send_release(proxy_.routes.get_shard_at(index), id_, frame_header_);
+  }
+}
+
+}  // namespace slotkv

@@ -1,0 +1,44 @@
+#pragma once
+
+#include <map>
+#include <optional>
+
+#include "util/clock.h"
+#include "util/transaction_id.h"
+
+namespace slotkv {
+
+// The fences of a primary, which refuse new prepares while a proxy lists or flushes all shards.
+// They affect only liveness, because the proxy validates its result. So they are no replicated
+// state. See docs/internals/cross-shard-protocol.md.
+class PrepareFences {
+ public:
+  // Does nothing if `id` has a fence. An exclusive one also refuses cross-shard reads.
+  void add_fence(TransactionId id, MonotonicTime deadline, bool is_exclusive);
+  void remove_fence(TransactionId id, MonotonicTime now);
+  void remove_expired_fences(MonotonicTime now);
+
+  bool is_empty() const { return fences_.empty(); }
+  bool has_exclusive_fence() const;
+  uint64_t count_added_exclusive_fences() const { return added_exclusive_count_; }
+  void record_refusal(MonotonicTime now) {
+    first_refusal_time_ = first_refusal_time_.value_or(now);
+  }
+  // Returns how long proxies should add no fence, so that refusals take a small share of the time.
+  Duration compute_cooldown(MonotonicTime now) const;
+
+ private:
+  struct Fence {
+    MonotonicTime deadline;
+    bool is_exclusive = false;
+  };
+
+  void charge_refusals(MonotonicTime end_time);
+
+  std::map<TransactionId, Fence> fences_;
+  uint64_t added_exclusive_count_ = 0;
+  std::optional<MonotonicTime> first_refusal_time_;  // Since the last charge_refusals.
+  MonotonicTime cooldown_end_time_;
+};
+
+}  // namespace slotkv
