@@ -12,6 +12,7 @@ namespace {
 constexpr Duration kMaxFirstEntryAge = 1s;
 // A member's memory limits bind the shard through a short pause, but not once it is down.
 constexpr Duration kMemoryLimitLifetime = 2s;
+constexpr Duration kLogProbeInterval = 1s;
 
 NodeId get_member_id(const Replicator& replicator) { return replicator.get_peer().id; }
 
@@ -584,13 +585,20 @@ bool RaftLeader::must_leave_at_once() const {
 }
 
 // A replica's unfinished write is a sample by itself. Beside one of this node, the replicas must
-// write too, to show that they do not share the stall.
+// write too, to show that they do not share the stall. Whether a voter with a directory fault is
+// suspended can depend on its log, which an idle shard does not test.
 bool RaftLeader::needs_disk_probe() const {
   const SlowMemberDetector& detector = health_.get_detector();
+  const auto has_untested_log = [&](const Replicator& replicator) {
+    return replicator.can_acknowledge() && !replicator.is_usable() &&
+           log_.find_suspension() == nullptr &&
+           shard_clock_.get_time() - log_.get_last_time() >= kLogProbeInterval;
+  };
   return detector.is_disk_suspected(log_.get_node_id()) ||
          std::ranges::any_of(replicators_, [&](const Replicator& replicator) {
            return replicator.get_match_index() == log_.get_last().index &&
-                  detector.is_disk_suspected(get_member_id(replicator));
+                  (detector.is_disk_suspected(get_member_id(replicator)) ||
+                   has_untested_log(replicator));
          });
 }
 

@@ -143,6 +143,34 @@ TEST_P(IdleShardTest, WritesResumeAfterAResetBesideAFailedDisk) {
 INSTANTIATE_TEST_SUITE_P(All, IdleShardTest,
                          testing::Combine(testing::Values(0, 2), testing::Bool()));
 
+// The parameter is whether the disk stalls instead of failing.
+class IdleShardZonesTest : public ShardTest, public testing::WithParamInterface<bool> {};
+
+// Only a log write shows that the voter cannot acknowledge, and so permits these witnesses.
+TEST_P(IdleShardZonesTest, WritesResumeAfterAResetWithAllWitnessCandidatesInAReplicaZone) {
+  for (Machine& machine : cluster.get_machines()) {
+    if (machine.is_running()) {
+      machine.get_services().settings.profile.zone = &machine == &primary         ? "primary"
+                                                     : &machine == &other_replica ? "faulty"
+                                                                                  : "replica";
+    }
+  }
+  world.run_for(20s);
+  if (GetParam()) {
+    other_replica.stall_disk(3600s);
+  } else {
+    other_replica.get_disk().get_faults().error_probability = 1;
+  }
+  world.run_for(12s);
+
+  replica.lose_power();
+  replica.start_process();
+
+  EXPECT_TRUE(wait_for_write(cluster, shard, kMaxOutage));
+}
+
+INSTANTIATE_TEST_SUITE_P(All, IdleShardZonesTest, testing::Bool());
+
 // The server's log has its own directory, and still works.
 class StalledDirectoryTest : public testing::Test {
  protected:
