@@ -26,6 +26,12 @@ class LagLimiter {
       advance_limit(now, end_offset);
     }
   }
+  bool has_limit() const { return limit_.has_value(); }
+  // For a member that has failed. A new limit needs another grace period of progress.
+  void clear_limit() {
+    limit_.reset();
+    late_time_.reset();
+  }
 
   // Whether heavy writers and transfers must wait.
   bool is_exceeded(uint64_t end_offset) const { return limit_ && end_offset >= limit_->offset; }

@@ -39,12 +39,14 @@ SnapshotSender* Replicator::find_snapshot_sender() const {
   return state != nullptr ? state->sender.get() : nullptr;
 }
 
-bool Replicator::has_failed(Duration expected_stall) const {
+bool Replicator::has_stopped_storing(Duration expected_stall) const {
   const Duration fault_duration = clock_.get_time() - disk_fault_time_.value_or(clock_.get_time());
   const Duration timeout = detector_.get_response_timeout();
-  return detector_.get_silence() >= timeout ||
-         fault_duration >= std::max(timeout, expected_stall) ||
-         (last_reply_ && last_reply_->has_directory_fault);
+  return detector_.get_silence() >= timeout || fault_duration >= std::max(timeout, expected_stall);
+}
+
+bool Replicator::has_failed(Duration expected_stall) const {
+  return has_stopped_storing(expected_stall) || (last_reply_ && last_reply_->has_directory_fault);
 }
 
 bool Replicator::is_lagging() const {
@@ -333,6 +335,9 @@ MonotonicTime Replicator::compute_send_time() {
 void Replicator::flush_output(bool should_campaign) {
   if (SnapshotSender* sender = find_snapshot_sender()) {
     advance_snapshot(*sender);
+  }
+  if (lag_limiter_.has_limit() && has_stopped_storing(/*expected_stall=*/{})) [[unlikely]] {
+    lag_limiter_.clear_limit();
   }
   lag_limiter_.update_limit(clock_.get_time(), log_.get_entries().get_last_offset());
   next_send_time_ = compute_send_time();

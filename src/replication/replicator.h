@@ -112,6 +112,8 @@ class Replicator {
   MonotonicTime get_next_wakeup() const;
 
  private:
+  // The first two conditions of has_failed.
+  bool has_stopped_storing(Duration expected_stall) const;
   SnapshotSender* find_snapshot_sender() const;
   LogSpace get_log_space_after(LogIndex index) const;
   // Returns the size of the next entry if the member has no space for it, or else zero.

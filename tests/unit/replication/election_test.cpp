@@ -515,6 +515,22 @@ TEST_F(CatchUpTest, SlowVoterThatStallsLimitsNoWrite) {
   EXPECT_EQ(offer_writes(2s), 2s / kWriteInterval);
 }
 
+TEST_F(CatchUpTest, SlowVoterThatDiesLimitsNoWrite) {
+  other_replica.set_disk_latency(100ms);
+  offer_writes(3s);
+  other_replica.kill_process();
+  offer_writes(600ms);
+  EXPECT_EQ(offer_writes(1s), 1s / kWriteInterval);
+}
+
+TEST_F(CatchUpTest, SlowVoterWhoseWritesFailLimitsNoWrite) {
+  other_replica.set_disk_latency(100ms);
+  offer_writes(3s);
+  other_replica.get_disk().get_faults().error_probability = 1;
+  offer_writes(900ms);
+  EXPECT_EQ(offer_writes(1s), 1s / kWriteInterval);
+}
+
 TEST_F(CatchUpTest, StalledVoterDelaysNoWrite) {
   offer_writes(1s);
   other_replica.stall_disk(900ms);
