@@ -28,6 +28,7 @@ bool NodeFeeds::update_feeds() {
                                     node_.settings.keyspace_event_flags,
                                     node_.keyspace.get_transactions(),
                                     !node_.keyspace.get_open_effects().empty(),
+                                    node_.settings.durability == Durability::kReplicated,
                                     has_output_capacity};
   const auto is_closed = [this](ClientId id) {
     const ClientConnection* connection = clients_.find_connection(id);

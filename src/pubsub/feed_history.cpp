@@ -11,7 +11,9 @@ void FeedHistory::append_entry(const LogEntry& entry, bool has_notifications) {
   if (position.index != applied_position_.index + 1) [[unlikely]] {
     skip_to({position.term, LogIndex{position.index.value - 1}});
   }
-  applied_position_ = position;
+  if (std::exchange(applied_position_, position).term != position.term) [[unlikely]] {
+    term_starts_.push_back(position);
+  }
   if (!has_notifications) [[likely]] {
     return;
   }
@@ -37,6 +39,13 @@ void FeedHistory::skip_to(LogPosition position) {
   entries_.clear();
   unstamped_count_ = 0;
   start_index_ = position.index;
+  term_starts_ = {position};
+}
+
+Term FeedHistory::find_term(LogIndex index) const {
+  return std::prev(std::ranges::upper_bound(term_starts_.begin() + 1, term_starts_.end(), index, {},
+                                            &LogPosition::index))
+      ->term;
 }
 
 void FeedHistory::stamp_entries(KeyEventFlags event_flags) {

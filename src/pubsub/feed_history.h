@@ -34,6 +34,8 @@ class FeedHistory {
 
   LogIndex get_start_index() const { return start_index_; }
   FeedCursor get_end_cursor() const { return make_feed_cursor(applied_position_); }
+  // Of the entry at `index`, or of the nearest one that the history covers.
+  Term find_term(LogIndex index) const;
   const std::deque<Entry>& get_entries() const { return entries_; }
   Iterator find_entry_after(LogIndex index) const;
   size_t count_bytes_after(LogIndex index) const;
@@ -44,6 +46,7 @@ class FeedHistory {
   uint64_t end_offset_ = 0;
   LogIndex start_index_;
   LogPosition applied_position_;
+  std::vector<LogPosition> term_starts_{LogPosition{}};  // In log order.
   size_t unstamped_count_ = 0;
 };
 

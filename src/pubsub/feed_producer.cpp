@@ -23,6 +23,7 @@ constexpr size_t kCongestionBytes = 4 * kMiB;
 // The history exceeds its limit by up to this factor for a consumer that is reading, because one
 // entry can be larger than the limit.
 constexpr size_t kMaxHistoryOverdraftFactor = 4;
+constexpr uint64_t kElectionNumberMask = (uint64_t{1} << kElectionNumberBits) - 1;
 
 // The table and the session each have a copy of `name`.
 size_t compute_topic_bytes(SubscriptionKind kind, std::string_view name) {
@@ -199,7 +200,7 @@ bool FeedProducer::advance_response(const ConsumerAddress& address, Session& ses
   if (request.header.scope == FeedScope::kRegistration) {
     response.barrier_time = request.subscribe_time;
   } else {
-    position_cursor(session);
+    position_cursor(session, environment.may_reuse_indexes);
     // A consumer that waits still gets empty responses, so it does not turn to another member.
     scan_entries(session, [&] {
       if (copied_large_bytes_ < kMaxCopiedLargeBytes &&
@@ -224,15 +225,26 @@ bool FeedProducer::advance_response(const ConsumerAddress& address, Session& ses
       response.status == FeedStatus::kEnded || response.barrier_time > request.barrier_time ||
       response.has_gap || !response.batches.empty() || session.scanned_bytes >= kMaxScannedBytes ||
       (request.awaited_index != LogIndex{} && response.cursor.index >= request.awaited_index);
-  response.dependency_digest = dependency_digest_;
-  if (is_due && request.dependency_digest != dependency_digest_) {
+  response.dependency_digest = environment.may_reuse_indexes
+                                   ? add_term_to_digest(request, response.cursor.index)
+                                   : dependency_digest_;
+  if (is_due && request.dependency_digest != response.dependency_digest) {
     response.dependencies = dependencies_;
   }
   return is_due;
 }
 
+// A consumer of any release returns the digest with the cursor, so its low bits can carry the
+// election number of the cursor's entry. A member that is behind `cursor_index` repeats them.
+uint64_t FeedProducer::add_term_to_digest(const FeedRequest& request, LogIndex cursor_index) const {
+  const uint64_t term = cursor_index > history_.get_end_cursor().index
+                            ? request.dependency_digest
+                            : history_.find_term(cursor_index).value;
+  return (dependency_digest_ & ~kElectionNumberMask) | (term & kElectionNumberMask);
+}
+
 // Starts at the request's cursor, and skips what the history lacks.
-void FeedProducer::position_cursor(Session& session) {
+void FeedProducer::position_cursor(Session& session, bool may_reuse_indexes) {
   const FeedRequest& request = session.request;
   FeedResponse& response = *session.response;
   const FeedCursor end_cursor = history_.get_end_cursor();
@@ -240,7 +252,11 @@ void FeedProducer::position_cursor(Session& session) {
     response.cursor = request.header.cursor.value_or(FeedCursor{});
     response.has_gap = !request.header.cursor && !request.needs_whole_log;
   }
-  if (response.has_gap || response.cursor.epoch != end_cursor.epoch ||
+  const bool is_cursor_lost =
+      may_reuse_indexes && request.header.cursor &&
+      (history_.find_term(request.header.cursor->index).value & kElectionNumberMask) >
+          (request.dependency_digest & kElectionNumberMask);
+  if (response.has_gap || is_cursor_lost || response.cursor.epoch != end_cursor.epoch ||
       response.cursor.index < history_.get_start_index()) {
     response.has_gap = true;
     response.cursor = end_cursor;

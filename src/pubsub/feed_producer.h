@@ -26,6 +26,8 @@ struct FeedEnvironment {
   KeyEventFlags event_flags = 0;
   const TransactionTable& transactions;
   bool has_open_effects = false;  // They will form the primary's next entry.
+  // Under Durability::kReplicated, a power loss makes the shard reuse the indexes of lost entries.
+  bool may_reuse_indexes = false;
   // Whether the output memory has room for a large response to that proxy's circuit.
   std::function<bool(ClientId)> has_output_capacity;
 };
@@ -86,7 +88,8 @@ class FeedProducer {
   // Returns whether the response is due.
   bool advance_response(const ConsumerAddress& address, Session& session,
                         const FeedEnvironment& environment);
-  void position_cursor(Session& session);
+  void position_cursor(Session& session, bool may_reuse_indexes);
+  uint64_t add_term_to_digest(const FeedRequest& request, LogIndex cursor_index) const;
   // Stops before a large entry with messages for `session`, unless it `may_copy_large_entry`.
   void scan_entries(Session& session, const std::function<bool()>& may_copy_large_entry);
   std::optional<Duration> bound_proposal_age(const FeedHistory::Entry& entry) const;

@@ -9,6 +9,7 @@ import pytest
 from faults.checked_load import PROXY_ERRORS
 from faults.delivery_recorder import DeliveryRecorder
 from faults.node_faults import wait_for_write
+from harness import Client
 from harness.power_loss import PowerLossInjector
 from harness.transactions import assert_no_broken_transaction, wait_until_transactions_released
 
@@ -106,3 +107,47 @@ def test_checkers_report_the_loss_of_synced_data(cluster, proxies, deliveries, s
         load.check_replies()
     # A lost write shows as a stale read until another write takes its version.
     assert re.search("lost_write|order_cycle", capsys.readouterr().out)
+
+
+def test_subscriber_is_closed_if_a_replicated_shard_reuses_indexes(
+    start_fault_cluster, start_proxy, cleanup
+):
+    cluster = start_fault_cluster(
+        {"durability": "replicated"}, host_count=3, server_count=1, fault_injection=True
+    )
+    injector = PowerLossInjector(cluster.servers, random.Random(1))
+    proxy = start_proxy(cluster)
+    publisher, subscriber, next_subscriber = (
+        cleanup.enter_context(Client(proxy.address)) for _ in range(3)
+    )
+    subscriber.execute("SSUBSCRIBE", "channel")
+    for server in cluster.servers:
+        server.set_disk_fault("sync_stalled")
+    for _ in range(50):
+        publisher.execute("SPUBLISH", "channel", "lost")
+        assert subscriber.read_reply()[-1] == "lost"
+
+    injector.cut_power(cluster.servers, 1.0)
+    restore_power(cluster, cluster.servers)
+
+    assert subscriber.socket.recv(1) == b""
+    next_subscriber.execute("SSUBSCRIBE", "channel")
+    publisher.execute("SPUBLISH", "channel", "next")
+    assert next_subscriber.read_reply()[-1] == "next"
+
+
+def test_subscriber_outlasts_the_failovers_of_a_replicated_shard(
+    start_fault_cluster, start_proxy, cleanup
+):
+    cluster = start_fault_cluster({"durability": "replicated"}, 1)
+    proxy = start_proxy(cluster)
+    publisher, subscriber = (cleanup.enter_context(Client(proxy.address)) for _ in range(2))
+    subscriber.execute("SSUBSCRIBE", "channel")
+    for message in ("first", "second", "third"):
+        primary = cluster.shards[0].wait_for_primary()
+        primary.kill()
+        wait_for_write(cluster.shards[0])
+        publisher.execute("SPUBLISH", "channel", message)
+        assert subscriber.read_reply()[-1] == message
+        primary.start()
+        cluster.wait_until_replicated()
