@@ -57,6 +57,19 @@ class Executor::ScriptCommandRunner final : public ScriptHost {
 
   bool await_catalog() override { return admit_catalog_read(/*allows_stale_state=*/true); }
 
+  bool await_missed_scripts() override {
+    NodeServices& node = executor_.node_;
+    CatalogRefresh& refresh = node.scripts.get_refresh();
+    const MonotonicTime arrival_time = node.now.monotonic - attempt_.progress.waited;
+    if (refresh.start_time >= arrival_time || node.cluster_map.get_shards().size() < 2 ||
+        !is_serving_state(executor_.admission_state_.serving_state)) {
+      return await_catalog();
+    }
+    refresh.request_time = std::max(refresh.request_time, arrival_time);
+    unit_.outcome = {WaitReason::kRouting};
+    return false;
+  }
+
   bool await_libraries() override {
     return is_serving_state(executor_.admission_state_.serving_state)
                ? admit_catalog_read(/*allows_stale_state=*/false)

@@ -85,6 +85,7 @@ void CatalogReplicator::advance_work(bool is_primary, bool can_propose) {
   release_messages(is_primary);
   advance_rounds();
   if (!is_primary) {
+    forward_pull_replies();
     inbox_.clear();
   }
   while (can_propose && !inbox_.empty()) {
@@ -111,11 +112,13 @@ void CatalogReplicator::advance_work(bool is_primary, bool can_propose) {
       send_settings_to_spares();
     }
   }
-  const bool has_work = !rounds_.empty() || !inbox_.empty() || !held_messages_.empty();
+  const bool has_work = !rounds_.empty() || !inbox_.empty() || !held_messages_.empty() ||
+                        node_.scripts.get_refresh().is_requested();
   next_poll_time_ = has_work ? now + kPollInterval : MonotonicTime::max();
   if (!held_changes_.empty()) {
     next_poll_time_ = std::min(next_poll_time_, held_changes_.front().release_time);
   }
+  advance_refresh();
 }
 
 void CatalogReplicator::handle_body(const Route& sender,
@@ -303,6 +306,7 @@ void CatalogReplicator::send_pull_request(const Route& recipient) {
 void CatalogReplicator::receive_body(const Route& sender, CatalogMessage::Body body) {
   if (const auto* confirmation = std::get_if<CatalogMessage::Confirmation>(&body)) {
     record_confirmation(*confirmation);
+    record_refresh_answer(sender, *confirmation);
   } else if (const auto* update = std::get_if<CatalogMessage::SettingsUpdate>(&body)) {
     if (!node_.log.get_shard_id()) {
       update_settings();

@@ -26,8 +26,8 @@ namespace slotkv {
 //
 // No change undoes a later one of its client. See commands/client_presence.h.
 //
-// Announcements repair what a shard has missed. A node with an empty, complete catalog sends
-// nothing.
+// Announcements repair what a shard has missed, and so does a CatalogRefresh. Otherwise a node with
+// an empty, complete catalog sends nothing.
 class CatalogReplicator {
  public:
   CatalogReplicator(NodeServices& node, Keyspace& keyspace, PeerSender& peers,
@@ -47,7 +47,8 @@ class CatalogReplicator {
     next_poll_time_ = MonotonicTime::max();
     if (!node_.scripts.get_submitted_changes().empty() || !rounds_.empty() || !inbox_.empty() ||
         !held_messages_.empty() || !held_changes_.empty() ||
-        node_.now.monotonic >= next_repair_time_) [[unlikely]] {
+        node_.scripts.get_refresh().is_requested() || node_.now.monotonic >= next_repair_time_)
+        [[unlikely]] {
       advance_work(is_primary, can_propose);
     }
   }
@@ -98,6 +99,14 @@ class CatalogReplicator {
     std::shared_ptr<CatalogChange> change;
     MonotonicTime release_time;
   };
+  struct RefreshRound {
+    uint64_t id = 0;
+    MonotonicTime start_time;
+    MonotonicTime retry_time;
+    std::set<ShardId> pending_ids;  // Their catalogs may have more than this node's.
+    std::set<ShardId> answered_ids;
+    std::set<uint64_t> pulled_digests;
+  };
   struct HeldMessage {
     Route recipient;
     CatalogMessage::Body body;
@@ -125,6 +134,12 @@ class CatalogReplicator {
   void repair_divergent_shards(Round& round);
   void probe_silent_shards();
   void record_confirmation(const CatalogMessage::Confirmation& confirmation);
+
+  // The part that serves a CatalogRefresh, in catalog_replicator_refresh.cpp.
+  void advance_refresh();
+  void send_refresh_requests();
+  void forward_pull_replies();
+  void record_refresh_answer(const Route& sender, const CatalogMessage::Confirmation& answer);
 
   // The part of each primary.
   void handle_body(const Route& sender, const CatalogMessage::StoreRequest& request);
@@ -174,6 +189,9 @@ class CatalogReplicator {
   size_t sent_bytes_ = 0;  // In this batch.
   std::set<ShardId>
       silent_shard_ids_;  // Each has missed a round's deadline, and not answered since.
+
+  std::optional<RefreshRound> refresh_round_;
+  std::set<ShardId> unrefreshed_shard_ids_;  // Each has not answered since a refresh timed out.
 
   std::deque<std::pair<Route, CatalogMessage::Body>> inbox_;
   std::deque<HeldMessage> held_messages_;

@@ -1,4 +1,5 @@
 #include <array>
+#include <tuple>
 
 #include "commands/argument_parsing.h"
 #include "commands/command_families.h"
@@ -22,7 +23,7 @@ Result<const Script*> find_by_source(ScriptContext& context, std::string_view so
 
 Result<const Script*> find_by_digest(ScriptContext& context, std::string_view digest) {
   const Script* script = find_known_script(context, digest);
-  if (script == nullptr && context.host.await_catalog()) {
+  if (script == nullptr && context.host.await_missed_scripts()) {
     return Error{std::string(kNoScriptError)};
   }
   return script;
@@ -100,12 +101,17 @@ Status execute_script_exists(ScriptContext& context, ReplyWriter& reply) {
   ScriptEngine& engine = context.node.scripts;
   const Arguments digests = context.arguments.subspan(2);
   reply.write_array_header(digests.size());
+  bool has_missing_script = false;
   for (std::string_view digest : digests) {
     const bool is_cached = engine.get_cache().find_by_digest(digest) != nullptr;
     digest.remove_prefix(digest.starts_with(kScriptKeyPrefix) ? kScriptKeyPrefix.size() : 0);
     const bool is_loaded =
         engine.get_catalog().find_item(kScriptKeyPrefix, to_lower_case(digest)) != nullptr;
     reply.write_integer(is_cached || is_loaded ? 1 : 0);
+    has_missing_script |= !is_cached && !is_loaded;
+  }
+  if (has_missing_script) {
+    std::ignore = context.host.await_missed_scripts();  // A wait discards the reply.
   }
   return {};
 }

@@ -17,7 +17,10 @@ class ScriptHost {
   [[nodiscard]] virtual bool run_command(const Request& request, ReplyWriter& reply) = 0;
   // Precedes a reply that needs every acknowledged change of the ScriptCatalog.
   [[nodiscard]] virtual bool await_catalog() = 0;
-  // Does the same, but also refuses the request on a node that does not serve, or has no primary.
+  // Precedes a reply that reports a script as missing. It includes await_catalog.
+  [[nodiscard]] virtual bool await_missed_scripts() = 0;
+  // Like await_catalog, but also refuses the request on a node that does not serve, or has no
+  // primary.
   [[nodiscard]] virtual bool await_libraries() = 0;
   // Runs the request again later, and discards its present reply.
   virtual void defer_request() = 0;

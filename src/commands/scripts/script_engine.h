@@ -32,6 +32,15 @@ class ScriptInterpreter {
 using InterpreterFactory = std::unique_ptr<ScriptInterpreter> (*)();
 
 // A node's script cache, catalog and interpreter. It allocates nothing before the first script.
+// SCRIPT LOAD skips a silent shard. So before a node reports a script as missing, its
+// CatalogReplicator compares the catalog with those of the other shards.
+struct CatalogRefresh {
+  MonotonicTime request_time = MonotonicTime::min();  // A comparison must start at or after it.
+  MonotonicTime start_time = MonotonicTime::min();    // Of the last finished comparison.
+
+  bool is_requested() const { return request_time > start_time; }
+};
+
 class ScriptEngine {
  public:
   explicit ScriptEngine(InterpreterFactory create_interpreter)
@@ -56,6 +65,7 @@ class ScriptEngine {
   std::vector<std::shared_ptr<CatalogChange>>& get_submitted_changes() {
     return submitted_changes_;
   }
+  CatalogRefresh& get_refresh() { return refresh_; }
 
   ScriptCache& get_cache() { return cache_; }
   const ScriptCache& get_cache() const { return cache_; }
@@ -69,6 +79,7 @@ class ScriptEngine {
   ScriptCache cache_;
   ScriptCatalog catalog_;
   std::vector<std::shared_ptr<CatalogChange>> submitted_changes_;
+  CatalogRefresh refresh_;
   std::unique_ptr<ScriptInterpreter> interpreter_;
   uint64_t next_script_id_ = 1;
 };
