@@ -13,5 +13,10 @@ The test also showed that a mirror did not find a replica that was promoted befo
 
 **Test.** `test_dead_former_primary_that_sentinel_lists_only_causes_a_warning`.
 
-**Open.** Another tester (a model) showed that the failure remains if the former primary died before the mirror started, or if `--to` has a host name and Sentinel an IP address. `unfence_servers`
-takes an unrecorded member for a replica. No fix has been tried. It must not exempt Sentinel's present primary, since this failure is the only guard against an unreachable successor.
+**Second round.** Another tester (a model) showed that the failure remained if the former primary died before the mirror started, or if `--to` had a host name and Sentinel an IP address, because
+an unrecorded member counted as a replica. It now does so only if Sentinel has seen it in that role since the last failover, and the mirror has no record of its run ID. That failure was also the only guard against an
+unreachable successor. `check_sentinel_primary` now refuses that before the source stops its writes, unless Sentinel has the run ID of the mirror's primary for it.
+
+**Cost.** A replica that only an import has fenced, and that died before the last failover, causes a warning instead of a failure.
+
+**Tests.** `test_dead_former_primary_without_a_record_only_causes_a_warning` and `test_unreachable_primary_of_sentinel_stops_no_write`.

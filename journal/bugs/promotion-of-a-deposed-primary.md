@@ -19,7 +19,12 @@ recorded as a primary for a harmless former one: 101 of 1,101 keys remained. The
 fails the check. That also covers the listed servers that the mirror has never fenced. A former primary that returns now blocks the metric and the promotion until it is a replica, and
 `promote` waits up to 2 s for a Sentinel before it stops the source, instead of afterwards.
 
-**Open.** A standalone server that was attached and promoted while no mirror ran cannot be asked without a Sentinel: no server keeps its address. The primary's only trace is one more
-synchronization, which the reconnection of a known replica leaves too. The expected failure is `test_promotion_detects_a_promoted_server_that_no_mirror_has_seen`.
+**Third round.** A standalone server that was attached and promoted while no mirror ran cannot be asked without a Sentinel: no server keeps its address. Its only trace is one more
+synchronization of the primary. `SyncRecord` assigns each of those to a new replication link by its client ID, so a replica that has reconnected or joined explains its own. `promote` fails for any that remains, also after
+a mirror has run again, unless it has `--confirm-primary`. The cost is that flag after a replica has reconnected twice between two checks, which leaves the same counters and links.
+The tests are `test_promotion_detects_a_promoted_server_that_no_mirror_has_seen` and `test_promotion_accepts_the_synchronizations_of_connected_replicas`.
+
+**Open.** A restart or `CONFIG RESETSTAT` erases that count, and a replica's replica never raises it. The primary and the directory then equal those of a history without the successor, so a tool could only demand the flag after
+every restart. The expected failure is `test_promotion_detects_a_server_that_was_promoted_before_a_restart`.
 
 **Tests.** `test_restarted_former_primary_is_not_promoted`, `test_promoted_server_that_only_sentinel_knows_is_asked`, `test_deposed_primary_is_not_promoted`, `test_deposed_cluster_primary_is_not_promoted` and `test_promotion_waits_for_a_stalled_replica`.

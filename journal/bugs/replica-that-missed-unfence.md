@@ -23,9 +23,7 @@ covers the writes under its own ID, and the marker of that ID or the previous on
 **Cost.** `FUNCTION LIST` and the RDB files of a fenced target show one more library, which imports omit. `unfence` of such a target needs `FUNCTION`, `EVAL` and `WAIT`. A primary
 that restarts without an RDB file, or that refused the marker for its memory, needs all recorded servers before the mirror continues. That now includes the nodes of a cluster.
 
-**Limit.** A fence that is lifted by `CONFIG SET` leaves the marker. The mirror then notices only if the unfenced server answers. `CONFIG SET` is not replicated, so the replica's token, marker and
-replication IDs equal those after an ordinary failover. Only its keys differ, and a restarted mirror does not know their earlier values. That leaves the options that the table rejects.
-The expected failure is `test_mirror_keeps_the_writes_after_a_manually_lifted_fence`.
+A fence that `CONFIG SET` lifts leaves the marker. That has [its own check](manually-lifted-fence.md).
 
 **Tests.** `test_copy_of_a_directory_from_before_its_promotion_deletes_nothing`, `test_token_of_a_cluster_replica_that_missed_unfence_is_not_trusted`,
 `test_token_of_a_cluster_primary_that_missed_unfence_is_not_trusted`, `test_token_of_a_replica_that_was_disconnected_during_unfence_is_not_trusted`,

@@ -129,6 +129,15 @@ void visit_stream_parts(const StreamView& stream, const RdbElementVisitor& visit
   }
 }
 
+std::string omit_part_numbers(std::string_view bytes) {
+  ByteReader reader(bytes);
+  StreamPart part{PartKind{reader.read_fixed<uint8_t>()},
+                  {reader.read_varint(), reader.read_varint()}};
+  const std::string header(bytes.substr(0, bytes.size() - reader.get_remaining().size()));
+  std::ranges::generate(part.numbers, [&] { return reader.read_varint(); });
+  return header + std::string(reader.get_remaining());
+}
+
 bool restore_stream_part(KeyWriter& writer, const SlotKey& key, std::string_view bytes) {
   ByteReader reader(bytes);
   StreamPart part{PartKind{reader.read_fixed<uint8_t>()},

@@ -29,6 +29,10 @@ class StreamPartWriter {
 
 void visit_stream_parts(const StreamView& stream, const RdbElementVisitor& visitor);
 
+// Returns the kind, ID and texts of the well-formed part with `bytes`, without its counts and
+// times.
+std::string omit_part_numbers(std::string_view bytes);
+
 // Adds the part with the untrusted `bytes` to `key`, which must be a live stream or not live.
 // Returns false if it is malformed or contradicts the stream.
 [[nodiscard]] bool restore_stream_part(KeyWriter& writer, const SlotKey& key,

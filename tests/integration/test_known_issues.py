@@ -3,8 +3,6 @@
 import socket
 from contextlib import suppress
 
-import pytest
-
 from harness import wait_until
 from harness.certificates import create_certificate
 from harness.imports import KnownIssueError, mark_known_issue, run_import
@@ -50,51 +48,51 @@ def test_cutover_refuses_a_former_primary_of_redis_6_that_has_saved_since_its_re
     assert "--confirm-primary" in result.stderr
 
 
-@pytest.fixture
-def stopped_mirror(start_cluster, start_reference, start_mirror):
-    """The primary and replica of a target, and its mirror."""
-    primary, replica = start_reference("valkey"), start_reference("valkey")
-    replica.replicate_from(primary)
-    mirror = start_mirror(start_cluster(1), primary)
+@mark_known_issue("a restarted server can have any earlier state, and no offset shows which")
+def test_mirror_keeps_the_writes_after_a_manually_lifted_fence_and_a_restart(
+    start_cluster, start_reference, start_mirror, tmp_path
+):
+    config_path = tmp_path / "valkey.conf"
+    config_path.write_text("appendonly yes\nappendfsync always\n")
+    server = start_reference("valkey", config_path)
+    mirror = start_mirror(start_cluster(1), server)
     mirror.wait_until_current()
-    wait_until(lambda: replica.execute("FUNCTION", "LIST"), "the replica has the marker")
     mirror.terminate()
-    return primary, replica, mirror
-
-
-@mark_known_issue("CONFIG SET changes neither the marker nor the token of a replica")
-def test_mirror_keeps_the_writes_after_a_manually_lifted_fence(stopped_mirror):
-    primary, replica, mirror = stopped_mirror
-    primary.execute_script("CONFIG SET min-replicas-to-write 0; SET order 1")
-    wait_until(lambda: replica.execute("GET", "order"), "the replica has the key")
-    primary.kill()
-    replica.execute("REPLICAOF", "NO", "ONE")
-    mirror.set_target_address(replica.address)
+    server.execute_script("CONFIG SET min-replicas-to-write 0; SET order 1")
+    server.restart()  # The configuration file still has the fence.
+    assert server.execute("GET", "order") == "1"
 
     mirror.start()
 
     wait_until(
-        lambda: mirror.process.poll() or not replica.execute("GET", "order"),
+        lambda: mirror.process.poll() or not server.execute("GET", "order"),
         "the mirror exits or deletes the key",
     )
-    if not replica.execute("GET", "order"):
+    if not server.execute("GET", "order"):
         raise KnownIssueError(mirror.read_output())
 
 
-@mark_known_issue("without Sentinel, no server lists a replica that has left")
-def test_promotion_detects_a_promoted_server_that_no_mirror_has_seen(
-    stopped_mirror, start_reference
+@mark_known_issue("a restart resets the primary's count of synchronizations")
+def test_promotion_detects_a_server_that_was_promoted_before_a_restart(
+    start_cluster, start_reference, start_mirror, tmp_path
 ):
-    primary, _, mirror = stopped_mirror
-    new_replica = start_reference("valkey")
-    new_replica.replicate_from(primary)
-    new_replica.execute("REPLICAOF", "NO", "ONE")
-    wait_until(lambda: "connected_slaves:1" in primary.execute("INFO"), "it is not listed")
+    config_path = tmp_path / "valkey.conf"
+    config_path.touch()
+    primary, replica = start_reference("valkey", config_path), start_reference("valkey")
+    mirror = start_mirror(start_cluster(1), primary)
+    mirror.wait_until_current()
+    mirror.terminate()
+    replica.replicate_from(primary)
+    replica.execute("REPLICAOF", "NO", "ONE")
+    primary.restart()
+    mirror.start()
+    mirror.wait_until_current()
 
-    result = mirror.run_promote("--source-fenced", check=False)
+    result = mirror.run_promote(check=False)
 
     if result.returncode == 0:
         raise KnownIssueError(result.stdout)
+    assert "--confirm-primary" in result.stderr
 
 
 @mark_known_issue("a failed TLS handshake takes a client ID, like a loaded append-only file")

@@ -2,11 +2,12 @@
 
 import fcntl
 import signal
+import time
 
 import pytest
 
 from harness import wait_until
-from harness.imports import KnownIssueError, mark_known_issue
+from harness.keys import execute_in_batches
 from harness.programs import LIBFAKETIME_PATH
 from harness.reference_servers import form_reference_cluster
 
@@ -173,7 +174,6 @@ def test_promotion_keeps_the_keys_with_later_deadlines(mirrored_hold):
     assert server.execute("GET", "hold") == "fan"
 
 
-@mark_known_issue("the directory lists no keys, and the target reports no earlier time")
 def test_unplanned_promotion_detects_an_unobserved_step(mirrored_hold):
     _, server, mirror, set_clock_offset = mirrored_hold
     mirror.terminate()
@@ -182,5 +182,89 @@ def test_unplanned_promotion_detects_an_unobserved_step(mirrored_hold):
 
     result = mirror.run_promote("--source-fenced", check=False)
 
-    if result.returncode == 0 and server.execute("GET", "hold") is None:
-        raise KnownIssueError(result.stdout)
+    assert result.returncode == 1 and "clock is ahead" in result.stderr
+    mirror.start()
+    mirror.wait_until_current()
+    mirror.promote_unplanned()
+    assert server.execute("GET", "hold") == "fan"
+
+
+def test_unplanned_promotion_detects_an_unobserved_step_of_its_own_host(
+    mirrored_hold, monkeypatch, tmp_path
+):
+    _, server, mirror, set_clock_offset = mirrored_hold
+    mirror.terminate()
+    expire_hold(server, set_clock_offset)
+    preload_fake_clock(monkeypatch, tmp_path / "clock_offset")
+
+    result = mirror.run_promote("--source-fenced", check=False)
+
+    assert result.returncode == 1 and "clock is ahead" in result.stderr
+
+
+def test_mirror_remembers_the_clock_of_a_silent_source(mirrored_hold, monkeypatch, tmp_path):
+    source, server, mirror, set_clock_offset = mirrored_hold
+    mirror.terminate()
+    preload_fake_clock(monkeypatch, tmp_path / "clock_offset")
+    mirror.start()
+    mirror.wait_until_current()
+    for node in source.nodes:
+        node.pause()
+    wait_until(lambda: "timed out" in mirror.read_output(), "the stream times out")
+    time.sleep(1)  # The next stream has started, and has no progress.
+
+    expire_hold(server, set_clock_offset)
+
+    wait_until(lambda: "clock is ahead" in mirror.read_output(), "the mirror reports the error")
+
+
+def test_unplanned_promotion_detects_a_field_that_has_expired_early(mirrored_hold):
+    source, server, mirror, set_clock_offset = mirrored_hold
+    source.execute("HSET", "seats", "a", "held", "b", "sold")
+    source.execute("HEXPIRE", "seats", 300, "FIELDS", 1, "a")
+    mirror.wait_until_current()
+    mirror.terminate()
+    set_clock_offset(400)
+    wait_until(lambda: server.execute("HLEN", "seats") == 1, "the target expires the field")
+    set_clock_offset(0)
+
+    result = mirror.run_promote("--source-fenced", check=False)
+
+    assert result.returncode == 1 and "clock is ahead" in result.stderr
+    assert "may lack" in mirror.run_promote("--source-fenced", "--skip-refused").stderr
+
+
+@pytest.mark.parametrize("has_step", [False, True])
+def test_unplanned_promotion_counts_the_deadlines_of_the_census_base(mirrored_hold, has_step):
+    source, server, mirror, set_clock_offset = mirrored_hold
+    with source.shards[0].wait_for_primary().connect() as client:
+        execute_in_batches(
+            client, [["SET", f"hold:{index}", 1, "EX", 1000 + index] for index in range(3000)]
+        )
+    wait_until((mirror.directory / "census-base").exists, "the mirror stores a base")
+    source.execute("DEL", "hold:1")
+    source.execute("PERSIST", "hold:2")
+    source.execute("EXPIRE", "hold:3", 9000)
+    mirror.wait_until_current()
+    mirror.wait_until_current()
+    mirror.terminate()
+    if has_step:
+        expire_hold(server, set_clock_offset)
+        set_clock_offset(0)
+
+    result = mirror.run_promote("--source-fenced", check=False)
+
+    assert result.returncode == int(has_step), result.stderr
+
+
+def test_unplanned_promotion_accepts_the_absence_of_due_keys(mirrored_hold):
+    source, server, mirror, _ = mirrored_hold
+    source.execute("HSET", "seats", "a", "held", "b", "sold")
+    source.execute("EXPIRE", "seats", 300)
+    source.execute("HEXPIRE", "seats", 2, "FIELDS", 1, "a")
+    source.execute("SET", "short", 1, "EX", 2)
+    mirror.wait_until_current()
+    mirror.terminate()
+    wait_until(lambda: not server.execute("EXISTS", "short"), "the key is due")
+
+    mirror.promote_unplanned()

@@ -1,7 +1,9 @@
 """A mirror and its promotion under the failovers, pauses and client limits of a Redis target."""
 
+import re
 import shutil
 from concurrent.futures import ThreadPoolExecutor
+from types import SimpleNamespace
 
 import pytest
 
@@ -390,6 +392,104 @@ def test_dead_former_primary_that_sentinel_lists_only_causes_a_warning(
     mirror.wait_until_current()
 
     assert f"{primary.address} stays fenced" in mirror.run_promote().stderr
+
+
+@pytest.mark.parametrize("has_mirror_fenced_it", [False, True])
+def test_dead_former_primary_without_a_record_only_causes_a_warning(
+    start_cluster, start_reference, start_mirror, tmp_path, has_mirror_fenced_it
+):
+    source, primary, replica = start_cluster(1), *(start_reference("valkey") for _ in range(2))
+    replica.replicate_from(primary)
+    sentinel = start_sentinel(start_reference, tmp_path, primary, replica)
+    if has_mirror_fenced_it:  # Sentinel has another address of it.
+        mirror = start_mirror(source, SimpleNamespace(address=f"localhost:{primary.port}"))
+        mirror.wait_until_current()
+        wait_until(lambda: replica.execute("FUNCTION", "LIST"), "the replica has the marker")
+    primary.execute("ACL", "SETUSER", "default", "-slaveof", "-replicaof")  # It keeps its role.
+    wait_until(lambda: sentinel.execute("SENTINEL", "FAILOVER", "shop"), "the failover starts")
+    wait_until(
+        lambda: primary.address in str(sentinel.execute("SENTINEL", "REPLICAS", "shop")),
+        "the failover has ended",
+    )
+    primary.kill()
+    if not has_mirror_fenced_it:
+        mirror = start_mirror(source, replica)
+    source.execute("SET", "seat", "sold")
+    wait_until(lambda: replica.execute("GET", "seat") == "sold", "the mirror follows")
+    mirror.set_target_address(replica.address)
+    mirror.wait_until_current()
+
+    result = mirror.run_promote()
+
+    assert "No write is missing" in result.stdout
+    assert f"{primary.address} stays fenced" in result.stderr
+
+
+def test_unreachable_primary_of_sentinel_stops_no_write(
+    start_cluster, start_reference, start_mirror, tmp_path
+):
+    source, primary, replica = start_cluster(1), *(start_reference("valkey") for _ in range(2))
+    replica.replicate_from(primary)
+    start_sentinel(start_reference, tmp_path, primary, replica)
+    primary.kill()
+    replica.execute_script("REPLICAOF NO ONE; ACL SETUSER default -slaveof -replicaof")
+    mirror = start_mirror(source, replica)
+    mirror.wait_until_current()
+
+    result = mirror.run_promote(check=False)
+
+    assert result.returncode == 1 and f"Sentinel's primary {primary.address}" in result.stderr
+    assert source.execute("SET", "order", 1) == "OK"
+    assert get_write_error(replica) == "NOREPLICAS"
+
+
+@pytest.mark.parametrize("is_mirror_restarted", [False, True])
+def test_promotion_detects_a_promoted_server_that_no_mirror_has_seen(
+    replicated_target, start_reference, is_mirror_restarted
+):
+    source, primary, replica, mirror = replicated_target
+    mirror.terminate()
+    new_replica = start_reference("valkey")
+    new_replica.replicate_from(primary)
+    new_replica.execute("REPLICAOF", "NO", "ONE")
+    wait_until(lambda: "connected_slaves:1" in primary.execute("INFO"), "it is not listed")
+    reconnect_replica(primary, replica)
+    flags = () if is_mirror_restarted else ("--source-fenced",)
+    if is_mirror_restarted:
+        mirror.start()
+        mirror.wait_until_current()
+
+    result = mirror.run_promote(*flags, check=False)
+
+    assert result.returncode == 1 and "--confirm-primary" in result.stderr
+    assert source.execute("SET", "order", 1) == "OK"
+    mirror.run_promote(*flags, "--confirm-primary")
+
+
+def reconnect_replica(primary, replica):
+    def count_synchronizations():
+        return sum(map(int, re.findall(r"sync_(?:full|partial_ok):(\d+)", primary.execute("INFO"))))
+
+    old_count = count_synchronizations()
+    primary.execute("CLIENT", "KILL", "TYPE", "replica")
+    wait_until(lambda: count_synchronizations() > old_count, "the replica reconnects")
+    wait_until(lambda: "master_link_status:up" in replica.execute("INFO"), "the link is up")
+
+
+@pytest.mark.parametrize("name", REFERENCE_NAMES)
+def test_promotion_accepts_the_synchronizations_of_connected_replicas(
+    start_cluster, start_reference, start_mirror, name
+):
+    primary, replica, new_replica = (start_reference(name) for _ in range(3))
+    replica.replicate_from(primary)
+    mirror = start_mirror(start_cluster(1), primary)
+    mirror.wait_until_current()
+    mirror.terminate()
+    reconnect_replica(primary, replica)
+    new_replica.replicate_from(primary)
+    run_import(start_cluster(1), primary.url)
+
+    mirror.promote_unplanned()
 
 
 def test_promoted_server_that_only_sentinel_knows_is_asked(

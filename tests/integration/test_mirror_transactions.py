@@ -193,6 +193,23 @@ def test_dead_decider_locks_only_the_keys_of_its_position(mirrored_pair):
     assert read_keys(standby) == ["1", "1"]
 
 
+def test_standalone_redis_shows_no_part_of_a_large_transaction(
+    start_cluster, start_reference, start_mirror
+):
+    source, server = start_cluster(1), start_reference("valkey")
+    mirror = start_mirror(source, server)
+    mirror.wait_until_current()
+    keys = [f"seat:{index}" for index in range(120)]
+    key_counts = set()
+
+    with repeat_in_background(lambda: key_counts.add(server.execute("EXISTS", *keys))):
+        source.execute("MSET", *(text for key in keys for text in (key, "x" * 100_000)))
+        wait_until(lambda: len(keys) in key_counts, "the target has the transaction")
+
+    assert key_counts <= {0, len(keys)}
+    assert "cmdstat_eval:calls=2," in server.execute("INFO", "commandstats")  # One for the marker.
+
+
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="see README.md#known-issues")
 def test_redis_cluster_shows_no_half_of_a_transaction(start_cluster, start_reference, start_mirror):
     source = start_cluster(1)

@@ -734,6 +734,8 @@ class CommandLine {
         .add_flag("--skip-refused", mirror_.skips_refused,
                   "Omit the keys and libraries that the target refuses, and list them")
         ->needs(source_fenced);
+    command.add_flag("--confirm-primary", mirror_.is_primary_confirmed,
+                     "Confirm that no former replica of a standalone Redis target was promoted");
     command.add_flag("--replace", mirror_.replaces_keys,
                      "Overwrite the target's libraries, and delete those that the source lacks");
     client::add_credential_flags(command, credential_options_);

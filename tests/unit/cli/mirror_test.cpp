@@ -1,5 +1,6 @@
 #include <gtest/gtest.h>
 
+#include "cli/backup/checked_file.h"
 #include "cli/mirror/command_groups.h"
 #include "cli/mirror/redis_limits.h"
 #include "cli/mirror/target_checks.h"
@@ -59,6 +60,23 @@ TEST(TargetChecksTest, LegacyStateNeedsItsGeneration) {
     state.target_identity = "history;2";
     EXPECT_FALSE(check_promotable(state, make_target_identity(2, 0)));
   }
+}
+
+TEST(MirrorStateTest, ReadsAStateThatEndsAfterTheFencedServers) {
+  const std::filesystem::path directory = testing::TempDir() + "mirror-" + std::to_string(getpid());
+  std::filesystem::create_directories(directory);
+  std::string body = encode_value(make_mirror_state(MirrorStage::kPromoting));
+  body.resize(body.size() - 3);
+  ByteBuffer bytes;
+  bytes.append("SKVMIRR1");
+  append_fixed(bytes, compute_crc32c(body));
+  std::ofstream(directory / "mirror-state") << bytes.get_view() << body;
+
+  const Result<std::optional<MirrorState>> state = read_mirror_state(directory);
+
+  std::filesystem::remove_all(directory);
+  ASSERT_TRUE(state && *state);
+  EXPECT_TRUE(have_equal_encodings(**state, make_mirror_state(MirrorStage::kPromoting)));
 }
 
 TEST(RedisLimitsTest, DependOnTheRelease) {

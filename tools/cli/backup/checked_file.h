@@ -14,6 +14,8 @@ namespace slotkv::cli {
 struct CheckedFile {
   const char* name;
   std::string_view magic;
+  // The encoded defaults of the last fields, if the value's latest version was also stored without.
+  std::string_view default_suffix = {};
 
   // An error says that `directory` is not `directory_description` if the file cannot be opened.
   template <typename Value>
@@ -31,6 +33,9 @@ struct CheckedFile {
       const std::string_view body = std::string_view(bytes).substr(header_bytes);
       if (load_fixed<uint32_t>(&bytes[magic.size()]) == compute_crc32c(body)) {
         if (std::optional<Value> value = decode_value<Value>(body)) {
+          return *std::move(value);
+        }
+        if (auto value = decode_value<Value>(std::string(body).append(default_suffix))) {
           return *std::move(value);
         }
       }

@@ -1,5 +1,6 @@
 #include "cli/import/source_replicas.h"
 
+#include <ranges>
 #include <sstream>
 #include <thread>
 #include <utility>
@@ -338,9 +339,15 @@ Result<std::optional<Endpoint>> fetch_sentinel_primary(SourceNode& node) {
 }
 
 Result<std::set<Endpoint>> fetch_sentinel_servers(SourceNode& node) {
+  SLOTKV_ASSIGN_OR_RETURN(const SentinelServers servers, fetch_sentinel_records(node));
+  const auto endpoints = std::views::keys(servers);
+  return std::set(endpoints.begin(), endpoints.end());
+}
+
+Result<SentinelServers> fetch_sentinel_records(SourceNode& node) {
   SLOTKV_ASSIGN_OR_RETURN(const bool has_sentinel, detect_sentinel(node));
   if (!has_sentinel) {
-    return std::set<Endpoint>();
+    return SentinelServers();
   }
   SLOTKV_ASSIGN_OR_RETURN(const SentinelAnnouncement announcement, receive_announcement(node));
   client::ConnectionOptions options{
@@ -360,11 +367,20 @@ Result<std::set<Endpoint>> fetch_sentinel_servers(SourceNode& node) {
   SLOTKV_RETURN_IF_ERROR(primary);
   const Result<client::Reply> replicas = query_sentinel("REPLICAS");
   SLOTKV_RETURN_IF_ERROR(replicas);
-  std::set<Endpoint> servers{announcement.primary};
+  // A failover since the announcement leaves the run ID of that primary unknown.
+  const bool is_announced = make_endpoint(primary->get_field("ip").text,
+                                          primary->get_field("port").text) == announcement.primary;
+  SentinelServers servers{
+      {announcement.primary,
+       {.run_id = is_announced ? primary->get_field("runid").text : "", .is_primary = true}}};
   int64_t import_count = 0;  // Sentinel registers an import's link as a replica, and keeps it.
   for (const client::Reply& replica : replicas->elements) {
     if (auto server = make_endpoint(replica.get_field("ip").text, replica.get_field("port").text)) {
-      servers.insert(*std::move(server));
+      const std::string& run_id = replica.get_field("runid").text;
+      const bool was_replica =
+          !run_id.empty() && replica.get_field("role-reported").text == "slave";
+      servers.try_emplace(*std::move(server),
+                          SentinelServer{.run_id = run_id, .was_replica = was_replica});
     } else {
       ++import_count;
     }
@@ -375,7 +391,7 @@ Result<std::set<Endpoint>> fetch_sentinel_servers(SourceNode& node) {
     SLOTKV_ASSIGN_OR_RETURN(const SourceTopology topology, node.fetch_unchecked_topology());
     for (const Endpoint& endpoint : list_unlisted_replicas(topology)) {
       if (!has_listed_run_id(SourceNode(endpoint, node.get_options()), *replicas)) {
-        servers.insert(endpoint);
+        servers.try_emplace(endpoint, SentinelServer{.was_replica = true});
       }
     }
   }

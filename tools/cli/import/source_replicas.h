@@ -54,4 +54,13 @@ Result<std::optional<Endpoint>> fetch_sentinel_primary(SourceNode& node);
 // Fails if the Sentinel knows a replica that is neither announced nor connected.
 Result<std::set<Endpoint>> fetch_sentinel_servers(SourceNode& node);
 
+struct SentinelServer {
+  std::string run_id;  // Empty unless the server has answered the Sentinel since the last failover.
+  bool is_primary = false;   // In the Sentinel's configuration.
+  bool was_replica = false;  // When it last answered, after the last failover.
+};
+using SentinelServers = std::map<Endpoint, SentinelServer>;
+// Like fetch_sentinel_servers, with what the Sentinel knows of each.
+Result<SentinelServers> fetch_sentinel_records(SourceNode& node);
+
 }  // namespace slotkv::cli

@@ -105,8 +105,12 @@ uint64_t compute_command_digest(const KeyHasher& hasher,
 
 }  // namespace
 
-ChangeEncoder::ChangeEncoder(const std::vector<std::string>& target_keys, TargetLimits limits)
-    : limits_(std::move(limits)) {
+ChangeEncoder::ChangeEncoder(const std::vector<std::string>& target_keys,
+                             const TargetIdentity& identity)
+    : limits_(identity.limits) {
+  if (!identity.primary_slots.empty()) {
+    census_.emplace(identity.primary_slots);
+  }
   for (const std::string& key : target_keys) {
     digests_[compute_slot(key).value].try_emplace(key);
   }
@@ -147,8 +151,18 @@ Result<std::vector<client::Command>> ChangeEncoder::encode_changes(
   for (auto& [owner, task] : tasks) {
     SLOTKV_RETURN_IF_ERROR(task.status);
     std::ranges::move(task.commands, std::back_inserter(commands));
+    std::ranges::move(task.changes, std::back_inserter(changes_));
   }
   return commands;
+}
+
+std::optional<KeyCensus> ChangeEncoder::take_census() {
+  return census_ ? std::optional(census_->finish_position(std::exchange(changes_, {})))
+                 : std::nullopt;
+}
+
+std::optional<std::vector<CensusBucket>> ChangeEncoder::take_census_base() {
+  return census_ ? census_->take_new_base() : std::nullopt;
 }
 
 Status ChangeEncoder::encode_shard(const Keyspace& owner, UnixTime time, ShardTask& task) {
@@ -163,6 +177,7 @@ Status ChangeEncoder::encode_shard(const Keyspace& owner, UnixTime time, ShardTa
       const bool is_absent = reader.find_key(owner.get_hasher().make_key(item.first)) == nullptr;
       if (is_absent) {
         task.commands.push_back({"DEL", item.first});
+        record_change(item.first, nullptr, item.second.has_value(), task);
         set_refusal(item.first, {});
       }
       return is_absent;
@@ -170,25 +185,26 @@ Status ChangeEncoder::encode_shard(const Keyspace& owner, UnixTime time, ShardTa
     std::vector<const Entry*> entries;
     reader.scan_slot(slot, 0, SIZE_MAX, {}, entries);
     for (const Entry* entry : entries) {
-      encode_key(reader, std::string(entry->get_key()), entry, task.commands);
+      encode_key(reader, std::string(entry->get_key()), entry, task);
     }
   }
   for (const std::string* key : task.keys) {
-    encode_key(reader, *key, reader.find_key(owner.get_hasher().make_key(*key)), task.commands);
+    encode_key(reader, *key, reader.find_key(owner.get_hasher().make_key(*key)), task);
   }
   return {};
 }
 
 void ChangeEncoder::encode_key(KeyReader& reader, const std::string& key, const Entry* entry,
-                               std::vector<client::Command>& output) {
+                               ShardTask& task) {
   auto& digests = digests_[compute_slot(key).value];
   if (entry == nullptr) {
     if (const auto item = digests.find(key); item != digests.end()) {
       if (!item->second) {
         set_refusal(key, {});
       }
+      record_change(key, nullptr, item->second.has_value(), task);
       digests.erase(item);
-      output.push_back({"DEL", key});
+      task.commands.push_back({"DEL", key});
     }
     return;
   }
@@ -196,11 +212,13 @@ void ChangeEncoder::encode_key(KeyReader& reader, const std::string& key, const 
   const Status status =
       commands ? check_argument_sizes(*commands, limits_.max_argument_bytes) : commands.get_error();
   const auto [item, is_new] = digests.try_emplace(key);
-  if (!status || (!is_new && !item->second)) {
+  const bool is_old_value_known = is_new || item->second;
+  if (!status || !is_old_value_known) {
     set_refusal(key, status);
   }
   if (!status) {
     item->second.reset();
+    record_change(key, nullptr, /*is_old_value_known=*/false, task);
     return;
   }
   const uint64_t digest = compute_command_digest(reader.get_keyspace().get_hasher(), *commands);
@@ -209,7 +227,15 @@ void ChangeEncoder::encode_key(KeyReader& reader, const std::string& key, const 
     has_encoded_deadline_ = true;
   }
   if (std::exchange(item->second, digest) != digest || (is_expiring && repeats_expiring_keys_)) {
-    std::ranges::move(*commands, std::back_inserter(output));
+    std::ranges::move(*commands, std::back_inserter(task.commands));
+    record_change(key, entry, is_old_value_known, task);
+  }
+}
+
+void ChangeEncoder::record_change(const std::string& key, const Entry* entry,
+                                  bool is_old_value_known, ShardTask& task) {
+  if (census_) {
+    task.changes.push_back(census_->replace_key(key, entry, is_old_value_known));
   }
 }
 

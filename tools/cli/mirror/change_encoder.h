@@ -5,6 +5,7 @@
 #include <mutex>
 
 #include "cli/mirror/cluster_feed.h"
+#include "cli/mirror/key_census.h"
 #include "cli/mirror/target_identity.h"
 #include "storage/key_reader.h"
 
@@ -16,13 +17,16 @@ namespace slotkv::cli {
 class ChangeEncoder {
  public:
   // `target_keys` are all keys of the target. Their values are unknown.
-  ChangeEncoder(const std::vector<std::string>& target_keys, TargetLimits limits);
+  ChangeEncoder(const std::vector<std::string>& target_keys, const TargetIdentity& identity);
 
   const TargetLimits& get_limits() const { return limits_; }
   // `failed_commands` is the part of the previous result that the target may lack. The new result
   // replaces it, and the encoder assumes that the target applies that.
   Result<std::vector<client::Command>> encode_changes(
       const FeedPosition& position, const std::vector<client::Command>& failed_commands);
+  // Follows each encode_changes. Both return nothing for a slotkv target. See CensusTracker.
+  std::optional<KeyCensus> take_census();
+  std::optional<std::vector<CensusBucket>> take_census_base();
   // Makes the next result repeat the keys with deadlines in its changed slots. Returns false if no
   // key has ever had one.
   bool repeat_expiring_keys() { return repeats_expiring_keys_ = has_encoded_deadline_; }
@@ -36,17 +40,20 @@ class ChangeEncoder {
     std::vector<Slot> slots;
     std::vector<const std::string*> keys;  // Outside `slots`.
     std::vector<client::Command> commands;
+    std::vector<KeyChange> changes;
     Status status;
   };
 
   Status encode_shard(const Keyspace& owner, UnixTime time, ShardTask& task);
-  // Appends to `output`. A null `entry` is an absent key.
-  void encode_key(KeyReader& reader, const std::string& key, const Entry* entry,
-                  std::vector<client::Command>& output);
-
+  // Both append to `task`. A null `entry` is an absent key.
+  void encode_key(KeyReader& reader, const std::string& key, const Entry* entry, ShardTask& task);
+  void record_change(const std::string& key, const Entry* entry, bool is_old_value_known,
+                     ShardTask& task);
   void set_refusal(const std::string& key, const Status& status);
 
   const TargetLimits limits_;
+  std::optional<CensusTracker> census_;
+  std::vector<KeyChange> changes_;  // Of the last position.
   std::atomic<bool> has_encoded_deadline_ = false;
   bool repeats_expiring_keys_ = false;
   std::mutex refusal_mutex_;

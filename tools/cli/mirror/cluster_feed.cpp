@@ -67,10 +67,7 @@ ClusterFeed::ClusterFeed(ClusterClient& cluster)
 std::optional<Duration> ClusterFeed::estimate_clock_offset() const {
   std::optional<Duration> offset;
   for (const auto& [shard_id, shard] : shards_) {
-    if (shard.catch_up_time > MonotonicTime{}) {
-      offset = std::max(offset, std::optional<Duration>(shard.end_time.time_since_epoch() -
-                                                        shard.catch_up_time.time_since_epoch()));
-    }
+    offset = std::max(offset, shard.clock_offset);
   }
   return offset;
 }
@@ -176,6 +173,9 @@ void ClusterFeed::collect_progress(ShardId shard_id, Shard& shard) {
   shard.end_time = progress.end_time;
   shard.end_commit_time = progress.end_commit_time;
   shard.catch_up_time = progress.catch_up_time;
+  if (shard.catch_up_time > MonotonicTime{}) {
+    shard.clock_offset = shard.end_time.time_since_epoch() - shard.catch_up_time.time_since_epoch();
+  }
 }
 
 void ClusterFeed::drop_stream(ShardId shard_id, const std::string& cause) {

@@ -52,6 +52,7 @@ class ClusterFeed {
     UnixTime end_time;
     std::optional<MonotonicTime> end_commit_time;
     MonotonicTime catch_up_time;
+    std::optional<Duration> clock_offset;  // The last known one, which outlasts the stream.
     RetryBackoff backoff{100ms, 1s};
     std::string last_error;
   };

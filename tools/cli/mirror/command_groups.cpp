@@ -22,8 +22,7 @@ size_t measure_group_bytes(CommandGroup group) {
 }
 
 void split_commands(CommandGroup commands, GroupScope scope, std::vector<CommandGroup>& groups,
-                    size_t max_slot_bytes) {
-  const size_t max_shard_bytes = max_slot_bytes / (kMaxSlotGroupBytes / kMaxShardGroupBytes);
+                    GroupLimits limits) {
   size_t start = 0;
   size_t byte_count = 0;
   for (size_t end = 1; end <= commands.size(); ++end) {
@@ -31,8 +30,8 @@ void split_commands(CommandGroup commands, GroupScope scope, std::vector<Command
     byte_count += measure_group_bytes({&last, 1});
     if (end == commands.size() ||
         (commands[end].slot != last.slot &&
-         (scope != GroupScope::kShard || byte_count >= max_shard_bytes)) ||
-        ((scope == GroupScope::kKey || byte_count >= max_slot_bytes) &&
+         (scope != GroupScope::kShard || byte_count >= limits.max_shard_bytes)) ||
+        ((scope == GroupScope::kKey || byte_count >= limits.max_slot_bytes) &&
          commands[end].get_key() != last.get_key())) {
       groups.push_back(commands.subspan(start, end - start));
       start = end;

@@ -23,17 +23,21 @@ using CommandGroup = std::span<const SlotCommand>;
 // delays no other.
 enum class GroupScope : uint8_t { kShard, kSlot, kKey };
 
-// A group ends at the first slot boundary, or else key boundary, beyond these sizes.
 inline constexpr size_t kMaxShardGroupBytes = 2 * kMiB;
 inline constexpr size_t kMaxSlotGroupBytes = 32 * kMiB;
+
+// A group ends at the first slot boundary, or else key boundary, beyond these sizes.
+struct GroupLimits {
+  size_t max_shard_bytes = kMaxShardGroupBytes;
+  size_t max_slot_bytes = kMaxSlotGroupBytes;
+};
 
 // Whether the error reply `text` depends on the state of the node, and not on the commands.
 bool is_transient_error(std::string_view text);
 // Includes the target's overhead for each argument.
 size_t measure_group_bytes(CommandGroup group);
 // `commands` are sorted by slot, and those of a key are adjacent. Appends to `groups`.
-// A `max_slot_bytes` below kMaxSlotGroupBytes reduces both sizes in proportion.
 void split_commands(CommandGroup commands, GroupScope scope, std::vector<CommandGroup>& groups,
-                    size_t max_slot_bytes = kMaxSlotGroupBytes);
+                    GroupLimits limits = {});
 
 }  // namespace slotkv::cli

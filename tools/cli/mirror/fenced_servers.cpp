@@ -117,12 +117,12 @@ bool FencedServers::has_marked_history(SourceNode& primary, std::string_view inf
          });
 }
 
-Result<bool> FencedServers::verify_primary(SourceNode& primary,
-                                           const PrimaryInfos& primaries) const {
+Result<PrimaryHistory> FencedServers::verify_primary(SourceNode& primary,
+                                                     const PrimaryInfos& primaries) const {
   const std::string_view info = primaries.at(primary.get_endpoint());
   SLOTKV_ASSIGN_OR_RETURN(const bool is_recorded, has_recorded_history(primary, info));
   if (is_recorded || servers_.empty()) {
-    return true;
+    return PrimaryHistory::kFenced;
   }
   // A fence that is lifted with CONFIG SET leaves the marker, so the other servers are asked
   // anyway, and a standalone replica must not have restarted.
@@ -133,29 +133,41 @@ Result<bool> FencedServers::verify_primary(SourceNode& primary,
   SLOTKV_ASSIGN_OR_RETURN(const SourceTopology own_topology, primary.fetch_unchecked_topology());
   PrimaryInfos other_primaries = primaries;
   other_primaries.erase(primary.get_endpoint());
-  Result<bool> verdict = true;
+  Status status;
+  bool is_restarted = false;
+  bool is_proven = true;
   for (const FencedServer& server : servers_) {
     if (server.endpoint == primary.get_endpoint()) {
+      is_restarted =
+          !server.replication_id.empty() && server.run_id != get_info_text(info, "run_id");
       continue;
     }
     SourceNode node(server.endpoint, options_);
     const Result<SourceTopology> topology = node.fetch_unchecked_topology();
     const Result<int64_t> token = topology ? fetch_fence_token(node) : topology.get_error();
-    if (token && *token == token_) {
+    if (token && get_info_text(topology->info, "run_id") == server.run_id) {
+      if (*token != token_) {
+        return PrimaryHistory::kUnfenced;
+      }
       continue;
     }
-    if (token && get_info_text(topology->info, "run_id") == server.run_id) {
-      return false;
+    if (is_in_other_shard(server, own_topology.nodes, other_primaries)) {
+      continue;
     }
-    if (!is_direct_successor && !is_in_other_shard(server, own_topology.nodes, other_primaries)) {
-      verdict = make_error(
+    is_proven = false;  // A restart takes the token from the configuration file.
+    if (!is_direct_successor && (!token || *token != token_)) {
+      status = make_error(
           "the primary {} may have replicated newer writes from {}, which does not confirm this "
           "mirror's fence. A mirror with a new --dir and --replace overwrites them",
           sanitize_text(format_endpoint(primary.get_endpoint())),
           sanitize_text(format_endpoint(server.endpoint)));
     }
   }
-  return verdict;
+  SLOTKV_RETURN_IF_ERROR(status);
+  if (is_restarted) {
+    return PrimaryHistory::kRestarted;
+  }
+  return is_proven ? PrimaryHistory::kFenced : PrimaryHistory::kUnproven;
 }
 
 Status FencedServers::check_not_replaced(const PrimaryInfos& primaries,
@@ -201,6 +213,19 @@ Status FencedServers::check_not_replaced(const PrimaryInfos& primaries,
   return {};
 }
 
+Status FencedServers::check_sentinel_primary(const PrimaryInfos& primaries,
+                                             const SentinelServers& members) const {
+  for (const auto& [endpoint, member] : members) {
+    if (member.is_primary && !primaries.contains(endpoint) && retry_times_.contains(endpoint) &&
+        find_primary_info(primaries, "run_id", member.run_id) == nullptr) {
+      return make_error(
+          "Sentinel's primary {} is unreachable, and may have replaced the mirror's primary",
+          sanitize_text(format_endpoint(endpoint)));
+    }
+  }
+  return {};
+}
+
 Status FencedServers::wait_for_replicas(const PrimaryInfos& primaries, Duration timeout) const {
   for (const FencedServer& server : servers_) {
     if (retry_times_.contains(server.endpoint)) {
@@ -229,28 +254,35 @@ Status FencedServers::wait_for_replicas(const PrimaryInfos& primaries, Duration 
   return {};
 }
 
-Status FencedServers::unfence_servers(const std::set<Endpoint>& members,
+Status FencedServers::unfence_servers(const SentinelServers& members,
                                       bool skips_unreachable) const {
-  std::vector<FencedServer> servers = servers_;
-  for (const Endpoint& member : members) {  // An import may have fenced it.
-    if (std::ranges::count(servers_, member, &FencedServer::endpoint) == 0) {
-      servers.push_back({.endpoint = member});
-    }
+  std::map<Endpoint, bool> is_replica_by_endpoint;
+  for (const auto& [endpoint, member] : members) {  // An import may have fenced it.
+    // The Sentinel can have another address of a recorded server.
+    is_replica_by_endpoint[endpoint] =
+        member.was_replica &&
+        std::ranges::count(servers_, member.run_id, &FencedServer::run_id) == 0;
+  }
+  for (const FencedServer& server : servers_) {
+    is_replica_by_endpoint[server.endpoint] = server.replication_id.empty();
+  }
+  if (!servers_.empty()) {
+    is_replica_by_endpoint.erase(servers_.front().endpoint);
   }
   Status result;
-  for (const FencedServer& server : servers | std::views::drop(1)) {
-    SourceNode node(server.endpoint, options_);
+  for (const auto& [endpoint, is_replica] : is_replica_by_endpoint) {
+    SourceNode node(endpoint, options_);
     const auto unfence_server = [&]() -> Status {
       SLOTKV_ASSIGN_OR_RETURN(const int64_t token, fetch_fence_token(node));
-      return token == token_ || (members.contains(server.endpoint) && is_node_fenced(node))
+      return token == token_ || (members.contains(node.get_endpoint()) && is_node_fenced(node))
                  ? unfence_node(node, /*may_have_mirror=*/false)
                  : Status{};
     };
     if (const Status status = unfence_server(); !status) {
       print_warning("{} stays fenced until it gets `slotkv unfence`: {}",
-                    sanitize_text(format_endpoint(server.endpoint)), status.get_error().message);
+                    sanitize_text(format_endpoint(endpoint)), status.get_error().message);
       // A failover has already removed a former primary from the target.
-      if (!skips_unreachable && server.replication_id.empty()) {
+      if (!skips_unreachable && is_replica) {
         result = Error{
             "a replica is still fenced. Run the command again once it answers, or with "
             "--source-fenced and --skip-refused if it was removed"};

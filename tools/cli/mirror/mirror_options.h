@@ -14,6 +14,7 @@ struct MirrorOptions {
   bool replaces_keys = false;
   bool is_source_fenced = false;  // The operator's confirmation.
   bool skips_refused = false;
+  bool is_primary_confirmed = false;
 };
 
 }  // namespace slotkv::cli

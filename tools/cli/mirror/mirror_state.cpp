@@ -10,13 +10,21 @@
 namespace slotkv::cli {
 namespace {
 
-constexpr CheckedFile kMirrorStateFile{"mirror-state", "SKVMIRR1"};
+constexpr CheckedFile kMirrorStateFile{"mirror-state", "SKVMIRR1", {"\0\0\0", 3}};
+constexpr CheckedFile kCensusBaseFile{"census-base", "SKVMCEN1"};
 constexpr CheckedFile kEarlyExpiryFile{"early-expiry", "SKVMEXP1"};
 constexpr const char* kMirrorMetricsName = "mirror.prom";
 constexpr const char* kDrainRefusalName = "drain-refusal";
 
 std::string get_request_path(const std::filesystem::path& directory, MirrorRequest request) {
   return directory / (request == MirrorRequest::kDrain ? "drain-request" : "stop-request");
+}
+
+// Empty if it is unknown.
+const std::string& get_boot_id() {
+  static const Result<std::string> kBootId = read_text_file("/proc/sys/kernel/random/boot_id");
+  static const std::string kUnknownId;
+  return kBootId ? *kBootId : kUnknownId;
 }
 
 }  // namespace
@@ -35,6 +43,14 @@ Status write_mirror_state(FileSystem& directory, const MirrorState& state) {
   return kMirrorStateFile.write_value(directory, state);
 }
 
+Result<std::vector<CensusBucket>> read_census_base(const std::filesystem::path& directory) {
+  return kCensusBaseFile.read_value<std::vector<CensusBucket>>(directory, "a mirror");
+}
+
+Status write_census_base(FileSystem& directory, const std::vector<CensusBucket>& buckets) {
+  return kCensusBaseFile.write_value(directory, buckets);
+}
+
 Result<UnixTime> read_early_expiry_time(const std::filesystem::path& directory) {
   if (std::error_code error;
       !std::filesystem::exists(directory / kEarlyExpiryFile.name, error) && !error) {
@@ -50,6 +66,22 @@ Status write_early_expiry_time(FileSystem& directory, UnixTime time) {
 UnixTime estimate_source_time(const MirrorState& state) {
   return std::max(std::chrono::floor<Milliseconds>(read_clocks().wall),
                   state.time.value_or(UnixTime{}));
+}
+
+SourceClock make_source_clock(Duration clock_offset) {
+  return {get_boot_id(), read_monotonic_clock(), compute_present_time(clock_offset)};
+}
+
+UnixTime estimate_min_source_time(const MirrorState& state) {
+  constexpr int kDriftDivisor = 1000;  // The monotonic clock is not disciplined.
+  const UnixTime time = estimate_source_time(state);
+  if (!state.source_clock || get_boot_id().empty() ||
+      state.source_clock->boot_id != get_boot_id()) {
+    return time;
+  }
+  const auto elapsed =
+      std::chrono::ceil<Milliseconds>(read_monotonic_clock() - state.source_clock->local_time);
+  return std::min(time, state.source_clock->source_time + elapsed + elapsed / kDriftDivisor);
 }
 
 Status write_mirror_metrics(const std::filesystem::path& directory, UnixTime position_time) {

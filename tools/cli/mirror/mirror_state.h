@@ -5,6 +5,7 @@
 #include <filesystem>
 
 #include "cli/cluster/recreation_marker.h"
+#include "cli/mirror/key_census.h"
 #include "cli/mirror/target_identity.h"
 #include "client/request.h"
 #include "util/clock.h"
@@ -19,6 +20,13 @@ enum class MirrorStage : uint8_t {
   kFollowing,
   kPromoting,  // The target has applied the position, and may accept other writers.
   kPromoted,
+};
+
+// The source's time at one reading of the monotonic clock, which no step of a wall clock changes.
+struct SourceClock {
+  std::string boot_id;  // Of the mirror's host.
+  MonotonicTime local_time;
+  UnixTime source_time;
 };
 
 // A redo log of one position. It is durable before the target receives any of `commands`, and is
@@ -51,7 +59,11 @@ struct MirrorState {
   uint64_t source_fence_sequence = 0;
   std::vector<Endpoint> source_endpoints;
 
-  std::vector<FencedServer> fenced_servers;  // Of a Redis target.
+  // Of a Redis target.
+  std::vector<FencedServer> fenced_servers;
+  std::optional<SyncRecord> sync_record;
+  std::optional<KeyCensus> census;
+  std::optional<SourceClock> source_clock;
 
   std::string describe_reserved_slots() const {
     return format_text("the reservation of slots {}, which it would serve empty",
@@ -64,12 +76,20 @@ struct MirrorState {
 Result<std::optional<MirrorState>> read_mirror_state(const std::filesystem::path& directory);
 // Atomic and durable.
 Status write_mirror_state(FileSystem& directory, const MirrorState& state);
+// See KeyCensus. The write is atomic and durable.
+Result<std::vector<CensusBucket>> read_census_base(const std::filesystem::path& directory);
+Status write_census_base(FileSystem& directory, const std::vector<CensusBucket>& buckets);
 // The *early expiry time* is the latest that the target's clock has shown while it was ahead. The
 // target may lack the keys and fields with earlier deadlines. It is zero if none is stored.
 Result<UnixTime> read_early_expiry_time(const std::filesystem::path& directory);
 Status write_early_expiry_time(FileSystem& directory, UnixTime time);
 // Estimates the source's present time without asking it.
 UnixTime estimate_source_time(const MirrorState& state);
+// `clock_offset` is the source's time minus the local monotonic time.
+SourceClock make_source_clock(Duration clock_offset);
+// Like estimate_source_time, but does not follow this host's wall clock beyond the time that has
+// elapsed since the position. It is too early after a pause of the host.
+UnixTime estimate_min_source_time(const MirrorState& state);
 // Writes the file for the textfile collector of Prometheus's node exporter.
 Status write_mirror_metrics(const std::filesystem::path& directory, UnixTime position_time);
 bool has_mirror_metrics(const std::filesystem::path& directory);

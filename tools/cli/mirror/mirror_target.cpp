@@ -197,8 +197,12 @@ Status MirrorTarget::run_primary_task(const Endpoint& primary, PrimaryTask& task
   std::ranges::stable_sort(task.commands, {}, &SlotCommand::slot);
   SLOTKV_ASSIGN_OR_RETURN(client::Connection* const connection, get_connection(primary));
   std::vector<CommandGroup> groups;
-  const size_t max_group_bytes = primaries_.at(primary).max_group_bytes;
-  split_commands(task.commands, get_widest_scope(), groups, max_group_bytes);
+  GroupLimits limits = primaries_.at(primary).group_limits;
+  // If readers see pieces anyway, small ones stall the node least.
+  if (measure_group_bytes(task.commands) > limits.max_shard_bytes) {
+    limits.max_shard_bytes = limits.max_slot_bytes / (kMaxSlotGroupBytes / kMaxShardGroupBytes);
+  }
+  split_commands(task.commands, get_widest_scope(), groups, limits);
   for (GroupScope scope = get_widest_scope(); !groups.empty();) {
     SLOTKV_ASSIGN_OR_RETURN(const auto errors, send_groups(*connection, groups));
     const GroupScope next_scope =
@@ -215,7 +219,7 @@ Status MirrorTarget::run_primary_task(const Endpoint& primary, PrimaryTask& task
         task.refused_keys.push_back({groups[index].front().get_key(), errors[index]});
         task.failed_groups.push_back(groups[index]);
       } else {
-        split_commands(groups[index], next_scope, next_groups, max_group_bytes);
+        split_commands(groups[index], next_scope, next_groups, limits);
       }
     }
     groups = std::move(next_groups);

@@ -25,16 +25,32 @@ class MirrorTarget {
   // Returns TargetIdentity::clock_offset of the primaries that have answered, even after a failure.
   virtual std::optional<Duration> get_clock_offset() const { return std::nullopt; }
   virtual Status set_fence() = 0;
-  // Replaces TargetIdentity::fenced_servers, which refresh_identity then extends.
-  virtual void set_fenced_servers(const std::vector<FencedServer>& /*servers*/) {}
+  // Replaces the identity's fenced_servers and sync_record, which refresh_identity then extends.
+  virtual void load_server_records(const MirrorState& /*state*/) {}
+  // Makes refresh_identity compare the keys of a new Redis primary with the stored census, unless
+  // the other servers prove that it has no other client's write.
+  virtual void enable_census_check(const std::filesystem::path& /*directory*/) {}
+  // Follows refresh_identity. Fails if a primary has changed since, or lacks this mirror's fence.
+  virtual Result<std::vector<CensusPrimary>> fetch_census_primaries() {
+    return std::vector<CensusPrimary>();
+  }
+  // Follows refresh_identity, and the application of `state`, which is stored in `directory`. See
+  // CensusCheck for the result. Reads nothing unless the census has a deadline after `min_time`.
+  virtual Result<UnixTime> find_latest_missing_deadline(const std::filesystem::path& /*directory*/,
+                                                        const MirrorState& /*state*/,
+                                                        UnixTime /*min_time*/) {
+    return UnixTime{};
+  }
   // Fails if a replica stays fenced, unless `skips_unreachable` and the target is standalone.
   virtual Status lift_fence(bool skips_unreachable) = 0;
   // Makes this mirror the only one that may write to the fenced target, until the fence is lifted.
   virtual Status store_fence_owner() = 0;
   // Follows a refresh_identity that shows this mirror as the owner. See fence_marker.h.
   virtual Status store_fence_markers() { return {}; }
-  // Both follow refresh_identity, and do nothing on a slotkv cluster. See FencedServers.
+  // These follow refresh_identity, and do nothing on a slotkv cluster. See FencedServers and
+  // SyncRecord.
   virtual Status check_not_replaced(bool /*asks_all_servers*/) { return {}; }
+  virtual Status check_no_unseen_replica() { return {}; }
   virtual Status wait_for_replicas(Duration /*timeout*/) { return {}; }
   // Unlike the identity, it survives restarts and failovers.
   virtual std::string get_name() const = 0;
@@ -90,7 +106,7 @@ class MirrorTarget {
     SlotSet slots;
     ShardId shard_id;  // Zero unless the target is a slotkv cluster.
     std::optional<client::Connection> connection;
-    size_t max_group_bytes = kMaxSlotGroupBytes;
+    GroupLimits group_limits;
   };
 
   const client::ConnectionOptions options_;

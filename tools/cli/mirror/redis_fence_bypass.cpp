@@ -7,7 +7,6 @@
 namespace slotkv::cli {
 namespace {
 
-constexpr const char* kTokenSetting = "min-replicas-to-write";
 constexpr const char* kLiftedSetting = "min-replicas-max-lag";
 // ARGV has the argument count and the arguments of each command.
 constexpr const char* kReplayScript =
@@ -19,10 +18,10 @@ constexpr Duration kBufferingTimeout = 10s;
 Result<client::Command> fetch_restoring_command(client::Connection& connection, int64_t token) {
   SLOTKV_ASSIGN_OR_RETURN(
       const client::Reply settings,
-      connection.run_checked_command({"CONFIG", "GET", kTokenSetting, kLiftedSetting}));
+      connection.run_checked_command({"CONFIG", "GET", kFenceTokenSetting, kLiftedSetting}));
   const std::string& value = settings.get_field(kLiftedSetting).text;
   if (parse_int64(value).value_or(0) < kFenceOffset ||
-      decode_fence_token(parse_int64(settings.get_field(kTokenSetting).text).value_or(0)) !=
+      decode_fence_token(parse_int64(settings.get_field(kFenceTokenSetting).text).value_or(0)) !=
           token) {
     return Error{"the node does not have this mirror's fence"};
   }

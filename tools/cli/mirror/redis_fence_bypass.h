@@ -8,6 +8,8 @@
 
 namespace slotkv::cli {
 
+inline constexpr const char* kFenceTokenSetting = "min-replicas-to-write";
+
 // Queues one transaction for each group, and returns the reply count of each. Fails unless the
 // node's fence has `token`.
 Result<std::vector<size_t>> queue_fenced_groups(client::Connection& connection, int64_t token,

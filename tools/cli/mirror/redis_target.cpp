@@ -2,9 +2,11 @@
 
 #include <sstream>
 
+#include "cli/concurrency.h"
 #include "cli/console.h"
 #include "cli/import/source_fence.h"
 #include "cli/import/source_replicas.h"
+#include "cli/mirror/census_check.h"
 #include "cli/mirror/fence_marker.h"
 #include "cli/mirror/fenced_servers.h"
 #include "cli/mirror/mirror_target.h"
@@ -30,8 +32,9 @@ Result<std::string> fetch_rewrite_count(SourceNode& node) {
 }
 
 // A node closes connections whose requests exceed either limit. The margin is for the last key of a
-// group, and for the node's copies of a request.
-Result<size_t> fetch_max_group_bytes(SourceNode& node) {
+// group, and for the node's copies of a request. Readers see no part of a group, so one holds as
+// many slots as possible. Only its first write can be refused for `maxmemory`.
+Result<GroupLimits> fetch_group_limits(SourceNode& node) {
   constexpr std::array kLimitSettings{"client-query-buffer-limit", "maxmemory-clients"};
   SLOTKV_ASSIGN_OR_RETURN(const client::Reply reply,
                           node.run_checked_command({"CONFIG", "GET", kLimitSettings[0],
@@ -45,7 +48,9 @@ Result<size_t> fetch_max_group_bytes(SourceNode& node) {
       max_bytes = std::min<size_t>(max_bytes, limit / 4);
     }
   }
-  return max_bytes;
+  const size_t max_shard_bytes =
+      max_memory > 0 ? std::max<size_t>(max_memory / 16, kMaxShardGroupBytes) : max_bytes;
+  return GroupLimits{std::min(max_shard_bytes, max_bytes), max_bytes};
 }
 
 // The fence covers all databases of a node.
@@ -77,7 +82,7 @@ class RedisTarget final : public MirrorTarget {
 
   // A restart, a failover, a resharding and an eviction each change the data history.
   Result<TargetIdentity> refresh_identity() override {
-    SLOTKV_ASSIGN_OR_RETURN(const SourceTopology topology, fetch_any_topology());
+    SLOTKV_ASSIGN_OR_RETURN(SourceTopology topology, fetch_any_topology());
     is_cluster_ = !topology.nodes.empty();
     members_ = {seed_};
     for (const SourceClusterNode& node : topology.nodes) {
@@ -93,6 +98,7 @@ class RedisTarget final : public MirrorTarget {
     primary_infos_.clear();
     Status status;
     for (const auto& [endpoint, primary] : primaries_) {
+      identity.primary_slots.push_back(primary.slots);
       if (Result<std::string> line = inspect_primary(get_node(endpoint), primary.slots, identity)) {
         lines.insert(*std::move(line));
       } else {
@@ -106,8 +112,10 @@ class RedisTarget final : public MirrorTarget {
     }
     SLOTKV_RETURN_IF_ERROR(identity.is_owned() ? verify_primaries(identity) : Status{});
     if (identity.is_owned()) {
+      SLOTKV_RETURN_IF_ERROR(is_cluster_ ? Status{} : update_sync_record(topology));
       fence_new_members(topology);
     }
+    identity.sync_record = sync_record_;
     identity.fenced_servers = fenced_servers_.get_servers();
     return identity;
   }
@@ -143,11 +151,70 @@ class RedisTarget final : public MirrorTarget {
   }
 
   Status check_not_replaced(bool asks_all_servers) override {
-    std::set<Endpoint> members;
-    if (asks_all_servers) {
-      members = is_cluster_ ? std::set(members_.begin(), members_.end()) : fetch_sentinel_members();
+    if (!asks_all_servers || is_cluster_) {
+      return fenced_servers_.check_not_replaced(
+          primary_infos_,
+          asks_all_servers ? std::set(members_.begin(), members_.end()) : std::set<Endpoint>(),
+          asks_all_servers);
     }
-    return fenced_servers_.check_not_replaced(primary_infos_, members, asks_all_servers);
+    const auto members = std::views::keys(fetch_sentinel_members());
+    SLOTKV_RETURN_IF_ERROR(fenced_servers_.check_not_replaced(
+        primary_infos_, {members.begin(), members.end()}, asks_all_servers));
+    return fenced_servers_.check_sentinel_primary(primary_infos_, fetch_sentinel_members());
+  }
+
+  // A Sentinel promotes only the replicas that it lists.
+  Status check_no_unseen_replica() override {
+    if (!sync_record_ || sync_record_->unassigned_count <= 0 || !fetch_sentinel_members().empty()) {
+      return {};
+    }
+    return make_error(
+        "the target's primary has served {} synchronizations to replicas that no mirror has seen, "
+        "so one of them may have been promoted. Check that none has, and pass --confirm-primary",
+        sync_record_->unassigned_count);
+  }
+
+  void enable_census_check(const std::filesystem::path& directory) override {
+    census_directory_ = directory;
+  }
+
+  Result<std::vector<CensusPrimary>> fetch_census_primaries() override {
+    const std::vector<Endpoint> endpoints = list_library_nodes();
+    std::vector<Result<CensusPrimary>> results(endpoints.size(), Error{});
+    run_concurrently(endpoints.size(), [&](size_t index) {
+      results[index] = fetch_census_primary(nodes_.at(endpoints[index]));
+    });
+    std::vector<CensusPrimary> primaries;
+    for (Result<CensusPrimary>& result : results) {
+      SLOTKV_ASSIGN_OR_RETURN(primaries.emplace_back(), std::move(result));
+    }
+    return primaries;
+  }
+
+  Result<UnixTime> find_latest_missing_deadline(const std::filesystem::path& directory,
+                                                const MirrorState& state,
+                                                UnixTime min_time) override {
+    SLOTKV_ASSIGN_OR_RETURN(const CensusCheck check, CensusCheck::load_census(directory, state));
+    if (!check.has_deadline_after(min_time)) {
+      return UnixTime{};
+    }
+    const std::vector<Endpoint> endpoints = list_library_nodes();
+    std::vector<Result<UnixTime>> results(endpoints.size(), Error{});
+    run_concurrently(endpoints.size(), [&](size_t index) {
+      results[index] = [&]() -> Result<UnixTime> {
+        std::vector<std::string> keys;
+        SLOTKV_RETURN_IF_ERROR(scan_primary(endpoints[index], keys));
+        SLOTKV_ASSIGN_OR_RETURN(auto* const connection, get_connection(endpoints[index]));
+        return check.find_latest_missing_deadline(
+            *connection, primaries_.at(endpoints[index]).slots, std::move(keys));
+      }();
+    });
+    UnixTime deadline;
+    for (const Result<UnixTime>& result : results) {
+      SLOTKV_RETURN_IF_ERROR(result);
+      deadline = std::max(deadline, *result);
+    }
+    return deadline;
   }
 
   Status wait_for_replicas(Duration timeout) override {
@@ -164,8 +231,9 @@ class RedisTarget final : public MirrorTarget {
     return {};
   }
 
-  void set_fenced_servers(const std::vector<FencedServer>& servers) override {
-    fenced_servers_.set_servers(servers);
+  void load_server_records(const MirrorState& state) override {
+    fenced_servers_.set_servers(state.fenced_servers);
+    sync_record_ = state.sync_record;
     sync_history_.clear();
   }
 
@@ -184,17 +252,16 @@ class RedisTarget final : public MirrorTarget {
 
   // Returns the servers that a Sentinel of the target knows. Only the first call asks, because it
   // waits for an announcement.
-  const std::set<Endpoint>& fetch_sentinel_members() {
+  const SentinelServers& fetch_sentinel_members() {
     if (!sentinel_members_) {
-      Result<std::set<Endpoint>> servers =
-          fetch_sentinel_servers(get_node(primaries_.begin()->first));
+      Result<SentinelServers> servers = fetch_sentinel_records(get_node(primaries_.begin()->first));
       if (!servers) {
         print_warning(
             "a disconnected server may stay fenced or have been promoted, since Sentinel cannot be "
             "asked: {}",
             servers.get_error().message);
       }
-      sentinel_members_ = servers ? *std::move(servers) : std::set<Endpoint>();
+      sentinel_members_ = servers ? *std::move(servers) : SentinelServers();
     }
     return *sentinel_members_;
   }
@@ -216,12 +283,97 @@ class RedisTarget final : public MirrorTarget {
     return reply.is_error() ? sanitize_text(reply.text) : "";
   }
 
+  // Replaces `topology.info`, so that it lists the replica of each link that is assigned.
+  Status update_sync_record(SourceTopology& topology) {
+    SourceNode& node = get_node(topology.shards.front().endpoint);
+    SLOTKV_ASSIGN_OR_RETURN(const client::Reply info,
+                            node.run_checked_command({"INFO", "default", "commandstats"}));
+    SLOTKV_ASSIGN_OR_RETURN(const client::Reply links,
+                            node.run_checked_command({"CLIENT", "LIST", "TYPE", "replica"}));
+    (sync_record_ ? *sync_record_ : sync_record_.emplace()).update_counts(info.text, links.text);
+    topology.info = info.text;
+    return {};
+  }
+
+  Result<CensusPrimary> fetch_census_primary(SourceNode& node) const {
+    // The token follows the offset, and the same connection proves that the process is the same.
+    const std::array<client::Command, 2> commands{
+        {{"INFO", "replication"}, {"CONFIG", "GET", kFenceTokenSetting}}};
+    SLOTKV_ASSIGN_OR_RETURN(client::Connection* const connection, node.get_connection());
+    SLOTKV_ASSIGN_OR_RETURN(const auto replies, connection->run_pipeline(commands));
+    const auto get_field = [&](const char* name) {
+      return client::find_info_field(replies[0].text, name).value_or("");
+    };
+    const std::string& token_text = replies[1].get_field(kFenceTokenSetting).text;
+    if (decode_fence_token(parse_int64(token_text).value_or(0)) != token_ ||
+        get_field("master_replid") !=
+            client::find_info_field(primary_infos_.at(node.get_endpoint()), "master_replid")) {
+      return make_error("{} has another fence or replication ID than at the last check",
+                        format_endpoint(node.get_endpoint()));
+    }
+    return CensusPrimary{primaries_.at(node.get_endpoint()).slots,
+                         std::string(get_field("master_replid")),
+                         parse_int64(get_field("master_repl_offset")).value_or(0)};
+  }
+
+  // A fence that CONFIG SET has lifted leaves no trace on another process, except for the writes.
+  Result<bool> detect_other_writes(const Endpoint& endpoint, PrimaryHistory history) {
+    if (history == PrimaryHistory::kFenced || history == PrimaryHistory::kUnfenced ||
+        !census_directory_) {
+      return history == PrimaryHistory::kUnfenced;
+    }
+    SLOTKV_ASSIGN_OR_RETURN(const auto state, read_mirror_state(*census_directory_));
+    if (!state || !state->census) {
+      return false;
+    }
+    const auto get_field = [&](const char* name) {
+      return client::find_info_field(primary_infos_.at(endpoint), name).value_or("");
+    };
+    const std::vector<CensusPrimary>& old_primaries = state->census->primaries;
+    auto predecessor = std::ranges::find(old_primaries, get_field("master_replid2"),
+                                         &CensusPrimary::replication_id);
+    if (predecessor != old_primaries.end()) {
+      // The field has the offset of the first byte that the predecessor has not sent.
+      if (parse_int64(get_field("second_repl_offset")) <= predecessor->offset + 1) {
+        return false;
+      }
+    } else {
+      predecessor =
+          std::ranges::find(old_primaries, primaries_.at(endpoint).slots, &CensusPrimary::slots);
+      // A restarted server can have any earlier state.
+      if (predecessor == old_primaries.end() || history == PrimaryHistory::kRestarted) {
+        return false;
+      }
+    }
+    SLOTKV_ASSIGN_OR_RETURN(const auto check, CensusCheck::load_census(*census_directory_, *state));
+    std::vector<std::string> keys;
+    SLOTKV_RETURN_IF_ERROR(scan_primary(endpoint, keys));
+    SLOTKV_ASSIGN_OR_RETURN(client::Connection* const connection, get_connection(endpoint));
+    SLOTKV_ASSIGN_OR_RETURN(
+        const UnixTime deadline,
+        check.find_latest_changed_deadline(*connection, predecessor->slots, std::move(keys)));
+    SLOTKV_ASSIGN_OR_RETURN(const auto early_expiry_time,
+                            read_early_expiry_time(*census_directory_));
+    const UnixTime max_expiry_time =
+        std::max({early_expiry_time, estimate_source_time(*state),
+                  compute_present_time(clock_offset_.value_or(Duration()))});
+    if (deadline <= max_expiry_time + std::chrono::ceil<Milliseconds>(kMaxTargetClockLead)) {
+      return false;
+    }
+    print_warning(
+        "the keys of the new primary {} differ from those that the mirror has sent, so it may have "
+        "newer writes. A mirror with a new --dir and --replace overwrites them",
+        sanitize_text(format_endpoint(endpoint)));
+    return true;
+  }
+
   // All primaries have the token. Makes `identity` foreign if it is stale on one of them.
   Status verify_primaries(TargetIdentity& identity) {
     for (const Endpoint& endpoint : std::views::keys(primary_infos_)) {
-      SLOTKV_ASSIGN_OR_RETURN(const bool is_token_valid,
+      SLOTKV_ASSIGN_OR_RETURN(const PrimaryHistory history,
                               fenced_servers_.verify_primary(get_node(endpoint), primary_infos_));
-      if (!is_token_valid) {
+      SLOTKV_ASSIGN_OR_RETURN(const bool has_other_writes, detect_other_writes(endpoint, history));
+      if (has_other_writes) {
         identity.foreign_count = std::exchange(identity.owned_count, 0);
         return {};
       }
@@ -300,8 +452,8 @@ class RedisTarget final : public MirrorTarget {
     SLOTKV_ASSIGN_OR_RETURN(const client::Reply limit,
                             node.run_checked_command({"CONFIG", "GET", kArgumentLimitSetting}));
     apply_argument_limit(limit, identity.limits);
-    SLOTKV_ASSIGN_OR_RETURN(primaries_.at(node.get_endpoint()).max_group_bytes,
-                            fetch_max_group_bytes(node));
+    SLOTKV_ASSIGN_OR_RETURN(primaries_.at(node.get_endpoint()).group_limits,
+                            fetch_group_limits(node));
     apply_version_limits(own.info, slots, identity.limits);
     primary_infos_[node.get_endpoint()] = own.info;
     return format_text("{} {} {} {}", get_field("run_id"), get_field("master_replid"),
@@ -385,10 +537,13 @@ class RedisTarget final : public MirrorTarget {
 
   Status scan_keys(std::vector<std::string>& keys) override {
     for (const Endpoint& endpoint : std::views::keys(primaries_)) {
-      SLOTKV_RETURN_IF_ERROR(
-          scan_with_cursor("SCAN", [&](const std::string& /*cursor*/) { return endpoint; }, keys));
+      SLOTKV_RETURN_IF_ERROR(scan_primary(endpoint, keys));
     }
     return {};
+  }
+
+  Status scan_primary(const Endpoint& primary, std::vector<std::string>& keys) {
+    return scan_with_cursor("SCAN", [&](const std::string& /*cursor*/) { return primary; }, keys);
   }
 
   GroupScope get_widest_scope() const override {
@@ -413,7 +568,9 @@ class RedisTarget final : public MirrorTarget {
   FencedServers fenced_servers_;
   bool is_cluster_ = false;
   std::vector<Endpoint> members_;
-  std::optional<std::set<Endpoint>> sentinel_members_;
+  std::optional<SentinelServers> sentinel_members_;
+  std::optional<SyncRecord> sync_record_;
+  std::optional<std::filesystem::path> census_directory_;
   FencedServers::PrimaryInfos primary_infos_;  // From refresh_identity.
   std::optional<Duration> clock_offset_;
   std::map<Endpoint, std::string> loaded_markers_;

@@ -16,7 +16,7 @@ Status claim_target(MirrorTarget& target, MirrorState& state, FileSystem& direct
     key_count = keys.size();
     return {};
   };
-  target.set_fenced_servers(state.fenced_servers);
+  target.load_server_records(state);
   SLOTKV_RETURN_IF_ERROR(retry_until_success(timeout, inspect_target));
   if (holds_fence(state, identity)) {
     SLOTKV_RETURN_IF_ERROR(adopt_legacy_fence(target, identity, state, directory));
@@ -50,7 +50,7 @@ Status claim_target(MirrorTarget& target, MirrorState& state, FileSystem& direct
              .source_id = state.source_id,
              .target_name = state.target_name,
              .has_fence_owner = true};
-    target.set_fenced_servers({});
+    target.load_server_records(state);
     SLOTKV_RETURN_IF_ERROR(write_mirror_state(directory, state));
     SLOTKV_RETURN_IF_ERROR(target.store_fence_owner());
   }

@@ -5,6 +5,7 @@
 #include <string>
 #include <vector>
 
+#include "cli/mirror/sync_record.h"
 #include "util/clock.h"
 #include "util/endpoint.h"
 #include "util/identifiers.h"
@@ -74,6 +75,8 @@ struct TargetIdentity {
   size_t foreign_count = 0;  // Of the fenced primaries, by another mirror.
   TargetLimits limits;
   std::vector<FencedServer> fenced_servers;
+  std::optional<SyncRecord> sync_record;  // Of a standalone Redis target.
+  std::vector<SlotSet> primary_slots;     // Of a Redis target.
   // The latest Unix time among the primaries of a Redis target, minus the local monotonic time.
   std::optional<Duration> clock_offset;
 

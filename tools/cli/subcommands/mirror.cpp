@@ -43,7 +43,8 @@ class Mirror {
       feed_.advance_shards();
       SLOTKV_RETURN_IF_ERROR(update_drain_request());
       SLOTKV_ASSIGN_OR_RETURN(const bool is_target_ready, check_target());
-      if (is_target_ready && read_monotonic_clock() >= next_apply_time_) {
+      if (is_target_ready && read_monotonic_clock() >= next_apply_time_ &&
+          refresh_census_primaries()) {
         // A newer position also replaces what the target has yet to apply of the previous one.
         SLOTKV_RETURN_IF_ERROR(feed_.visit_position(
             [this](const FeedPosition& position) { return store_position(position); }));
@@ -118,6 +119,19 @@ class Mirror {
     return static_cast<bool>(status);
   }
 
+  // Returns false if the target is unavailable or has changed.
+  bool refresh_census_primaries() {
+    if (census_primaries_) {
+      return true;
+    }
+    Result<std::vector<CensusPrimary>> primaries = target_.fetch_census_primaries();
+    if (!primaries) {
+      return record_target_status(primaries.get_error());
+    }
+    census_primaries_ = *std::move(primaries);
+    return true;
+  }
+
   // Returns false if the target is unavailable.
   Result<bool> check_target() {
     if (read_monotonic_clock() < next_check_time_ && is_target_clock_ahead() == is_clock_ahead_) {
@@ -136,6 +150,8 @@ class Mirror {
       return Error{"the target is no longer fenced for this mirror, so it may have other writes"};
     }
     state_.fenced_servers = identity->fenced_servers;
+    state_.sync_record = identity->sync_record;
+    census_primaries_.reset();
     target_clock_offset_ = identity->clock_offset;
     const bool was_clock_ahead = std::exchange(is_clock_ahead_, is_target_clock_ahead());
     needs_copy_ |= was_clock_ahead && !is_clock_ahead_;
@@ -168,7 +184,7 @@ class Mirror {
 
   // The stored state stays valid for what it has recorded until the next position replaces it.
   void restart_copy(const TargetIdentity& identity, const std::vector<std::string>& target_keys) {
-    encoder_.emplace(target_keys, identity.limits);
+    encoder_.emplace(target_keys, identity);
     state_.target_identity = identity.data_history;
     state_.shard_positions = identity.shard_positions;
     state_.position_number = std::max(state_.position_number, find_max_position_number(identity));
@@ -198,6 +214,13 @@ class Mirror {
     SLOTKV_RETURN_IF_ERROR(check_source_not_recreated());
     SLOTKV_ASSIGN_OR_RETURN(state_.commands, encoder_->encode_changes(position, state_.commands));
     state_.refused_keys = encoder_->list_refused_keys();
+    state_.census = encoder_->take_census();
+    if (state_.census && census_primaries_) {
+      state_.census->primaries = *census_primaries_;
+    }
+    if (const std::optional<Duration> source_offset = feed_.estimate_clock_offset()) {
+      state_.source_clock = make_source_clock(*source_offset);
+    }
     ++state_.position_number;
     state_.time = position.time;
     state_.libraries = position.libraries;
@@ -212,6 +235,9 @@ class Mirror {
     const bool has_all_keys = !std::exchange(is_copy_stored_, true);
     SLOTKV_RETURN_IF_ERROR(store_early_expiry_time());
     SLOTKV_RETURN_IF_ERROR(write_mirror_state(directory_, state_));
+    if (const auto base = encoder_->take_census_base()) {
+      SLOTKV_RETURN_IF_ERROR(write_census_base(directory_, *base));
+    }
     return has_all_keys && !is_expiring_keys_early() && early_expiry_time_ != UnixTime{}
                ? write_early_expiry_time(directory_, early_expiry_time_ = {})
                : Status{};
@@ -221,6 +247,9 @@ class Mirror {
   Status apply_position() {
     const std::jthread feed_thread([this] { feed_.advance_shards(); });
     std::vector<RefusedKey> refused_keys = state_.refused_keys;
+    if (!state_.commands.empty()) {
+      census_primaries_.reset();
+    }
     if (!record_target_status(target_.apply_commands(state_, refused_keys))) {
       return {};
     }
@@ -313,6 +342,7 @@ class Mirror {
   UnixTime early_expiry_time_;  // The stored one.
 
   std::optional<ChangeEncoder> encoder_;
+  std::optional<std::vector<CensusPrimary>> census_primaries_;  // Read after the last write.
   bool needs_copy_ = true;
   bool is_copy_stored_ = false;       // A position of `encoder_` is.
   bool is_clock_ahead_ = false;       // Of the target, at the last check.
@@ -355,6 +385,7 @@ Status run_mirror(ClusterClient& source, const MirrorOptions& options) {
   if (target->get_cluster_id() == source_id) {
     return Error{"--seed and --to name the same cluster"};
   }
+  target->enable_census_check(options.directory);
   SLOTKV_RETURN_IF_ERROR(
       claim_target(*target, state, *directory, options.replaces_keys, source.get_timeout()));
   // The stored position may be unapplied, so only the previous metric says what the target has.

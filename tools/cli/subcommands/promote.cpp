@@ -47,14 +47,14 @@ class Promotion {
         timeout_(timeout) {}
 
   Status promote_target() {
-    target_.set_fenced_servers(state_.fenced_servers);
+    target_.load_server_records(state_);
     // Neither a wrong --to nor a stalled replica may stop the source's writes.
     SLOTKV_RETURN_IF_ERROR(verify_target());
     SLOTKV_RETURN_IF_ERROR(wait_for_replicas());
     initial_clock_offset_ = identity_.clock_offset;
     SLOTKV_RETURN_IF_ERROR(end_mirror());
     SLOTKV_ASSIGN_OR_RETURN(state_, read_existing_mirror_state(options_.directory));
-    target_.set_fenced_servers(state_.fenced_servers);
+    target_.load_server_records(state_);
     state_.replaces_libraries |= options_.replaces_keys;
     if (state_.stage == MirrorStage::kPromoted) {
       print_result(is_source_drained());
@@ -123,9 +123,11 @@ class Promotion {
 
   Status verify_target() {
     SLOTKV_RETURN_IF_ERROR(run_on_verified_target([] { return Status{}; }));
-    return state_.stage == MirrorStage::kPromoted || options_.skips_refused
-               ? Status{}
-               : target_.check_not_replaced(/*asks_all_servers=*/true);
+    if (state_.stage == MirrorStage::kPromoted || options_.skips_refused) {
+      return {};
+    }
+    SLOTKV_RETURN_IF_ERROR(target_.check_not_replaced(/*asks_all_servers=*/true));
+    return options_.is_primary_confirmed ? Status{} : target_.check_no_unseen_replica();
   }
 
   Status wait_for_replicas() {
@@ -156,10 +158,39 @@ class Promotion {
                : Status{};
   }
 
+  // A clock that was ahead only between two checks has left no trace but the missing keys. A mirror
+  // that has drained the source for this command has just sent those keys again.
+  Status find_missing_deadline() {
+    if (!state_.census || state_.drain_request_id == request_id_ || !identity_.is_owned()) {
+      return {};
+    }
+    const auto scan_target = [this]() -> Status {
+      SLOTKV_ASSIGN_OR_RETURN(missing_deadline_,
+                              target_.find_latest_missing_deadline(
+                                  options_.directory, state_, estimate_min_source_time(state_)));
+      return {};
+    };
+    const Status status =
+        options_.skips_refused ? scan_target() : run_on_verified_target(scan_target);
+    if (status) {
+      return {};
+    }
+    const std::string message =
+        "cannot check the target for keys that it has expired early: " + status.get_error().message;
+    if (options_.skips_refused) {
+      print_warning("{}", message);
+      return {};
+    }
+    return make_error("{}. --source-fenced and --skip-refused promote without that check", message);
+  }
+
   // The keys that have expired early stop mattering once the source's time reaches their deadlines.
   Status check_no_early_expiry() const {
-    SLOTKV_ASSIGN_OR_RETURN(const UnixTime time, read_early_expiry_time(options_.directory));
-    if (!is_ahead_of_source(time)) {
+    SLOTKV_ASSIGN_OR_RETURN(const UnixTime stored_time, read_early_expiry_time(options_.directory));
+    const UnixTime time = std::max(stored_time, missing_deadline_);
+    // This host can have the target's clock error.
+    if (!is_ahead_of_source(stored_time) &&
+        missing_deadline_ <= estimate_min_source_time(state_) + kMaxTargetClockLead) {
       return {};
     }
     const std::string message = format_text(
@@ -293,9 +324,11 @@ class Promotion {
   Status lift_fence() {
     SLOTKV_RETURN_IF_ERROR(verify_target());
     SLOTKV_RETURN_IF_ERROR(wait_for_replicas());
+    SLOTKV_RETURN_IF_ERROR(find_missing_deadline());
     SLOTKV_RETURN_IF_ERROR(verify_source());
     SLOTKV_RETURN_IF_ERROR(check_no_early_expiry());
     state_.fenced_servers = identity_.fenced_servers;
+    state_.sync_record = identity_.sync_record;
     SLOTKV_RETURN_IF_ERROR(store_stage(MirrorStage::kPromoting));
     SLOTKV_RETURN_IF_ERROR(verify_target());  // The source may have taken long to answer.
     SLOTKV_RETURN_IF_ERROR(options_.skips_refused ? Status{} : check_no_early_expiry());
@@ -330,7 +363,8 @@ class Promotion {
   std::unique_ptr<FileSystem> directory_;             // Null until the mirror has ended.
   std::optional<MonotonicTime> mirror_running_time_;  // The last at which it had not ended.
   std::optional<Duration> initial_clock_offset_;      // Of the target, before the mirror has ended.
-  TargetIdentity identity_;                           // The last one read.
+  UnixTime missing_deadline_;  // The latest with which the target lacks a key or field.
+  TargetIdentity identity_;    // The last one read.
 };
 
 }  // namespace
