@@ -25,6 +25,9 @@
 // so the reason for its suspension does not matter. RESTARTED_NODES is the bit mask of the nodes that
 // may restart. The swap also passes with 1, 2 and 4, in a minute each.
 //
+// With INFERS_COMMIT, the node ignores the earlier membership if its own disk and the other required
+// voter hold the suspension, and the last entry of both is of one term, which is their present one.
+//
 // check passes: -DREMOVE_VOTER
 // check passes: -DADD_THEN_REMOVE_VOTER
 // check passes: -DADD_FOURTH_VOTER
@@ -67,6 +70,8 @@
 // check passes: -DLIFT_SUSPENSION -DTWO_WITNESSES -DMAX_INDEX=1
 // check fails: -DSUSPEND_VOTER -DTWO_WITNESSES -DMAX_INDEX=1 -DBUG_SKIPS_WITH_ONE_WITNESS
 // check fails: -DSUSPEND_VOTER -DTWO_WITNESSES -DMAX_INDEX=1 -DBUG_SKIPS_WITH_DIFFERENT_SURVIVORS
+// check passes: -DSUSPEND_VOTER -DHAS_WITNESS -DINFERS_COMMIT
+// check fails: -DSUSPEND_VOTER -DHAS_WITNESS -DINFERS_COMMIT -DBUG_INFERS_FROM_ONE_LOG
 // check passes: -DRENEW_SUSPENSION -DHAS_WITNESS
 // check passes: -DSWAP_BESIDE_SUSPENDED -DHAS_WITNESS -DRESTARTED_NODES=8
 // check fails: -DRENEW_SUSPENSION -DHAS_WITNESS -DBUG_SKIPS_WITH_OTHER_DECISION
@@ -266,6 +271,9 @@ typedef Recovery {
   byte committed_changes;
   byte change_positions[MAX_CHANGES + 1];  // Of the reporters' latest memberships.
   byte missed_position;
+#ifdef INFERS_COMMIT
+  byte suspension_terms[NODE_COUNT];  // Zero unless the node satisfies that condition.
+#endif
   bool has_empty_report;
   bool has_floor;
   byte floor_position;
@@ -504,6 +512,11 @@ inline record_membership(id) {
 inline record_log(id) {
   recovery.reported_mask = recovery.reported_mask | BIT(id);
   recovery.term = MAX(recovery.term, nodes[id].term);
+#ifdef INFERS_COMMIT
+  recovery.suspension_terms[id] =
+      (LATEST_CHANGES(id) == 1 && nodes[id].terms[nodes[id].last_index] == nodes[id].term ->
+       nodes[id].term : 0);
+#endif
   recovery.last_positions[id] = LAST(id)
 }
 
@@ -562,6 +575,9 @@ inline adopt_floor() {
   recovery.floor_position = floor_position;
   recovery.missed_position = 0;
   for (other : 0 .. NODE_COUNT - 1) {
+#ifdef INFERS_COMMIT
+    recovery.suspension_terms[other] = 0;
+#endif
     recovery.last_positions[other] = 0
   }
   nodes[self].term = recovery.term;
@@ -581,6 +597,14 @@ inline adopt_floor() {
 inline check_silent_voters() {
   node_mask = (31 & ~recovery.reported_mask) | BIT(self);
   is_satisfied = !MAY_BE_QUORUM(node_mask, recovery.committed_changes);
+#if defined(BUG_INFERS_FROM_ONE_LOG)
+  is_satisfied = is_satisfied || (recovery.commit_position < recovery.change_positions[1] &&
+                                  self != 2 && recovery.suspension_terms[1 - self] != 0);
+#elif defined(INFERS_COMMIT)
+  is_satisfied = is_satisfied || (recovery.commit_position < recovery.change_positions[1] &&
+                                  self != 2 && recovery.suspension_terms[0] != 0 &&
+                                  recovery.suspension_terms[0] == recovery.suspension_terms[1]);
+#endif
 #ifndef BUG_IGNORES_PENDING_CHANGE
   for (other : 1 .. MAX_CHANGES) {
     is_satisfied = is_satisfied && (recovery.change_positions[other] <= recovery.commit_position ||

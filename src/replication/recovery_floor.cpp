@@ -1,6 +1,7 @@
 #include "replication/recovery_floor.h"
 
 #include <algorithm>
+#include <ranges>
 
 #include "replication/quorum.h"
 #include "util/features.h"
@@ -117,6 +118,26 @@ Status check_membership_current(std::span<const RecoveryReport> reports, const V
   return {};
 }
 
+// A leader that waits for a second zone commits nothing. But a suspension that both required voters
+// have stored in its leader's term is in every later log, so it binds every quorum as if committed.
+bool is_pending_suspension_permanent(std::span<const RecoveryReport> reports) {
+  const RecoveryReport& own = reports.front();
+  const Membership& pending = own.reply.latest_membership;
+  const ProbeReply& newest = find_newest_commit(reports);
+  const auto holds_suspension = [&](const RecoveryReport& report) {
+    return pending.has_required_voter(report.node_id) && !report.reply.is_damaged &&
+           report.reply.latest_membership.position == pending.position && report.term == own.term &&
+           report.reply.last.term == own.term;
+  };
+  const auto has_same_role = [&](const Member& member) {
+    return member.is_voter == newest.committed_membership.has_voter(member.id);
+  };
+  return pending.position > newest.commit && !newest.committed_membership.suspension &&
+         newest.committed_membership.count_voters() == pending.count_voters() &&
+         std::ranges::all_of(pending.members, has_same_role) && holds_suspension(own) &&
+         std::ranges::any_of(reports.subspan(1), holds_suspension);
+}
+
 // Whether every quorum includes another voter that has reported. That voter holds what the quorum
 // has committed. It also stores the recovering node's new epoch, and sends it with each later vote
 // and acknowledgement, so that the node's lost promises stop counting.
@@ -133,8 +154,10 @@ bool do_reporters_block_quorums(std::span<const RecoveryReport> reports,
                ? compute_membership_value(*membership, decisions, is_silent)
                : compute_majority_value(*membership, is_silent);
   };
+  const size_t ignored_count = is_pending_suspension_permanent(reports) ? 1 : 0;
   return !reports.front().reply.has_moved &&
-         std::ranges::none_of(list_possible_memberships(reports), may_have_silent_quorum);
+         std::ranges::none_of(list_possible_memberships(reports) | std::views::drop(ignored_count),
+                              may_have_silent_quorum);
 }
 
 // A missing voter may know of a promise that the recovering node has lost, unless it has lost none,

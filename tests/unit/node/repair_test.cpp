@@ -569,6 +569,25 @@ class LostSecondZoneTest : public ZoneRepairTest, public testing::WithParamInter
     world.run_for(1s);
     EXPECT_NE(run_on_primary({"SET", key, "in one zone"}), "OK");
   }
+  void expect_copy_after_power_loss(bool is_leader_lost) {
+    ASSERT_NO_FATAL_FAILURE(start_blocked_copy());
+    const Machine* leader = find_waiting_leader();
+    const Membership membership = get_membership(*leader);
+    for (Machine& machine : cluster.get_machines()) {
+      if ((&machine == leader) == is_leader_lost && machine.is_running() &&
+          find_member_at(membership, machine) != nullptr) {
+        machine.lose_power();
+        machine.start_process();
+      }
+    }
+    network.set_message_filter({});
+    if (!GetParam()) {
+      return expect_two_zone_service();
+    }
+    // An expected failure if the lost member was the primary: see README.md#known-issues.
+    const bool is_promoted = wait_until_voter(new_machine, shard);
+    EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_promoted), "is_promoted");
+  }
 
   Machine& new_machine = *shard.machines[2];
   std::string old_id;
@@ -607,20 +626,12 @@ TEST_P(LostSecondZoneTest, CopyContinuesAfterAPowerLossOfTheSpare) {
   expect_two_zone_service();
 }
 
-// An expected failure: see README.md#known-issues.
-TEST_P(LostSecondZoneTest, CopyContinuesAfterAPowerLossOfAVoter) {
-  ASSERT_NO_FATAL_FAILURE(start_blocked_copy());
-  Machine* leader = find_waiting_leader();
-  for (Machine& machine : cluster.get_machines()) {
-    if (&machine != leader && machine.is_running() &&
-        find_member_at(get_membership(*leader), machine) != nullptr) {
-      machine.lose_power();
-      machine.start_process();
-    }
-  }
-  network.set_message_filter({});
-  const bool is_promoted = wait_until_voter(new_machine, shard);
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_promoted), "is_promoted");
+TEST_P(LostSecondZoneTest, CopyContinuesAfterAPowerLossOfTheFollower) {
+  expect_copy_after_power_loss(/*is_leader_lost=*/false);
+}
+
+TEST_P(LostSecondZoneTest, CopyContinuesAfterAPowerLossOfTheLeader) {
+  expect_copy_after_power_loss(/*is_leader_lost=*/true);
 }
 
 TEST_P(LostSecondZoneTest, LearnerInTheSharedZoneRestartsNothingAndCanBeSuperseded) {

@@ -64,6 +64,39 @@ class SuspensionTest : public ShardFixture {
   Registers committed;
 };
 
+// The primary and `replica` have stored a suspension of `other_replica`, which has not committed.
+class PendingSuspensionTest : public SuspensionTest {
+ protected:
+  void SetUp() override {
+    other_replica.start_process();
+    ASSERT_TRUE(wait_until_converged());
+    ASSERT_FALSE(is_suspension_committed(primary));
+    old_disk = replica.get_disk();
+    other_replica.lose_power();
+    shard.run_for(600ms);
+    shard.set_message_filter([](const auto&, const auto&, const auto& message, auto) {
+      return !has_message_body<AppendReply>(message);
+    });
+    witness.serve_node(primary);
+    shard.run_for(50ms);
+    ASSERT_GT(replica.get_log().get_last_position().index, primary.get_log().get_commit_index());
+    replica.lose_power();
+    shard.set_message_filter({});
+  }
+};
+
+TEST_F(PendingSuspensionTest, DiskThatHasItSuffices) {
+  replica.start_process();
+  EXPECT_TRUE(resumes_service(primary, replica));
+}
+
+TEST_F(PendingSuspensionTest, EarlierDiskWaitsForTheSuspendedVoter) {
+  replica.restore_disk(old_disk);
+  replica.start_process();
+  EXPECT_FALSE(run_until([&] { return replica.is_serving(); }, 5s));
+  EXPECT_THAT(replica.get_log().describe_unavailability(), HasSubstr("an answer from node:2"));
+}
+
 TEST_F(SuspensionTest, EachRemainingVoterCanResetRepeatedly) {
   for (TestNode* node : {&replica, &primary, &primary, &replica}) {
     node->lose_power();
