@@ -391,6 +391,25 @@ TEST_F(PrimaryExpiryTest, RequestAtTheInstantOfAClockJumpSeesTheHold) {
   EXPECT_EQ(client.run_command({"TTL", key}), "598");
 }
 
+// Expected failures: see README.md#known-issues. The tolerance is the skew of correct wall clocks.
+TEST_F(PrimaryExpiryTest, SmallClockJumpExpiresNoHoldEarly) {
+  ASSERT_EQ(client.run_command({"SET", key, "held", "PX", "100"}), "OK");
+  primary.set_wall_clock_error(110ms);
+  primary.advance_monotonic_clock(110ms);
+
+  const std::string value = client.run_command({"GET", key});
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(value, "held"), "value");
+}
+
+TEST_F(PrimaryExpiryTest, StoppedClocksKeepNoHoldAlive) {
+  ASSERT_EQ(client.run_command({"SET", key, "held", "PX", "30"}), "OK");
+  primary.set_clock_rates({0.001, 0});
+  world.run_for(200ms);
+
+  const std::string value = client.run_command({"GET", key});
+  EXPECT_NONFATAL_FAILURE(EXPECT_NE(value, "held"), "value");
+}
+
 class MissedPauseExpiryTest : public ReplicaExpiryTest {
  protected:
   void persist_key_after_missed_pause() {
