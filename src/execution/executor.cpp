@@ -35,6 +35,10 @@ std::string_view get_error_message(std::string_view encoded_reply) {
   return encoded_reply.substr(1, encoded_reply.size() - 3);
 }
 
+bool is_redirect(std::string_view reply) {
+  return reply.starts_with("-MOVED ") || reply.starts_with("-ASK ");
+}
+
 }  // namespace
 
 void mark_refusal(Attempt& attempt, size_t reply_offset, std::span<const SlotKey> keys) {
@@ -314,10 +318,18 @@ ExecutionResult Executor::execute_watch(const Request& request, Attempt& attempt
     return refuse_before_admission(request, attempt, *error);
   }
   Unit unit{request, {.keys = request.keys, .allows_replica_reads = session.allows_replica_reads}};
+  const size_t reply_offset = attempt.output.size();
   ExecutionResult result = execute_unit(unit, attempt);
   if (result.wait_reason == WaitReason::kNone && !result.is_refused) {
     result.watch_generation =
         session.transaction.watch_keys(get_reader(), request.keys, queued_bytes_);
+  } else if (!session.is_proxied && session.library_name.starts_with("go-redis") &&
+             is_redirect(attempt.output.get_view().substr(reply_offset))) {
+    // ClusterClient.Watch of go-redis 9 reports success if the WATCH of its last attempt is
+    // redirected. It does return the redirect of the next command.
+    attempt.output.truncate_to(reply_offset);
+    make_reply_writer(attempt).write_ok();
+    session.transaction.fail_watch();
   } else if (unit.outcome.refusal && session.transaction.count_watches() > 0) {
     session.transaction.fail_watch();  // A pipelined EXEC must not rely on the earlier keys alone.
   }

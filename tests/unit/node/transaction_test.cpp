@@ -79,6 +79,22 @@ TEST_F(TransactionTest, ReplacedShardNoLongerServesItsSlots) {
   EXPECT_THAT(client.run_command({"KEYS", "*"}), StartsWith("-CLUSTERDOWN "));
 }
 
+TEST_F(TransactionTest, GoRedisGetsTheRedirectOfAWatchWithItsNextCommand) {
+  ASSERT_THAT(replica_client.run_command({"WATCH", key}), testing::StartsWith("-MOVED "));
+  ASSERT_EQ(replica_client.run_command({"CLIENT", "SETINFO", "LIB-NAME", "go-redis(,go1.25)"}),
+            "OK");
+  EXPECT_EQ(replica_client.run_command({"WATCH", key}), "OK");
+  EXPECT_THAT(replica_client.run_command({"GET", key}), testing::StartsWith("-MOVED "));
+
+  // The watch has failed, even if the node serves the key by now.
+  ASSERT_EQ(replica_client.run_command({"CLUSTER", "FAILOVER"}), "OK");
+  ASSERT_TRUE(world.run_until([&] { return replica.has_role(ServingRole::kPrimary); }, 5s));
+  ASSERT_EQ(replica_client.run_command({"MULTI"}), "OK");
+  ASSERT_EQ(replica_client.run_command({"SET", key, "sold"}), "QUEUED");
+  EXPECT_EQ(replica_client.run_command({"EXEC"}), "nil");
+  EXPECT_EQ(replica_client.run_command({"EXISTS", key}), "0");
+}
+
 TEST_F(TransactionTest, WatchThatADeposedPrimaryRefusesIsNotRegistered) {
   client.run_command({"READONLY"});
   network.isolate_machine(primary);
