@@ -30,6 +30,13 @@ Claiming first has a cost: a run that is killed before any commit leaves claims,
 
 The address or path of the source is compared only to refuse (`--resume` with another source and other content) and to let merges coexist. It never causes a skip.
 
+## Resuming without the flag
+
+`experiments/implicit-resume.patch` resumes if the slots have claims of the same source, and relies on the digest to refuse a changed one. A developer (a model) interrupted an
+import, deleted its published key for a new start, and repeated the command. The patched CLI exited with 0, and the key was missing. Importing those slots again
+instead would revive a key that a client has deleted, and the target has the same state in both cases. Only the operator can choose, so the flag stays.
+`test_repeated_command_does_not_skip_the_deleted_keys_of_an_interrupted_run` fails with the patch.
+
 ## Conflicts
 
 Checking only in the commit would fail a run halfway, or a cut-over behind its fence. Checking only in the CLI would miss keys that clients create later. Both run.

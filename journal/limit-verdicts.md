@@ -82,7 +82,7 @@ fixes, the Python ones were run again. The C++ ones were not.
 | `read-only yes` permitted library changes | Fixed | `test_read_only_cluster_refuses_function_changes` |
 | Concurrent deciders exceeded `maxmemory` | Fixed | `PartMemoryTest.DecidersShareTheParticipantsFreeMemory` |
 | An acknowledged load or flush holds for the whole cluster, yet has exceptions | Fixed; **open** | The flush is fixed (`FlushOnANodeRemovesOnlyTheEarlierScriptsOfAProxy`). A cut-off shard still answers `NOSCRIPT` (`test_loaded_script_runs_on_a_shard_that_was_cut_off`). Fix: answer `UNKNOWN` as for libraries, and refuse loads beyond 4 MiB (`src/node/catalog_replicator_rounds.cpp`, `src/commands/scripts/script_catalog.cpp`). Applications could then [not start beside a stopped shard](script-catalog.md) |
-| The same command finishes interrupted work, yet three need more | **Open** | Fix: resume an unfinished run of the same source and digest without the flag (`tools/cli/import/run_planner.cpp`), and register the freed node as a spare (`tools/cli/subcommands/fix_placement.cpp`). `promote` must refuse a target that may have lost writes |
+| The same command finishes interrupted work, yet three need more | Failed attempt; **open** | [An import that resumes without the flag loses keys](import-records.md#resuming-without-the-flag), so the manual now names it. Fix: register the freed node as a spare (`tools/cli/subcommands/fix_placement.cpp`). `promote` must refuse a target that may have lost writes |
 | A proxy's `SCAN` covers each slot once, yet restarts a migrated one | **Open** | It returned about 1,100 of 1,000 keys (`test_proxied_scan_returns_the_keys_of_a_migrated_slot_once`), which Redis permits too. Fix: one hash seed for all shards (`src/node/keyspace_state_machine.cpp`, `src/commands/data/scan_cursor.cpp`), which [slows the load of a migration](scan-cursors.md#cost) |
 | `--to-shard` does not move slot groups, yet does | Fixed | The manual was ambiguous. A whole group moves, and part of one is refused: `test_to_shard_moves_a_slot_group_in_one_job` |
 | Twice Valkey's work per core holds only on one machine | Failed attempt | The README now gives both ratios. The target on separate machines is [still missed](latency-on-separate-machines.md) |

@@ -2,6 +2,7 @@
 
 import pytest
 
+from harness import wait_until
 from harness.datasets import read_cluster_contents
 from harness.imports import run_failing_import, run_import
 from harness.programs import LIBFAKETIME_PATH
@@ -17,6 +18,25 @@ def start_skewed_source(start_reference, monkeypatch):
             return start_reference("valkey")
 
     return start
+
+
+def test_negative_uptime_does_not_stop_the_import(
+    start_cluster, start_reference, monkeypatch, tmp_path
+):
+    offset_path = tmp_path / "offset"
+    offset_path.write_text("+3600\n")
+    with monkeypatch.context() as patch:
+        patch.setenv("LD_PRELOAD", LIBFAKETIME_PATH)
+        patch.setenv("FAKETIME_TIMESTAMP_FILE", str(offset_path))
+        patch.setenv("FAKETIME_NO_CACHE", "1")
+        patch.setenv("FAKETIME_DONT_FAKE_MONOTONIC", "1")
+        source = start_reference("redis")
+        source.execute_script("SET seat sold; SAVE")
+        source.restart()
+    offset_path.write_text("+0\n")
+    wait_until(lambda: "uptime_in_seconds:-" in source.execute("INFO"), "the clock has stepped")
+
+    assert "Imported 1 keys" in run_import(start_cluster(1), source.url).stdout
 
 
 @pytest.mark.parametrize(("offset_seconds", "direction"), [(-900, "behind"), (900, "ahead of")])

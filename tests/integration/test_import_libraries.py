@@ -1,10 +1,13 @@
 """An import validates the function libraries first, and publishes them with its first commit."""
 
+import subprocess
+
 import pytest
 
-from harness import convert_to_dict, make_key, run_program
+from harness import convert_to_dict, make_key, run_program, wait_until
 from harness.command_relay import run_relay
 from harness.imports import run_failing_import, run_import
+from harness.programs import get_program
 
 
 @pytest.fixture
@@ -74,6 +77,51 @@ def test_refused_first_commit_restores_the_libraries(cluster, start_reference):
     assert result.returncode == 1
     assert "Loaded the function library" in result.stdout and "Stopped with 0 of" in result.stdout
     assert list_libraries(cluster) == []
+
+
+@pytest.mark.parametrize("other_run", ["resumed", "concurrent", "earlier"])
+def test_failed_run_keeps_only_the_libraries_of_a_concurrent_run(
+    cluster, start_reference, cleanup, other_run
+):
+    source = start_reference("valkey")
+    if other_run == "earlier":
+        run_import(cluster, source.save_snapshot(), "--slots", 1)
+    libraries = [make_library(f"checkout_{index:060}") for index in range(200)]
+    source.execute_all([["FUNCTION", "LOAD", library] for library in libraries])
+    source.execute("SET", make_key(0), "free")
+    path = source.save_snapshot()
+    arguments = ["import", "--from", path, "--to", cluster.get_seed().address, "--slots", "0"]
+    # The lines about the loaded libraries fill the pipe, which blocks the run before its commit.
+    process = cleanup.enter_context(
+        subprocess.Popen([get_program("slotkv"), *arguments], stdout=subprocess.PIPE, pipesize=4096)
+    )
+    cleanup.callback(process.kill)
+    wait_until(lambda: list_libraries(cluster), "the first run has loaded the libraries")
+    if other_run == "resumed":
+        run_import(cluster, path, "--slots", 0, "--resume")
+    else:
+        cluster.execute("SET", make_key(0), "sold")
+    if other_run == "concurrent":
+        run_import(cluster, path, "--slots", 1)
+
+    process.communicate(timeout=120)
+
+    assert process.returncode == 1
+    assert sorted(list_libraries(cluster)) == ([] if other_run == "earlier" else libraries)
+
+
+def test_superseded_run_loads_no_library(cluster, start_reference, start_stopped_import):
+    source = start_reference("valkey")
+    source.execute("SET", "seat", "free")
+    source.execute("FUNCTION", "LOAD", make_library("seats"))
+    run = start_stopped_import(cluster, source, "--replace")
+    run_import(cluster, source.url, "--resume", "--replace")
+    run_function_command(cluster, "LOAD", "REPLACE", make_library("seats", 2))
+
+    run.resume()
+
+    assert "Loaded the function library" not in run.wait_for_exit(1)
+    assert list_libraries(cluster) == [make_library("seats", 2)]
 
 
 def test_libraries_are_loaded_through_a_failover(cluster, start_reference):

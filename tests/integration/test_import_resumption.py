@@ -60,6 +60,19 @@ def test_refusal_names_the_earlier_run_and_the_choices(cluster, source):
     assert read_cluster_contents(cluster) == read_contents(source)
 
 
+def test_repeated_command_does_not_skip_the_deleted_keys_of_an_interrupted_run(
+    start_cluster, source
+):
+    cluster = start_cluster(1)
+    run_partial_restart(cluster, source)
+    cluster.execute("DEL", SMALL_KEY)
+
+    result = run_import(cluster, source.url, check=False)
+
+    assert (result.returncode, cluster.execute("GET", SMALL_KEY)) == (1, None)
+    assert "--resume" in result.stderr and "--restart" in result.stderr
+
+
 def test_no_form_of_the_source_is_imported_twice(cluster, source, start_reference, tmp_path):
     replica = start_reference("valkey")
     replica.replicate_from(source)

@@ -167,6 +167,21 @@ void RunClaims::release_claims(const SlotSet& slots) {
   }
 }
 
+Result<std::set<uint64_t>> RunClaims::fetch_other_run_ids(bool is_finished_only) const {
+  std::set<uint64_t> run_ids;
+  const auto add_run_ids = [&](const TargetRecords& records) -> Result<RunReplacement> {
+    for (const SlotRun& run : records.imports.runs) {
+      if (run.run_id != request_.run_id && (run.is_done || !is_finished_only)) {
+        run_ids.insert(run.run_id);
+      }
+    }
+    return RunReplacement{};
+  };
+  SLOTKV_RETURN_IF_ERROR(
+      visit_records({{kAllSlots}}, add_run_ids, kReleaseTimeout, /*is_cancellable=*/false));
+  return run_ids;
+}
+
 Status RunClaims::verify_claims(const SlotSet& slots) const {
   SLOTKV_ASSIGN_OR_RETURN(const TargetRecords records, fetch_records(slots));
   return check_claims(request_.run_id, records, slots);

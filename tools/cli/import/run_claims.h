@@ -27,6 +27,9 @@ class RunClaims {
   void set_content_digest(uint64_t digest) { content_digest_ = digest; }
 
   Result<TargetRecords> fetch_records(const SlotSet& slots) const;
+  // Returns the other runs that have records in any slot of the target, or only those that have
+  // finished one. It does not wait long for a shard, and also works after a cancellation.
+  Result<std::set<uint64_t>> fetch_other_run_ids(bool is_finished_only) const;
   Status verify_claims(const SlotSet& slots) const;
   // Follows the last commit. Fails unless each of `slots` still has the record of this run, or of
   // the skipped one. Another run's record proves nothing, since a FLUSHALL may have preceded it.

@@ -92,7 +92,8 @@ Status SlotLoader::run_job(JobSender& job, const JobPlan& plan) {
   if (cutover_ != nullptr) {
     SLOTKV_RETURN_IF_ERROR(cutover_->authorize_commit(plan.slots));
   }
-  SLOTKV_RETURN_IF_ERROR(context_.libraries.publish_libraries(context_, target_));
+  SLOTKV_RETURN_IF_ERROR(
+      context_.libraries.publish_libraries(context_, target_, claims_, plan.slots));
   claims_.count_commit(1);
   const Status status =
       job.commit_job(claims_.make_commit_arguments(list_finished_parts(plan.slots)));

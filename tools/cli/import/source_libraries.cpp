@@ -5,6 +5,7 @@
 
 #include "cli/console.h"
 #include "cli/import/import_context.h"
+#include "cli/import/run_claims.h"
 #include "cli/import/source_url.h"
 #include "cli/import/target_cluster.h"
 #include "cli/mirror/fence_marker.h"
@@ -145,7 +146,8 @@ bool SourceLibraries::has_library(std::string_view source) {
   return library != sources_.end() && library->second == source;
 }
 
-Status SourceLibraries::plan_libraries(ImportContext& context, TargetCluster& target) {
+Status SourceLibraries::plan_libraries(ImportContext& context, TargetCluster& target,
+                                       const RunClaims& claims) {
   std::unique_lock lock(mutex_);
   planned_libraries_ = sources_;
   lock.unlock();
@@ -166,9 +168,13 @@ Status SourceLibraries::plan_libraries(ImportContext& context, TargetCluster& ta
     }
   }
   SLOTKV_RETURN_IF_ERROR(update_plan(context, target));
-  return planned_libraries_.empty()
-             ? Status{}
-             : check_function_names(context, target, list_sources(planned_libraries_));
+  if (planned_libraries_.empty()) {
+    return {};
+  }
+  if (Result<std::set<uint64_t>> run_ids = claims.fetch_other_run_ids(/*is_finished_only=*/true)) {
+    earlier_run_ids_ = *std::move(run_ids);
+  }
+  return check_function_names(context, target, list_sources(planned_libraries_));
 }
 
 Status SourceLibraries::update_plan(const ImportContext& context, TargetCluster& target) {
@@ -196,9 +202,11 @@ Status SourceLibraries::update_plan(const ImportContext& context, TargetCluster&
 }
 
 // APPEND refuses a library that a client has added since update_plan, which then runs again.
-Status SourceLibraries::load_libraries(const ImportContext& context, TargetCluster& target) {
+Status SourceLibraries::load_libraries(const ImportContext& context, TargetCluster& target,
+                                       const std::function<Status()>& check_precondition) {
   SLOTKV_RETURN_IF_ERROR(update_plan(context, target));
   while (!planned_libraries_.empty()) {
+    SLOTKV_RETURN_IF_ERROR(check_precondition());
     may_have_loaded_ = true;
     SLOTKV_ASSIGN_OR_RETURN(const client::Reply reply,
                             restore_libraries(context, target, list_sources(planned_libraries_),
@@ -219,16 +227,46 @@ Status SourceLibraries::load_libraries(const ImportContext& context, TargetClust
   return {};
 }
 
-Status SourceLibraries::publish_libraries(const ImportContext& context, TargetCluster& target) {
-  std::call_once(publication_flag_, [&] { publication_status_ = load_libraries(context, target); });
+Status SourceLibraries::publish_libraries(const ImportContext& context, TargetCluster& target,
+                                          const RunClaims& claims, const SlotSet& slots) {
+  std::call_once(publication_flag_, [&] {
+    publication_status_ =
+        load_libraries(context, target, [&] { return claims.verify_claims(slots); });
+  });
   return publication_status_;
 }
 
-// The run is cancelled, so each command gets one attempt.
-void SourceLibraries::revert_libraries(const ImportContext& context, TargetCluster& target) {
+// A run that finds an equal library does not load it. It has claimed its slots by then, so the
+// records show it, even if it has started between the first check and the deletion.
+void SourceLibraries::revert_libraries(const ImportContext& context, TargetCluster& target,
+                                       const RunClaims& claims) {
   if (!may_have_loaded_) {
     return;
   }
+  const auto may_have_concurrent_run = [&] {
+    const auto run_ids = claims.fetch_other_run_ids(/*is_finished_only=*/false);
+    return !run_ids || !std::ranges::includes(earlier_run_ids_, *run_ids);
+  };
+  if (!may_have_concurrent_run()) {
+    const bool is_reverted = restore_previous_libraries(context, target);
+    if (!may_have_concurrent_run()) {
+      if (!is_reverted) {
+        print_warning("the target may keep function libraries of the source: see FUNCTION LIST");
+      }
+      return;
+    }
+    if (const Status status = load_libraries(context, target, [] { return Status{}; }); !status) {
+      print_warning("the target may lack function libraries of another import: {}",
+                    status.get_error().message);
+      return;
+    }
+  }
+  print_warning("the target keeps the source's function libraries, which another import may need");
+}
+
+// The run is cancelled, so each command gets one attempt.
+bool SourceLibraries::restore_previous_libraries(const ImportContext& context,
+                                                 TargetCluster& target) {
   const Result<Libraries> existing = fetch_libraries(context, target);
   // The deletions come first, because a new library can have a function of a replaced one.
   std::vector<std::string> previous_sources;
@@ -250,9 +288,7 @@ void SourceLibraries::revert_libraries(const ImportContext& context, TargetClust
     const auto reply = restore_libraries(context, target, previous_sources);
     is_reverted &= reply && !reply->is_error();
   }
-  if (!is_reverted) {
-    print_warning("the target may keep function libraries of the source: see FUNCTION LIST");
-  }
+  return is_reverted;
 }
 
 }  // namespace slotkv::cli

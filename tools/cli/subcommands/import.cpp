@@ -71,7 +71,7 @@ class Importer {
       status = check_conflicts();
     }
     if (status) {
-      status = context_.libraries.plan_libraries(context_, target_);
+      status = context_.libraries.plan_libraries(context_, target_, *claims_);
     }
     if (options_.is_dry_run) {
       context_.tasks.report_status(status);
@@ -82,7 +82,7 @@ class Importer {
     should_stop_following_ = true;
     if (const Status outcome = context_.tasks.join_tasks(); !outcome) {
       if (!claims_->may_have_published()) {
-        context_.libraries.revert_libraries(context_, target_);
+        context_.libraries.revert_libraries(context_, target_, *claims_);
       }
       if (cutover_) {
         cutover_->abandon_cutover(/*has_finished_slots=*/context_.slots != options_.slots);
