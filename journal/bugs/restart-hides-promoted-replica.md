@@ -46,6 +46,8 @@ The first pair confirms the argument above. Before any rewrite, the third could 
 so trusting it would accept a restart after a change of `aof-use-rdb-preamble`. That would trade a refusal for a loss. A rejection by protected mode takes an ID and one for `maxclients` does
 not, and both count in `rejected_connections`. So a new server with the first equals a restarted one with the second, which is the third fix's case.
 
+A server that has disabled its AOF since its restart also passes. Its client IDs show the load, but checking them without an AOF would extend the refusal after a failed handshake to all servers.
+
 **Tests.** `test_writes_do_not_hide_a_restart_from_an_append_only_file`, `test_rehearsal_does_not_hide_a_reset_of_redis_6`,
 `test_former_primary_is_refused_if_its_promoted_replica_is_listed` and `test_listed_replicas_may_be_chained_and_include_the_primary`.
 `test_cutover_refuses_a_former_primary_that_restarted_empty` and the next test are the expected failures.

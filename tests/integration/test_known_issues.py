@@ -28,18 +28,20 @@ def test_cutover_refuses_a_former_primary_that_restarted_empty(start_cluster, st
     assert "--confirm-primary" in result.stderr
 
 
-@mark_known_issue("Redis 6.2 does not report the keys that it has loaded from a snapshot")
-def test_cutover_refuses_a_former_primary_of_redis_6_that_has_saved_since_its_restart(
-    start_cluster, start_reference
+@mark_known_issue("INFO does not report the keys that the server has loaded")
+@pytest.mark.parametrize(("name", "has_aof"), [("redis6", "no"), ("valkey", "yes")])
+def test_cutover_refuses_a_former_primary_without_an_aof_that_has_restarted_with_data(
+    start_cluster, start_reference, name, has_aof
 ):
     cluster = start_cluster(1)
-    primary, replica = start_reference("redis6"), start_reference("redis6")
+    primary = start_reference(name, "--appendonly", has_aof, "--appendfsync", "always")
+    replica = start_reference(name)
     replica.replicate_from(primary)
     replica.execute_script("REPLICAOF NO ONE; SET seat sold")
     primary.execute("SET", "seat", "free")
     wait_until(primary.save_snapshot, "the primary saves")
     primary.restart()
-    primary.execute_script("SET visits 1; SAVE")
+    primary.execute_script("CONFIG SET appendonly no; SET visits 1; SAVE")
 
     result = run_import(cluster, primary.url, "--follow", "--allow-volatile-fence", check=False)
 
