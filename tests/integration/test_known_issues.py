@@ -3,6 +3,8 @@
 import socket
 from contextlib import suppress
 
+import pytest
+
 from harness import wait_until
 from harness.certificates import create_certificate
 from harness.imports import KnownIssueError, mark_known_issue, run_import
