@@ -46,4 +46,12 @@ NodeSettings fit_defaults_to_memory(uint64_t available_bytes, size_t server_node
   return settings;
 }
 
+// They may take a quarter, which is most of the buffers' part.
+size_t count_fitting_tls_clients(uint64_t available_bytes) {
+  constexpr uint64_t kBytesPerTlsClient = 20 * kKiB;
+  constexpr uint64_t kMinClientCount = 128;
+  return std::clamp<uint64_t>(available_bytes / 4 / kBytesPerTlsClient, kMinClientCount,
+                              ClientLimits().max_client_count);
+}
+
 }  // namespace slotkv

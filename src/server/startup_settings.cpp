@@ -77,6 +77,9 @@ Result<NodeSettings> load_settings(const ServerArguments& arguments) {
     const size_t node_count = count_cgroup_nodes(settings);
     NodeSettings defaults = fit_defaults_to_memory(
         *limit / node_count, std::max<size_t>(node_count / count_permitted_cores(), 1));
+    if (!settings.tls.certificate_file.empty()) {
+      defaults.clients.max_client_count = count_fitting_tls_clients(*limit / node_count);
+    }
     // An explicit import-budget must not become invalid by a lower default of maxmemory.
     if (settings.has_explicit_import_budget) {
       defaults.memory.max_memory_bytes =

@@ -125,6 +125,16 @@ TEST(SaturationDetectorTest, NeedsFiveConsecutiveBusySeconds) {
   EXPECT_EQ(run_seconds(1, 100ms), 0);
 }
 
+TEST(MemoryDefaultsTest, IdleTlsConnectionsFitBesideTheData) {
+  constexpr uint64_t kMeasuredBytesPerClient = 18 * kKiB;
+  for (const uint64_t available_bytes : {64 * kMiB, 256 * kMiB, kGiB}) {
+    EXPECT_LT(count_fitting_tls_clients(available_bytes) * kMeasuredBytesPerClient +
+                  fit_defaults_to_memory(available_bytes).memory.max_memory_bytes,
+              available_bytes / 100 * 85);
+  }
+  EXPECT_EQ(count_fitting_tls_clients(2 * kGiB), ClientLimits().max_client_count);
+}
+
 TEST(MemoryDefaultsOfServerTest, ScriptGetsThePartsOfAllNodes) {
   EXPECT_EQ(fit_defaults_to_memory(250 * kMiB, /*server_node_count=*/4).scripts.max_memory_bytes,
             20 * kMiB);
