@@ -26,7 +26,7 @@ fixes, the Python ones were run again. The C++ ones were not.
 | Separate replica reads see half of a cross-shard transaction | **Open** | Each shard still gives a growing prefix. Fix, for one connection through a proxy: a reply carries the positions of the other parts, and the next read of those shards waits for them (`src/proxy/request_pipeline_order.cpp`, `src/execution/executor_proxy.cpp`) |
 | A write after a pause with stopped clocks takes effect at the earlier time if the primary fails | Failed attempt | [`drop-late-entries.patch`](bugs/pause-with-stopped-clocks.md) starves writes or misses short pauses. A round trip before every write would fix it, and was not built. `WriteAfterAMissedPauseHasNoEffectIfThePrimaryDies` is an expected failure |
 | A replica returns an expired key after a forward correction | Fixed | [Its bound includes the correction](bugs/replica-misses-forward-correction.md): `ForwardStepExpiryTest` |
-| One wrong clock shifts expiry by 100 ms, or 450 ms more | **Open** | Only the round trip's share is unavoidable. Fix for the rest: a primary confirms the time by a round trip before it answers from a key within the tolerance of its deadline (`src/replication/shard_clock.cpp`, `clock_witnesses.cpp`). That does not cover a pause, which is the row on stopped clocks |
+| One wrong clock shifts expiry by 100 ms, or 450 ms more | Failed attempt | [`shorter-missed-pause.patch`](bugs/wrong-clock-shifts-expiry.md) leaves 222 ms. A full fix needs a round trip before every write with a relative lifetime. `SmallClockJumpExpiresNoHoldEarly` and `StoppedClocksKeepNoHoldAlive` are expected failures |
 | A restore or promotion has the later of two close writes without the earlier | Impossible | While the follower delays no write. Shifting one shard's events by less than the one-way delay, and its links' delays to match, changes no observation but reverses the order ([proof](bugs/restore-order-depends-on-clocks.md)). That note also has the part after a new primary's restart, which is **open**: it needs commit times in the log |
 | A standby's readers see part of a transaction | Fixed | On slotkv: `test_readers_and_backups_get_whole_transactions_under_load`. A Redis target is a known issue |
 | A scan across a change of the cluster secret | **Open** | [One fix was undone](bugs/scan-hangs-after-secret-rotation.md). [Narrower than documented](bugs/proxy-scan-fingerprint.md): by the code, a `SCAN` cursor misses the change in 1 of 127 × 256 shards. But a member keeps its seed until it loads its data again, so even a new scan restarts its table at each change of member: 60 calls returned about 300 of 1,000 keys (`test_new_scan_alternates_between_members_after_a_secret_rotation`). Fix: store the seed in the shard's state (`src/node/keyspace_state_machine.cpp`) |

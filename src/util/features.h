@@ -59,7 +59,4 @@ inline constexpr Feature kMirrorOwnersFeature{"owned fences of mirrors", kFormat
 // This one depends on the version of a link.
 inline constexpr Feature kSharedLinksFeature{"links shared by nodes", kFormatVersion4};
 
-// Every serving shard has these. Only a log that an earlier release has stored can lack them.
-inline constexpr Feature kPromptMapRecordsFeature{"prompt map records", kFormatVersion3};
-
 }  // namespace slotkv
