@@ -12,6 +12,7 @@ using State = PendingRequest::State;
 
 constexpr size_t kMaxRequestCount = 4096;
 constexpr size_t kMaxRequestBytes = kMiB;
+constexpr size_t kCoordinatorBudgetDivisor = 8;  // Of max-output-memory.
 // Beyond this much unsent output, a client's circuits get no more credit.
 constexpr size_t kMaxReplyBytes = 2 * kMiB;
 
@@ -62,6 +63,8 @@ bool RequestPipeline::accepts_requests() const {
   return !is_blocked_ && !has_blocking_request() && request_count_ < kMaxRequestCount &&
          (is_empty() || last_request_->input_offset + last_request_->input_bytes <
                             first_request_->input_offset + kMaxRequestBytes) &&
+         coordinator_account_.has_capacity(proxy_.settings.common.clients.max_output_bytes /
+                                           kCoordinatorBudgetDivisor) &&
          proxy_.clients.get_memory_limiter().get_reply_allowance(connection_) > 0;
 }
 

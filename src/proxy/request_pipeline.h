@@ -121,6 +121,7 @@ class RequestPipeline {
     dispatch_cache_.invalidate_entry(request.number);
     are_reservations_current_ = false;
   }
+  CoordinatorBudget::Account& get_coordinator_account() { return coordinator_account_; }
   FrameHeader make_frame_header() const;
   bool has_tracking() const { return connection_.session.tracking != nullptr; }
   // Passes the commands that must precede `request` on a circuit of `link` to `send_command`.
@@ -253,6 +254,7 @@ class RequestPipeline {
   std::optional<bool> dispatch_split_request(PendingRequest& request);
   bool advance_cross_shard_request(PendingRequest& request);
   bool must_delay_attempt(const PendingRequest& request);
+  // Whether the earlier requests have too many parts, or one of them awaits its turn.
   bool is_at_part_limit() const;
   bool is_attempt_held(const ShardState& decider) const;
   bool follows_delayed_request(const PendingRequest& request);
@@ -394,6 +396,8 @@ class RequestPipeline {
   uint64_t last_request_number_ = 0;
   uint64_t reservation_number_ = 1;
   uint64_t last_part_reservation_number_ = 0;  // Of any shard.
+  // While this is `reservation_number_`, an earlier attempt is queued in the AttemptScheduler.
+  uint64_t queue_reservation_number_ = 0;
   uint64_t reservation_map_version_ = 0;
   uint64_t dispatched_map_version_ = 0;  // Of the last dispatch that has reached all requests.
   ShardLinks* write_shard_ = nullptr;    // Of the last unanswered write among the reservations.
@@ -404,6 +408,7 @@ class RequestPipeline {
   uint32_t running_part_count_ = 0;      // Of the cross-shard requests among the reservations.
   std::unique_ptr<KeyOrder> key_order_;  // While a cross-shard request is unanswered.
   bool is_waiter_ready_ = false;         // The kBlocked request has got its ready notice.
+  CoordinatorBudget::Account coordinator_account_{proxy_.cross_shard.coordinators};
   uint64_t released_offset_ = 0;
   // The client's input before this offset had arrived at `blocked_input_time_`.
   uint64_t blocked_input_offset_ = 0;

@@ -241,6 +241,9 @@ bool RequestPipeline::advance_cross_shard_request(PendingRequest& request) {
       if (coordinator.get_phase() == Phase::kIdle || coordinator.get_phase() == Phase::kVoted) {
         defer_advance();
       }
+    } else if (coordinator.is_queued()) {
+      // Each ticket costs a dispatch of the whole pipeline, so the later attempts share its turn.
+      queue_reservation_number_ = reservation_number_;
     }
   }
   if (coordinator.get_phase() == Phase::kFinished) {
@@ -275,7 +278,8 @@ bool RequestPipeline::must_delay_attempt(const PendingRequest& request) {
 }
 
 bool RequestPipeline::is_at_part_limit() const {
-  return running_part_count_ >= kMaxRunningPartCount;
+  return running_part_count_ >= kMaxRunningPartCount ||
+         queue_reservation_number_ == reservation_number_;
 }
 
 bool RequestPipeline::is_attempt_held(const ShardState& decider) const {

@@ -18,6 +18,16 @@ bool is_array_reply(std::string_view reply) {
   return reply.starts_with('*') && !reply.starts_with("*-");
 }
 
+size_t estimate_memory_bytes(const KeyLayout& layout, const TransactionPlan& plan) {
+  constexpr size_t kKeyBytes = 128;   // Also in the KeyOrder.
+  constexpr size_t kPartBytes = 512;  // With its circuit.
+  size_t byte_count = sizeof(CrossShardRequest) + layout.keys.size() * kKeyBytes;
+  for (const TransactionPlan::Part& part : plan.get_parts()) {
+    byte_count += kPartBytes + part.commands.capacity();
+  }
+  return byte_count;
+}
+
 }  // namespace
 
 void CrossShardServices::run_timers() {
@@ -39,6 +49,7 @@ CrossShardRequest::CrossShardRequest(ProxyServices& proxy, RequestPipeline& pipe
       may_skip_locks_(!request.route.may_write && !layout_.reaches_whole_shard &&
                       !layout_.shares_read_counters),
       start_time_(proxy.now),
+      memory_bytes_(estimate_memory_bytes(layout_, plan_)),
       ticket_(proxy.cross_shard.attempts, pipeline, request.route.may_write),
       reservation_(proxy.reply_budget, pipeline),
       write_state_(proxy.cross_shard.running_writes, pipeline, layout_),
@@ -50,9 +61,13 @@ CrossShardRequest::CrossShardRequest(ProxyServices& proxy, RequestPipeline& pipe
   request.route.allows_replica = false;
   set_route();
   ++proxy.statistics.cross_shard_request_count;
+  pipeline.get_coordinator_account().charge_bytes(memory_bytes_);
 }
 
-CrossShardRequest::~CrossShardRequest() { end_attempt(); }
+CrossShardRequest::~CrossShardRequest() {
+  end_attempt();
+  pipeline_.get_coordinator_account().release_bytes(memory_bytes_);
+}
 
 // The pipeline orders and retries the request like one that has only the decider's keys.
 void CrossShardRequest::set_route() {

@@ -58,6 +58,7 @@ class CrossShardRequest final : public AutoUnlinkHook, private PartObserver {
   bool is_contended() const { return is_contended_; }
   // Whether no request may follow its decision yet. See ToleranceHistory::HeaderProbe.
   bool is_header_probe() const { return is_header_probe_; }
+  bool is_queued() const { return ticket_.is_linked(); }  // In the AttemptScheduler.
   bool has_unanswered_parts() const { return unanswered_part_count_ > 0; }
   bool has_exports() const { return plan_.has_exports(); }
   MonotonicTime get_retry_time() const { return retry_time_; }
@@ -147,6 +148,7 @@ class CrossShardRequest final : public AutoUnlinkHook, private PartObserver {
   const bool is_transaction_;
   const bool may_skip_locks_;
   const MonotonicTime start_time_;
+  const size_t memory_bytes_;  // An estimate, without replies. See CoordinatorBudget.
   AttemptScheduler::Ticket ticket_;
   ReplyBudget::Reservation reservation_;
   RunningWrites::Member write_state_;

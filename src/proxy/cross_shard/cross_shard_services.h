@@ -2,6 +2,7 @@
 
 #include "commands/request_list.h"
 #include "protocol/request_parser.h"
+#include "proxy/cross_shard/coordinator_budget.h"
 #include "proxy/cross_shard/cross_shard_request.h"
 #include "proxy/cross_shard/priority_clock.h"
 #include "proxy/cross_shard/release_sender.h"
@@ -26,6 +27,7 @@ struct CrossShardServices {
   ToleranceHistory tolerances;
   ReleaseSender releases;
   AttemptScheduler attempts;
+  CoordinatorBudget coordinators;
   RunningWrites running_writes;
   PriorityClock priority_clock;
   AutoUnlinkList<CrossShardRequest> running_requests;  // From their first attempt on.

@@ -48,6 +48,38 @@ TEST_F(AttemptLimitTest, BurstWaitsInTheProxyAndEveryClientGetsTurns) {
   expect_burst_replies("OK");
 }
 
+TEST_F(AttemptLimitTest, DeepPipelinesWaitInTheInputAndLeaveOthersTheirShare) {
+  constexpr size_t kDepth = 1000;
+  constexpr size_t kClientCount = 30;
+  ASSERT_EQ(cluster.connect_to(foreign_primary).run_command({"CLIENT", "PAUSE", "1000", "WRITE"}),
+            "OK");
+  for (size_t index = 0; index < kClientCount * kDepth; ++index) {
+    if (index % kDepth == 0) {
+      writers.push_back(proxy.connect());
+    }
+    const std::string name = std::to_string(index);
+    writers.back().send_command(
+        {"MSET", make_key(1, name), "x", make_key(kForeignSlot, name), "x"});
+  }
+  world.run_for(200ms);
+  const uint64_t admitted_count = get_statistics().cross_shard_request_count;
+  EXPECT_LT(admitted_count, kClientCount * kDepth / 2);
+
+  proxy.hold_link(primary);
+  for (size_t index = 0; index < kPipelineDepth; ++index) {
+    application.send_command({"MGET", key, foreign_key});
+  }
+  world.run_for(10ms);
+  EXPECT_EQ(get_statistics().cross_shard_request_count, admitted_count + kPipelineDepth);
+  proxy.release_links();
+  for (BlockingClient& writer : writers) {
+    for (size_t index = 0; index < kDepth; ++index) {
+      ASSERT_EQ(writer.receive_text(), "OK");
+    }
+  }
+  EXPECT_EQ(proxy.get_services().cross_shard.coordinators.get_total_bytes(), 0);
+}
+
 TEST_F(AttemptLimitTest, QueuedAttemptsFailInTimeOnAShardWithoutAQuorum) {
   kill_foreign_replicas();
   const Duration start_time = world.get_elapsed();
