@@ -29,7 +29,7 @@ fixes, the Python ones were run again. The C++ ones were not.
 | One wrong clock shifts expiry by 100 ms, or 450 ms more | Failed attempt | [`shorter-missed-pause.patch`](bugs/wrong-clock-shifts-expiry.md) leaves 222 ms. A full fix needs a round trip before every write with a relative lifetime. `SmallClockJumpExpiresNoHoldEarly` and `StoppedClocksKeepNoHoldAlive` are expected failures |
 | A restore or promotion has the later of two close writes without the earlier | Impossible | While the follower delays no write. Shifting one shard's events by less than the one-way delay, and its links' delays to match, changes no observation but reverses the order ([proof](bugs/restore-order-depends-on-clocks.md)). That note also has the part after a new primary's restart, which is **open**: it needs commit times in the log |
 | A standby's readers see part of a transaction | Fixed | On slotkv: `test_readers_and_backups_get_whole_transactions_under_load`. A Redis target is a known issue |
-| A scan across a change of the cluster secret | **Open** | [One fix was undone](bugs/scan-hangs-after-secret-rotation.md). [Narrower than documented](bugs/proxy-scan-fingerprint.md): by the code, a `SCAN` cursor misses the change in 1 of 127 × 256 shards. But a member keeps its seed until it loads its data again, so even a new scan restarts its table at each change of member: 60 calls returned about 300 of 1,000 keys (`test_new_scan_alternates_between_members_after_a_secret_rotation`). Fix: store the seed in the shard's state (`src/node/keyspace_state_machine.cpp`) |
+| A scan across a change of the cluster secret | Fixed | [A member defers a cursor of another seed](bugs/scan-hangs-after-secret-rotation.md): `test_iterations_alternate_between_members_after_a_secret_rotation` |
 | `backup-status` lists unserved slots as restorable, and one `FLUSHALL` twice | Fixed | `test_reserved_slots_are_never_restored_as_empty`, `test_each_flush_of_a_proxy_is_one_event_beside_migrations`. A direct client's flushes of several primaries have no common ID, and equal those of several clients, so they cannot be joined exactly |
 | Of several files with one key, the last wins | Fixed | [They are refused](bugs/stale-file-overrides-newer-one.md) without `--allow-incomplete`: `test_older_file_of_a_replica_is_refused_after_a_restart` |
 | `--restart` revives deleted keys | Impossible | The flag exists to import again after a deletion. An operator's `DEL` equals a client's, so no rule restores the one and not the other |
@@ -83,6 +83,6 @@ fixes, the Python ones were run again. The C++ ones were not.
 | Concurrent deciders exceeded `maxmemory` | Fixed | `PartMemoryTest.DecidersShareTheParticipantsFreeMemory` |
 | An acknowledged load or flush holds for the whole cluster, yet has exceptions | Fixed; **open** | The flush is fixed (`FlushOnANodeRemovesOnlyTheEarlierScriptsOfAProxy`). A cut-off shard still answers `NOSCRIPT` (`test_loaded_script_runs_on_a_shard_that_was_cut_off`). Fix: answer `UNKNOWN` as for libraries, and refuse loads beyond 4 MiB (`src/node/catalog_replicator_rounds.cpp`, `src/commands/scripts/script_catalog.cpp`). Applications could then [not start beside a stopped shard](script-catalog.md) |
 | The same command finishes interrupted work, yet three need more | Failed attempt; **open** | [An import that resumes without the flag loses keys](import-records.md#resuming-without-the-flag), so the manual now names it. Fix: register the freed node as a spare (`tools/cli/subcommands/fix_placement.cpp`). `promote` must refuse a target that may have lost writes |
-| A proxy's `SCAN` covers each slot once, yet restarts a migrated one | **Open** | It returned about 1,100 of 1,000 keys (`test_proxied_scan_returns_the_keys_of_a_migrated_slot_once`), which Redis permits too. Fix: one hash seed for all shards (`src/node/keyspace_state_machine.cpp`, `src/commands/data/scan_cursor.cpp`), which [slows the load of a migration](scan-cursors.md#cost) |
+| A proxy's `SCAN` covers each slot once, yet restarts a migrated one | Fixed; **open** | [Fixed with a cluster secret](bugs/scan-repeats-migrated-slot.md). Without one it repeats keys, which Redis permits too |
 | `--to-shard` does not move slot groups, yet does | Fixed | The manual was ambiguous. A whole group moves, and part of one is refused: `test_to_shard_moves_a_slot_group_in_one_job` |
 | Twice Valkey's work per core holds only on one machine | Failed attempt | The README now gives both ratios. The target on separate machines is [still missed](latency-on-separate-machines.md) |

@@ -32,5 +32,5 @@ one end and probes further. CPU time to apply 2 million keys, lowest to highest 
 
 We expected that shuffling each segment's entries in the stream would remove the difference. It did
 not (260 ns with 500 tags): the receiver's segment is still wider than the range that has arrived.
-Sending a table's size first, so that the receiver splits in advance, was not tried. Migrations are
-unaffected, since shards have different seeds.
+Sending a table's size first, so that the receiver splits in advance, was not tried. Migrations pay
+this too, since [all shards with a secret share one seed](bugs/scan-repeats-migrated-slot.md).

@@ -8,6 +8,8 @@
 
 namespace slotkv {
 
+class ForeignCursors;
+
 // What every data command receives.
 struct CommandContext {
   Arguments arguments;
@@ -33,6 +35,8 @@ struct CommandContext {
 struct ReadContext : CommandContext {
   KeyReader& reader;
   bool uses_now = false;  // The handler sets it if the reply depends on `now`.
+  // Null without a cluster secret. Each shard then has its own hash seed, which never changes.
+  ForeignCursors* foreign_cursors = nullptr;
 };
 
 struct WriteContext : CommandContext {

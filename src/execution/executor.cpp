@@ -665,6 +665,7 @@ bool Executor::dispatch_handler(const Request& request, Unit& unit, Attempt& att
                               random_,           format_version_, unit.key_wait};
   if (const auto* read_handler = std::get_if<ReadHandler>(&handler)) {
     ReadContext context{common, get_reader()};
+    context.foreign_cursors = node_.settings.cluster_secret.empty() ? nullptr : &foreign_cursors_;
     context.reader.reset_lookup_counts();
     (*read_handler)(context, reply);
     if (context.uses_now) {

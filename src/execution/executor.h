@@ -3,6 +3,7 @@
 #include <optional>
 
 #include "commands/command_context.h"
+#include "commands/data/foreign_cursors.h"
 #include "commands/request_list.h"
 #include "commands/server_context.h"
 #include "execution/admission.h"
@@ -322,6 +323,7 @@ class Executor {
   ByteBuffer encoded_vote_;
   ReadValidations read_validations_;
   PrepareFences fences_;
+  ForeignCursors foreign_cursors_;
   LockClaims lock_claims_;
   ByteBuffer unlogged_notifications_;
   LoadProfile load_profile_{node_.statistics.run_id, node_.now.monotonic};

@@ -28,8 +28,9 @@ class KeyspaceSnapshot : public SnapshotSource {
 }  // namespace
 
 uint64_t derive_hash_seed(std::string_view cluster_secret, ShardId shard_id) {
-  return KeyHasher(0).hash_bytes(compute_sha1(
-      format_text("hash seed {} {}", format_identifier(shard_id), stretch_secret(cluster_secret))));
+  const std::string salt = cluster_secret.empty() ? format_identifier(shard_id) : "cluster";
+  return KeyHasher(0).hash_bytes(
+      compute_sha1(format_text("hash seed {} {}", salt, stretch_secret(cluster_secret))));
 }
 
 Status KeyspaceStateMachine::apply_effects(std::string_view effects) {

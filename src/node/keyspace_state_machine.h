@@ -12,8 +12,9 @@
 
 namespace slotkv {
 
-// Equal for all processes of a shard, so that they order keys alike and accept each other's scan
-// cursors. Without `cluster_secret`, nobody can choose keys that collide.
+// Equal for all processes with `cluster_secret`, so that they order keys alike and accept each
+// other's scan cursors. Nobody else can choose keys that collide. If it is empty, only `shard_id`
+// keeps the result from being a public constant.
 uint64_t derive_hash_seed(std::string_view cluster_secret, ShardId shard_id);
 
 // Presents the keyspace to the replicated log, and tells the commit pipeline what the log decides.

@@ -25,7 +25,7 @@ def test_loaded_script_runs_on_a_shard_that_was_cut_off(start_cluster):
         raise KnownIssueError(reply)
 
 
-@mark_known_issue("each shard has its own hash seed, so the scan of a migrated slot restarts")
+@mark_known_issue("without a cluster secret each shard has its own hash seed")
 def test_proxied_scan_returns_the_keys_of_a_migrated_slot_once(cluster, start_proxy):
     values = make_strings(1000, [0])
     with start_proxy(cluster).connect() as client:
@@ -40,32 +40,3 @@ def test_proxied_scan_returns_the_keys_of_a_migrated_slot_once(cluster, start_pr
     assert set(keys) == set(values)
     if len(keys) > len(values):
         raise KnownIssueError(f"SCAN returned {len(keys)} keys, expected {len(values)}")
-
-
-@mark_known_issue("a member keeps the hash seed of the old secret until it restarts")
-def test_new_scan_alternates_between_members_after_a_secret_rotation(start_cluster):
-    cluster = start_cluster(1, password="password", host_count=0)
-    [shard] = cluster.shards
-    values = make_strings(1000, [0])
-    with shard.wait_for_primary().connect() as client:
-        write_strings(client, values)
-    secret_path = cluster.password_path.with_name("cluster-secret")
-    old_secret = secret_path.read_text()
-    for secret, accepted_secret in ((old_secret, "new"), ("new", old_secret), ("new", "new")):
-        secret_path.write_text(secret)
-        secret_path.with_suffix(".accepted").write_text(accepted_secret)
-        for node in cluster.nodes:
-            node.execute("ACL", "LOAD")
-    shard.get_replicas()[0].restart()
-    shard.wait_until_readable()
-
-    cursor, keys = "0", set()
-    for node in shard.nodes * 20:
-        with node.connect(readonly=True) as client:
-            cursor, page = client.execute("SCAN", cursor, "COUNT", 100)
-        keys.update(page)
-        if cursor == "0":
-            break
-    else:
-        raise KnownIssueError(f"60 calls with COUNT 100 returned {len(keys)} of 1000 keys")
-    assert keys == set(values)

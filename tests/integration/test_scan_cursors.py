@@ -25,8 +25,10 @@ class Iteration:
         self._names += names
         return self._cursor != "0"
 
-    def finish(self, clients, max_repeated_count=0):
-        assert not all(map(self.advance, itertools.islice(itertools.cycle(clients), 50)))
+    def finish(self, clients, max_repeated_count=0, max_call_count=50):
+        assert not all(
+            map(self.advance, itertools.islice(itertools.cycle(clients), max_call_count))
+        )
         assert set(self._names) == set(self._expected), self._prefix
         assert len(self._names) <= len(self._expected) + max_repeated_count, self._prefix
 
@@ -107,3 +109,56 @@ def test_iteration_repeats_nothing_after_a_restart_has_packed_a_shrunken_collect
 
     for iteration in iterations:
         iteration.finish([replica.connect(readonly=True)])
+
+
+def rotate_cluster_secret(cluster):
+    secret_path = cluster.password_path.with_name("cluster-secret")
+    old_secret = secret_path.read_text()
+    for secret, accepted_secret in ((old_secret, "new"), ("new", old_secret), ("new", "new")):
+        secret_path.write_text(secret)
+        secret_path.with_suffix(".accepted").write_text(accepted_secret)
+        for node in cluster.nodes:
+            node.execute("ACL", "LOAD")
+
+
+def test_iterations_repeat_nothing_after_a_migration_with_a_cluster_secret(
+    start_cluster, start_proxy
+):
+    cluster = start_cluster(2, password="password", host_count=0)
+    source, target = cluster.shards
+    *collections, scan, cluster_scan = start_iterations(source.wait_for_primary())
+    migrate_slots(source, target, range(6))
+
+    for iteration in (*collections, cluster_scan):
+        iteration.finish([target.wait_for_primary().connect()])
+    scan.finish([start_proxy(cluster).connect()])
+
+
+def test_iterations_alternate_between_members_after_a_secret_rotation(start_cluster):
+    cluster = start_cluster(1, password="password", host_count=0)
+    [shard] = cluster.shards
+    iterations = start_iterations(shard.wait_for_primary())
+    rotate_cluster_secret(cluster)
+    shard.get_replicas()[0].restart()
+    shard.wait_until_replicated()
+    shard.wait_until_readable()
+
+    clients = [node.connect(readonly=True) for node in shard.nodes]
+    for iteration in iterations:
+        iteration.finish(clients, max_call_count=100)
+
+
+def test_iterations_start_again_on_a_member_with_the_new_secret(start_cluster):
+    cluster = start_cluster(1, password="password", host_count=0)
+    [shard] = cluster.shards
+    iterations = start_iterations(shard.wait_for_primary())
+    rotate_cluster_secret(cluster)
+    replica = shard.get_replicas()[0]
+    replica.restart()
+    shard.wait_until_replicated()
+    shard.wait_until_readable()
+
+    for iteration in iterations:
+        iteration.finish(
+            [replica.connect(readonly=True)], max_repeated_count=600, max_call_count=100
+        )

@@ -2,7 +2,7 @@
 //
 // A cursor has the form "<fingerprint>-{<hash tag>}-<table cursor>". The hash tag routes it like a
 // key of its slot. A table cursor is valid for one hash seed only, which the fingerprint
-// identifies. So after a migration the current slot is scanned again from its start.
+// identifies. With another seed, the current slot is scanned again from its start.
 
 #include <algorithm>
 #include <array>
@@ -21,6 +21,7 @@ constexpr std::string_view kBoundaryCursor = "0";  // Starts and ends an iterati
 struct ScanPosition {
   size_t slot_index = 0;
   uint64_t table_cursor = 0;
+  bool is_foreign = false;  // The client's table cursor was of another seed.
 };
 
 struct ClusterScanOptions {
@@ -47,7 +48,8 @@ Result<ScanPosition> parse_cursor(const ReadContext& context) {
     return make_error("ERR Invalid cursor");
   }
   const bool has_same_seed = text.substr(0, tag_begin) == format_fingerprint(context.reader);
-  return ScanPosition{context.keys[0].get_slot().value, has_same_seed ? *table_cursor : 0};
+  return ScanPosition{context.keys[0].get_slot().value, has_same_seed ? *table_cursor : 0,
+                      !has_same_seed && *table_cursor != 0};
 }
 
 // Every option has one value, so the options other than SLOT can be passed on in pairs.
@@ -102,6 +104,12 @@ void execute_clusterscan(ReadContext& context, ReplyWriter& reply) {
     SLOTKV_ASSIGN_OR_REPLY(position, parse_cursor(context), reply);
     if (options.slot && options.slot->value != position.slot_index) {
       return reply.write_error("ERR Cursor slot mismatch with SLOT argument");
+    }
+    if (position.is_foreign && defer_key_cursor(context, make_slot(position.slot_index),
+                                                options.scan.count)) [[unlikely]] {
+      reply.write_array_header(2);
+      reply.write_bulk_string(context.arguments[1]);
+      return reply.write_array_header(0);
     }
     position = scan_owned_slots(context, position, end_index, options.scan, entries);
   }

@@ -200,7 +200,7 @@ void execute_hscan(ReadContext& context, ReplyWriter& reply) {
   SLOTKV_ASSIGN_OR_REPLY(const CollectionScan scan,
                          prepare_collection_scan(context, ValueType::kHash), reply);
   if (scan.entry == nullptr) {
-    return write_scan_header(0, 0, reply);
+    return write_scan_header(scan.deferred_cursor, 0, reply);
   }
   std::vector<HashField> fields;
   const uint64_t next_cursor =

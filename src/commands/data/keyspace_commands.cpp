@@ -26,8 +26,16 @@ void execute_scan(ReadContext& context, ReplyWriter& reply) {
   SLOTKV_ASSIGN_OR_REPLY(const ScanOptions options,
                          parse_scan_options(context.arguments, 2, std::nullopt), reply);
   std::vector<const Entry*> entries;
-  uint64_t position = context.reader.scan_keys(decode_key_cursor(context, cursor), options.count,
-                                               options.filter, entries);
+  uint64_t position = decode_key_cursor(context, cursor);
+  // Only a cursor within a table has a fingerprint, and no such position is the table's start.
+  if (cursor >= kKeyCursorCodec.end_position && position % kEndTablePosition == 0 &&
+      defer_key_cursor(context, make_slot(position / kEndTablePosition), options.count))
+      [[unlikely]] {
+    context.reader.scan_keys(kKeyCursorCodec.end_position, 1, {},
+                             entries);  // Sets the ListingScope.
+    return write_scan_header(cursor, 0, reply);
+  }
+  position = context.reader.scan_keys(position, options.count, options.filter, entries);
   if (const uint64_t table_cursor = position % kEndTablePosition; table_cursor != 0) {
     const uint64_t next_table_cursor = scan_to_encodable_position(
         context, make_slot(position / kEndTablePosition), table_cursor, options.filter, entries);

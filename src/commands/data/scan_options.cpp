@@ -88,7 +88,12 @@ Result<CollectionScan> prepare_collection_scan(ReadContext& context, ValueType t
   if (scan.entry != nullptr) {
     SLOTKV_ASSIGN_OR_RETURN(scan.options, parse_scan_options(context.arguments, 3, type));
     scan.options.count = std::min(scan.options.count, context.reader.get_max_element_count());
-    scan.cursor = kElementCursorCodec.decode_cursor(context.reader, scan.cursor);
+    const uint64_t position = kElementCursorCodec.decode_cursor(context.reader, scan.cursor);
+    if (position == 0 && scan.cursor != 0 && scan.entry->is_large() &&
+        defer_element_cursor(context, scan.cursor)) [[unlikely]] {
+      return CollectionScan{.deferred_cursor = scan.cursor};
+    }
+    scan.cursor = position;
   }
   return scan;
 }

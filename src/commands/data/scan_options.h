@@ -28,7 +28,8 @@ void write_scan_header(uint64_t next_cursor, size_t element_count, ReplyWriter& 
 
 // A request such as HSCAN key cursor [option ...].
 struct CollectionScan {
-  const Entry* entry = nullptr;  // Null if the key is absent. The options are then ignored.
+  const Entry* entry = nullptr;  // Null if the key is absent, or the call is deferred.
+  uint64_t deferred_cursor = 0;  // The reply's cursor if `entry` is null.
   uint64_t cursor = 0;           // Decoded by kElementCursorCodec.
   ScanOptions options;
 

@@ -180,7 +180,7 @@ void execute_sscan(ReadContext& context, ReplyWriter& reply) {
   SLOTKV_ASSIGN_OR_REPLY(const CollectionScan scan,
                          prepare_collection_scan(context, ValueType::kSet), reply);
   if (scan.entry == nullptr) {
-    return write_scan_header(0, 0, reply);
+    return write_scan_header(scan.deferred_cursor, 0, reply);
   }
   std::vector<std::string_view> names;
   const uint64_t next_cursor = scan.entry->get_set().scan_members(

@@ -184,7 +184,7 @@ void execute_zscan(ReadContext& context, ReplyWriter& reply) {
   SLOTKV_ASSIGN_OR_REPLY(const CollectionScan scan,
                          prepare_collection_scan(context, ValueType::kSortedSet), reply);
   if (scan.entry == nullptr) {
-    return write_scan_header(0, 0, reply);
+    return write_scan_header(scan.deferred_cursor, 0, reply);
   }
   std::vector<ScoredMember> members;
   const uint64_t next_cursor = scan.entry->get_sorted_set().scan_members(
