@@ -15,3 +15,7 @@ message, and works with a proxy of 0.4.0. Syncing the entries with messages woul
 
 **Tests.** `test_subscriber_is_closed_if_a_replicated_shard_reuses_indexes`, and for false gaps
 `test_subscriber_outlasts_the_failovers_of_a_replicated_shard`.
+
+**Open.** The tester then found a remainder without a silent loss. A proxy connection keeps the highest position that it has seen of each shard. If that is a
+lost entry, its `PUBSUB FOLLOW` names an index beyond the log, so consumers wait 10 s and close their subscribers.
+`test_publisher_forgets_the_positions_of_lost_entries` is an expected failure. Untried: keep the position of the message's own reply.

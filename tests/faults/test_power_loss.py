@@ -109,31 +109,57 @@ def test_checkers_report_the_loss_of_synced_data(cluster, proxies, deliveries, s
     assert re.search("lost_write|order_cycle", capsys.readouterr().out)
 
 
-def test_subscriber_is_closed_if_a_replicated_shard_reuses_indexes(
-    start_fault_cluster, start_proxy, cleanup
-):
-    cluster = start_fault_cluster(
+@pytest.fixture
+def replicated_cluster(start_fault_cluster):
+    return start_fault_cluster(
         {"durability": "replicated"}, host_count=3, server_count=1, fault_injection=True
     )
+
+
+def publish_until_power_loss(cluster, publish_message):
+    """Makes `cluster` lose the entries of the calls of `publish_message`."""
     injector = PowerLossInjector(cluster.servers, random.Random(1))
-    proxy = start_proxy(cluster)
+    for server in cluster.servers:
+        server.set_disk_fault("sync_stalled")
+    for _ in range(200):
+        publish_message()
+    injector.cut_power(cluster.servers, 1.0)
+    restore_power(cluster, cluster.servers)
+
+
+def test_subscriber_is_closed_if_a_replicated_shard_reuses_indexes(
+    replicated_cluster, start_proxy, cleanup
+):
+    proxy = start_proxy(replicated_cluster)
     publisher, subscriber, next_subscriber = (
         cleanup.enter_context(Client(proxy.address)) for _ in range(3)
     )
     subscriber.execute("SSUBSCRIBE", "channel")
-    for server in cluster.servers:
-        server.set_disk_fault("sync_stalled")
-    for _ in range(50):
+
+    def publish_message():
         publisher.execute("SPUBLISH", "channel", "lost")
         assert subscriber.read_reply()[-1] == "lost"
 
-    injector.cut_power(cluster.servers, 1.0)
-    restore_power(cluster, cluster.servers)
+    publish_until_power_loss(replicated_cluster, publish_message)
 
     assert subscriber.socket.recv(1) == b""
     next_subscriber.execute("SSUBSCRIBE", "channel")
     publisher.execute("SPUBLISH", "channel", "next")
     assert next_subscriber.read_reply()[-1] == "next"
+
+
+@pytest.mark.xfail(strict=True, raises=OSError, reason="see README.md#known-issues")
+def test_publisher_forgets_the_positions_of_lost_entries(replicated_cluster, start_proxy, cleanup):
+    proxy = start_proxy(replicated_cluster)
+    publisher, subscriber = (cleanup.enter_context(Client(proxy.address)) for _ in range(2))
+    channels = ["a", "b"]  # Of different shards.
+    publish_until_power_loss(replicated_cluster, lambda: publisher.execute("SPUBLISH", "a", "lost"))
+
+    for channel in channels:
+        subscriber.execute("SSUBSCRIBE", channel)
+    for channel in channels * 2:
+        publisher.execute("SPUBLISH", channel, "next")
+        assert subscriber.read_reply()[1:] == [channel, "next"]
 
 
 def test_subscriber_outlasts_the_failovers_of_a_replicated_shard(
