@@ -90,3 +90,19 @@ def test_recovery_that_loses_no_transaction_lists_none(cluster, start_proxy, los
 
     assert "transaction" not in output
     assert [cluster.execute("GET", key) for key in (ORDER_KEY, SEAT_KEY)] == ["new", "new"]
+
+
+@pytest.mark.parametrize("lost_shard_count", [1, 2])
+def test_listing_fails_while_a_shard_has_no_quorum(cluster, lost_shard_count):
+    seed = cluster.shards[0].nodes[0]
+    for shard in cluster.shards[:lost_shard_count]:
+        for node in shard.nodes[1:]:
+            node.kill()
+
+    result = run_program(
+        "slotkv", "cluster", "broken-transactions", "--seed", seed.address, check=False
+    )
+
+    assert result.returncode == 1
+    assert "the list is incomplete" in result.stderr
+    assert "No shard lists" not in result.stdout

@@ -102,12 +102,14 @@ std::string describe_entry(ShardId participant_id, const client::Reply& entry) {
 
 }  // namespace
 
-Result<size_t> print_broken_transactions(ClusterClient& cluster, ShardStates& shards,
-                                         bool clears_lists) {
+Result<BrokenTransactionSummary> print_broken_transactions(ClusterClient& cluster,
+                                                           ShardStates& shards, bool clears_lists) {
+  BrokenTransactionSummary summary;
   for (const auto& [shard_id, shard] : shards) {
     if (!shard.report) {
       print_warning("the broken transactions of shard {} are unknown: {}", abbreviate_id(shard_id),
                     shard.report.get_error().message);
+      summary.is_complete = false;
     }
   }
   SLOTKV_ASSIGN_OR_RETURN(const TransactionReports initial, fetch_reports(cluster, shards, false));
@@ -118,26 +120,29 @@ Result<size_t> print_broken_transactions(ClusterClient& cluster, ShardStates& sh
       });
   if (!status) {
     print_warning("{}. Run 'slotkv cluster broken-transactions' later", status.get_error().message);
+    summary.is_complete = false;
   }
   SLOTKV_ASSIGN_OR_RETURN(const auto reports, fetch_reports(cluster, shards, clears_lists));
-  size_t entry_count = 0;
   for (const auto& [shard_id, report] : reports) {
     for (const client::Reply& entry : report.get_field("broken").elements) {
-      if (entry_count++ == 0) {
+      if (summary.entry_count++ == 0) {
         print_line("These cross-shard transactions may be applied on only some shards:");
       }
       print_line("  {}", describe_entry(shard_id, entry));
     }
   }
-  return entry_count;
+  return summary;
 }
 
 Status run_broken_transactions(ClusterClient& cluster, bool clears_lists) {
   ShardStates shards;
   query_new_shards(cluster, shards);
-  SLOTKV_ASSIGN_OR_RETURN(const size_t entry_count,
+  SLOTKV_ASSIGN_OR_RETURN(const BrokenTransactionSummary summary,
                           print_broken_transactions(cluster, shards, clears_lists));
-  if (entry_count == 0) {
+  if (!summary.is_complete) {
+    return Error{"the list is incomplete, for the reasons in the warnings above"};
+  }
+  if (summary.entry_count == 0) {
     print_line("No shard lists a broken transaction.");
   }
   return {};

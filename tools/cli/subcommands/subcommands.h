@@ -88,9 +88,14 @@ Status run_cluster_recover(ClusterClient& cluster, const RecoverOptions& options
 // Forces only the quorum of the shard of `endpoint`, and adds no spare.
 Status run_shard_recover(ClusterClient& cluster, const Endpoint& endpoint,
                          const RecoverOptions& options);
-// Waits until `shards` have exchanged their outcomes. Returns the number of printed entries.
-Result<size_t> print_broken_transactions(ClusterClient& cluster, ShardStates& shards,
-                                         bool clears_lists = false);
+struct BrokenTransactionSummary {
+  size_t entry_count = 0;
+  bool is_complete = true;  // Every shard has answered, and awaits no earlier outcome.
+};
+// Waits until `shards` have exchanged their outcomes, and prints their entries.
+Result<BrokenTransactionSummary> print_broken_transactions(ClusterClient& cluster,
+                                                           ShardStates& shards,
+                                                           bool clears_lists = false);
 Status run_broken_transactions(ClusterClient& cluster, bool clears_lists);
 Status run_recreate(ClusterClient& cluster, std::string_view shard_selector,
                     const std::vector<Endpoint>& endpoints, const SlotSet& reserved_slots,
