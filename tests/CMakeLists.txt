@@ -12,6 +12,7 @@ endforeach()
 target_link_libraries(scripting_test PRIVATE lua_archives)
 target_link_libraries(node_test PRIVATE slotkv_simulation)
 target_link_libraries(proxy_test PRIVATE slotkv_simulation)
+target_link_libraries(server_test PRIVATE slotkv_simulation)
 
 foreach(version 1 2)
   file(ARCHIVE_EXTRACT INPUT ${CMAKE_CURRENT_SOURCE_DIR}/data/format_v${version}.tar.xz

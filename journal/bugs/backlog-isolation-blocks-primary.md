@@ -14,3 +14,5 @@ and [runs twice per commit](expiry-backlog-delays-import.md). With any common ke
 
 **Tests.** `PreparedCommitDoesNotSearchTheBacklog` compares the CPU time of the commit with that of the preparation. It replaces an expected failure that counted
 iterations, which only a search with a cursor could have passed.
+
+The expected failure `PreparedCommitDoesNotSearchTheExistingKeys` adds 300,000 keys that are live on both sides. The commit then takes 0.22 of the preparation's CPU time, where 0.05 is allowed.

@@ -27,3 +27,5 @@ the replicas from their readers. Evicting only to hosts that were never slow wou
 The separate machines were not measured again.
 
 **Test.** `BalanceDoesNotUndoTheEvictionsOfHostsThatAreSlowInTurn` and `HostWithAllPrimariesDoesNotWaitForTheOthersRelapses`.
+
+**Expected failure.** In `PrimariesStayOnceEveryHostHasBeenSlow`, the second rotation over three hosts causes five elections, as the first does.

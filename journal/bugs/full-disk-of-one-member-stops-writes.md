@@ -19,3 +19,6 @@ in seven of nine runs, on a machine with a load of over 100.
 **Cost.** If a quorum has no room for a checkpoint, writes that add data get `OOM` at once, instead of after 10 s.
 
 **Tests.** `DiskBudgetTest.OneFullDiskWithShortLogsStopsNoWrites`, `OneFullDiskWithLongLogsStopsNoWrites` and `OneLowDiskStopsNoWrites`.
+
+**Expected failure.** `OneFullDiskWithRoomForACheckpointStopsNoWrites` leaves room for one checkpoint and a quarter of `min-free-disk-space`. The gap is 2.4 s with one node on each
+host and 7.7 s with six, at a disk latency of 20 ms. Without that latency it is 0.5 s. With all of `min-free-disk-space` left, it stays below 0.3 s.

@@ -67,3 +67,6 @@ A tester (a model) then found outages of 3.5 and 5.6 s on links of 24 and 40 Mbi
 earned, instead of being part of it (`LagLimiterTest`). Also, an append of about 400 ms counted as a stall. Only a gap of 2 s does now, because
 a gap that followed the size of the last acknowledgement failed on mixed sizes. So a slow voter that stalls holds writers to 2 MiB/s for that long, and
 `SlowVoterThatStallsLimitsNoWrite` waits 2.1 s instead of 0.6. The test's lowest rate shows the fix.
+
+**A window of 1 KiB.** In seed 981018922 the survivor's log writes had failed until just before the other replica died. The expected failure `SmallWindowCatchUpTest` repeats that
+with 2 s of writes at 256 KB/s and a disk latency of 10 ms. With a window of 8 or 64 KiB, the same run resumes within 2 s.

@@ -14,3 +14,5 @@ the shard has running voters in two zones again.
 **Cost.** Such a shard stops while its third member is down, as it would without the repair, and each commit crosses a zone.
 
 **Tests.** `OneZoneAcknowledgesNoWriteAlone` and `test_recovery_restarts_a_repaired_shard_that_has_lost_its_other_zone`.
+
+The cost is the expected failure `ZoneRepairTest.WritesResumeAfterTheLossOfTheMemberOutsideTheSharedZone`. Any write there would be acknowledged by one zone.

@@ -18,3 +18,5 @@ the link protocol, and gains only a constant factor. Forgetting the average afte
 shards are kept, at 256 KiB for each connection and shard.
 
 **Tests.** `ReadsBeforeWritesTest`. Both fail without the fix.
+
+The open case is the expected failure `UnexpectedlyLargeReadsBeforeAWriteOnTheirShardCloseNoClient`.

@@ -13,3 +13,5 @@ stores an argument of 1.5 MB failed. 0.4.0 served it.
 worst case for each request, and only charging its real memory would serve both those and the cgroup.
 
 **Test.** `MemoryDefaultsOfServerTest.ScriptGetsThePartsOfAllNodes`.
+
+**Expected failures.** `MediumCgroupTest` has both requests, with the defaults for 256 MiB.

@@ -28,3 +28,14 @@ The rule would also apply on a uniformly slow network, where no primary could th
 **Fix.** A [commit window](../progress-deadlines.md#slow-links-of-a-primary) keeps the backlog out of the log. One large write remains a limit.
 
 **Tests.** `SlowLinkTest`.
+
+**Small writes** still stop a shard if the window has opened on fast links. Simulated outages at 20 Mbit/s, in seconds:
+
+| Burst | After an idle period | After 32 MiB/s on fast links |
+|---|---|---|
+| One connection, 16,000 writes of 1 KiB | 0.2 | 5.6 |
+| 200 connections, 40 of 1 KiB each | 0.9 | 6.6 |
+| 4,000 connections, one of 4 KiB each | 0.4 | 11.1 |
+
+The burst is admitted before any commit shows the new rate, so only a window that never opens would prevent it. The first row is the expected failure
+`SmallWritesOnLinksThatHaveJustBecomeSlowStopWritesForAtMostTwoSeconds`.

@@ -22,3 +22,5 @@ about three commits every 10 s. Each node samples its commit index every 200 ms.
 `StalledDirectoryTest.SlowReplicaDoesNotDelayCommits`.
 
 The same tester saw suspensions on uniformly slow disks, which had [another cause](slow-disks-suspend-voters.md).
+
+**Expected failures** for the cost: `PrimaryResetsWithAllWitnessCandidatesInAReplicaZone` and `PrimaryResetsAfterTheOtherReplicaHasDelayedCommits`.

@@ -16,3 +16,6 @@ full shard delete a million elements at once.
 
 **Tests.** `test_sort_whose_nulls_exceed_the_reply_limit_is_refused`, `test_commands_collect_no_more_than_the_configured_elements` and
 `MemoryDefaultsTest.WorkingMemoryShrinksWithTheAvailableMemory`.
+
+**Expected failure.** In `SmallCgroupTest.WriteWhoseLogEntryExceedsTheCgroupLimitIsRefused`, with the defaults for 32 MiB, an `RPUSH` of 560 elements to a key of 60,000 bytes
+commits an entry of 33.6 MB. The defaults leave under a tenth of the share unassigned, so an allowance that fits would refuse large deletions on a full shard. It was not built.

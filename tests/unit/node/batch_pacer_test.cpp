@@ -1,5 +1,6 @@
 #include "node/batch_pacer.h"
 
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include <deque>
@@ -201,6 +202,7 @@ struct ClosedLoopCluster {
   size_t server_count = 0;
   size_t window_size = 0;  // Of operations, each of which goes to a random server.
   Duration commit_duration{};
+  size_t node_count = 1;  // Of each server.
 };
 
 // Returns the operations that complete in kRunDuration. Half of them wait for a commit, whose
@@ -230,7 +232,8 @@ uint64_t count_completed_operations(const ClosedLoopCluster& cluster, Duration i
       }
       pacer.record_batch({.start_time = MonotonicTime(time),
                           .gossip_time = time + static_cast<int64_t>(index % 4) * 1ms,
-                          .request_count = unread_count},
+                          .request_count = unread_count,
+                          .node_count = cluster.node_count},
                          interval);
       const int64_t commit_steps = cluster.commit_duration / kStep;
       const size_t commit_step = commit_steps / 2 + random.draw_below(commit_steps);
@@ -254,6 +257,18 @@ TEST(BatchPacerClusterTest, CostsClientsThatShareAWindowAmongServersUnderSevenPe
       }
     }
   }
+}
+
+// Expected to fail: see README.md#known-issues.
+TEST(BatchPacerClusterTest, CostsClientsOfDenseServersUnderSevenPercent) {
+  ClosedLoopCluster cluster{.server_count = 3, .window_size = 48, .commit_duration = 4ms};
+  const uint64_t min_count = count_completed_operations(cluster, {}) * 93 / 100;
+  ASSERT_GT(count_completed_operations(cluster, 2ms), min_count);
+  cluster.node_count = 8;
+
+  const uint64_t dense_count = count_completed_operations(cluster, 2ms);
+
+  EXPECT_NONFATAL_FAILURE(EXPECT_GT(dense_count, min_count), "dense_count");
 }
 
 }  // namespace

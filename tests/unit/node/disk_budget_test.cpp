@@ -2,6 +2,7 @@
 // a violation.
 
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "simulation/cluster.h"
@@ -285,6 +286,18 @@ TEST_P(DiskBudgetTest, OneFullDiskWithLongLogsStopsNoWrites) {
 
 TEST_P(DiskBudgetTest, OneLowDiskStopsNoWrites) {
   EXPECT_LT(measure_gap_after_fill(kDataBytes / 10, kMinFreeBytes * 3 / 4), 300ms);
+}
+
+// Expected to fail: see README.md#known-issues.
+TEST_P(DiskBudgetTest, OneFullDiskWithRoomForACheckpointStopsNoWrites) {
+  for (Host* host : hosts) {
+    host->set_extra_disk_latency(20ms);
+  }
+
+  const Duration gap = measure_gap_after_fill(kDataBytes, checkpoint_bytes + kMinFreeBytes / 4);
+
+  EXPECT_LT(gap, 10s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(gap, 300ms), "gap");
 }
 
 INSTANTIATE_TEST_SUITE_P(ShardCounts, DiskBudgetTest, testing::Values(1, 6));

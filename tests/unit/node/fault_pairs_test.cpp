@@ -261,6 +261,22 @@ TEST_F(StalledDirectoryTest, PrimaryResetsWithAllWitnessCandidatesInAReplicaZone
   EXPECT_NONFATAL_FAILURE(reset_and_expect_write(*shard.machines[0]), "wait_for_write");
 }
 
+// An expected failure: see README.md#known-issues.
+TEST_F(StalledDirectoryTest, PrimaryResetsAfterTheOtherReplicaHasDelayedCommits) {
+  ASSERT_NO_FATAL_FAILURE(stall_directory(*shard.machines[2]));
+  Machine& primary = *shard.machines[0];
+  const ReplicatedLog& log = primary.get_services().log;
+  ASSERT_NE(log.find_suspension(), nullptr);
+  cluster.get_network().set_extra_delay(*shard.machines[1], {.input = 90ms});
+  for (int count = 0; count < 20; ++count) {
+    ASSERT_TRUE(wait_for_write(cluster, shard, kMaxOutage));
+  }
+  cluster.get_network().set_extra_delay(*shard.machines[1], {});
+  cluster.get_world().run_for(1s);
+
+  EXPECT_NONFATAL_FAILURE(reset_and_expect_write(primary), "wait_for_write");
+}
+
 // The parameter is the index of the machine whose disk stalls.
 class SnapshotRecipientTest : public ShardTest, public testing::WithParamInterface<size_t> {
  protected:

@@ -6,6 +6,7 @@
 #include "simulation/recovery_coordinator.h"
 #include "simulation/recovery_operator.h"
 #include "unit/node/shard_fixture.h"
+#include "unit/node/write_probe.h"
 #include "util/serialization.h"
 
 namespace slotkv::simulation {
@@ -421,6 +422,20 @@ TEST_F(ZoneRepairTest, OneZoneAcknowledgesNoWriteAlone) {
   EXPECT_EQ(
       cluster.connect_to(*cluster.find_owner(compute_slot(key))).run_command({"SET", key, "v"}),
       "OK");
+}
+
+// Expected to fail: see README.md#known-issues.
+TEST_F(ZoneRepairTest, WritesResumeAfterTheLossOfTheMemberOutsideTheSharedZone) {
+  for (const Shard* repaired : {&shard, &foreign_shard}) {
+    repaired->machines[2]->lose_power();
+  }
+  ASSERT_TRUE(wait_until_zones(shard, "001", 25s));
+  ASSERT_TRUE(wait_for_write(cluster, shard, 2s));
+
+  shard.machines[1]->lose_power();
+
+  const bool has_written = wait_for_write(cluster, shard, 5s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(has_written), "has_written");
 }
 
 TEST_F(ZoneRepairTest, WaiverEndsWithoutAutomaticRepair) {

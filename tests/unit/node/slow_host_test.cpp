@@ -1,3 +1,5 @@
+#include <gtest/gtest-spi.h>
+
 #include <ranges>
 
 #include "replication/messages.h"
@@ -185,6 +187,23 @@ TEST(NoisyHostsTest, BalanceDoesNotUndoTheEvictionsOfHostsThatAreSlowInTurn) {
 
   EXPECT_LE(5 * count_moves(PrimaryMoveReason::kBalance),
             2 * count_moves(PrimaryMoveReason::kSlowHost));
+}
+
+// Expected to fail: see README.md#known-issues.
+TEST_F(SlowHostTest, PrimariesStayOnceEveryHostHasBeenSlow) {
+  const auto slow_down_each_host = [&] {
+    for (size_t host = 0; host < kHostCount; ++host) {
+      slow_down_host(host, Slowness::kOutputDelay, 3s);
+      world.run_for(23s);
+    }
+  };
+  slow_down_each_host();
+  const uint64_t initial_count = count_elections();
+
+  slow_down_each_host();
+
+  const uint64_t election_count = count_elections() - initial_count;
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(election_count, 0), "election_count");
 }
 
 TEST_F(SlowHostTest, HostWithAllPrimariesDoesNotWaitForTheOthersRelapses) {

@@ -1,3 +1,5 @@
+#include <gtest/gtest-spi.h>
+
 #include "replication/messages.h"
 #include "unit/node/shard_fixture.h"
 
@@ -12,7 +14,7 @@ class SlowLinkTest : public ShardTest {
   SlowLinkTest() {
     network.set_message_filter([this](const Endpoint&, PeerChannel channel, std::string& bytes) {
       Duration delay{};
-      if (channel == PeerChannel::kReplication && is_from_primary(bytes)) {
+      if (is_link_slow && channel == PeerChannel::kReplication && is_from_primary(bytes)) {
         queue_end_time_ = std::max(queue_end_time_, world.get_elapsed()) +
                           kDurationPerKiB * static_cast<int64_t>(bytes.size() / kKiB);
         delay = queue_end_time_ - world.get_elapsed();
@@ -49,6 +51,8 @@ class SlowLinkTest : public ShardTest {
     return Duration::max();
   }
 
+  bool is_link_slow = true;
+
  private:
   bool is_from_primary(std::string_view bytes) const {
     const std::optional<ReplicationMessage> message = decode_replication_message(bytes);
@@ -64,6 +68,22 @@ TEST_F(SlowLinkTest, SmallBacklogOfThePrimaryStopsWritesForAtMostTwoSeconds) {
 
 TEST_F(SlowLinkTest, LargeBacklogOfThePrimaryStopsWritesForAtMostTwoSeconds) {
   EXPECT_LE(measure_outage_after_burst(512), 2s);
+}
+
+// Expected to fail: see README.md#known-issues.
+// The commit window has opened on fast links, and admits the whole burst once they are slow.
+TEST_F(SlowLinkTest, SmallWritesOnLinksThatHaveJustBecomeSlowStopWritesForAtMostTwoSeconds) {
+  is_link_slow = false;
+  ASSERT_LE(measure_outage_after_burst(512), 100ms);
+  is_link_slow = true;
+  for (int index = 0; index < 16'000; ++index) {
+    client.send_command({"SET", key, std::string(kKiB, 'x')});
+  }
+  world.run_for(10ms);
+
+  const Duration outage = measure_outage();
+
+  EXPECT_NONFATAL_FAILURE(EXPECT_LE(outage, 2s), "outage");
 }
 
 // A new cluster, in which 512 connections each send one write of 32 KiB.

@@ -1,3 +1,5 @@
+#include <gtest/gtest-spi.h>
+
 #include "unit/proxy/proxy_fixture.h"
 
 namespace slotkv::simulation {
@@ -258,7 +260,7 @@ class ReadsBeforeWritesTest : public ProxyMemoryTest {
     }
     world.run_for(10ms);
   }
-  void expect_all_replies(const std::vector<std::string>& written_keys) {
+  void send_pipelines(const std::vector<std::string>& written_keys) {
     hold_seed_links();
     std::string requests = format_text("GET {}\r\n", key);
     for (int index = 0; index < kReadCount; ++index) {
@@ -272,6 +274,9 @@ class ReadsBeforeWritesTest : public ProxyMemoryTest {
     }
     EXPECT_LT(measure_peak_bytes(), 6 * kMiB);
     proxy.release_links();
+  }
+  void expect_all_replies(const std::vector<std::string>& written_keys) {
+    send_pipelines(written_keys);
     for (BlockingClient& connection : applications) {
       ASSERT_EQ(connection.receive_text(), "nil");
       for (int index = 0; index < kReadCount; ++index) {
@@ -295,6 +300,26 @@ TEST_F(ReadsBeforeWritesTest, UnexpectedlyLargeReadsAreRepeatedAfterAWriteOnAnot
     ASSERT_EQ(connection.run_command({"GET", key}), "nil");
   }
   expect_all_replies({other_key});
+}
+
+// Expected to fail: see README.md#known-issues.
+TEST_F(ReadsBeforeWritesTest, UnexpectedlyLargeReadsBeforeAWriteOnTheirShardCloseNoClient) {
+  for (BlockingClient& connection : applications) {
+    ASSERT_EQ(connection.run_command({"GET", key}), "nil");
+  }
+
+  send_pipelines({foreign_key + "other"});
+
+  int closed_count = 0;
+  for (BlockingClient& connection : applications) {
+    for (int index = 0; index < 1 + kReadCount; ++index) {
+      connection.receive_reply();
+    }
+    const std::string reply = connection.receive_text();
+    EXPECT_THAT(reply, testing::AnyOf("OK", "-CLOSED"));
+    closed_count += reply != "OK" ? 1 : 0;
+  }
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(closed_count, 0), "closed_count");
 }
 
 TEST_F(ProxyTest, PipelineWithoutRepliesTakesTurnsWithOtherClients) {

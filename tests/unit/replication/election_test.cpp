@@ -416,7 +416,8 @@ class CatchUpTest : public ShardFixture {
   static constexpr size_t kWriteBytes = 512;
   static constexpr Duration kWriteInterval = 2ms;
 
-  CatchUpTest() : ShardFixture({.max_inflight_bytes = 8 * kKiB}) {}
+  explicit CatchUpTest(size_t window_bytes = 8 * kKiB)
+      : ShardFixture({.max_inflight_bytes = window_bytes}) {}
 
   // Offers 256 KB/s by default, and returns the number of writes that the primary has accepted.
   int64_t offer_writes(Duration duration, Duration interval = kWriteInterval) {
@@ -452,6 +453,23 @@ TEST_F(CatchUpTest, WritesBesideARestartedSlowVoterResumeWithinTwoSeconds) {
   other_replica.start_process();
   offer_writes(2s);
   EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(commit_write_without_replica(2s)), "commit_write");
+}
+
+class SmallWindowCatchUpTest : public CatchUpTest {
+ protected:
+  SmallWindowCatchUpTest() : CatchUpTest(/*window_bytes=*/kKiB) {}
+};
+
+// Expected to fail: see README.md#known-issues.
+TEST_F(SmallWindowCatchUpTest, WritesResumeWithinTwoSecondsBesideAVoterWhoseWritesHaveFailed) {
+  other_replica.set_disk_latency(10ms);
+  other_replica.get_disk().get_faults().error_probability = 1;
+  offer_writes(2s);
+  other_replica.get_disk().get_faults().error_probability = 0;
+  shard.run_for(100ms);
+
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(commit_write_without_replica(2s)), "commit_write");
+  EXPECT_TRUE(commit_write_without_replica(20s));  // The voter does catch up.
 }
 
 TEST_F(CatchUpTest, PrimaryStaysWhileItsReplicasReceiveALargeEntry) {

@@ -763,7 +763,8 @@ TEST_F(ImportBesideExpiryTest, PullWithAnExpiredStagedFieldLeavesTheBacklogToThe
 }
 
 // Returns the CPU time of a publication beside a backlog as a fraction of that of its preparation.
-double measure_publication_cost(MergePolicy policy) {
+// `live_key_count` more keys are live in both tables.
+double measure_publication_cost(MergePolicy policy, size_t live_key_count = 0) {
   constexpr StagingId kStagingId{1};
   constexpr size_t kTableKeyCount = 300'000;
   const UnixTime now = make_unix_time(3);
@@ -780,6 +781,11 @@ double measure_publication_cost(MergePolicy policy) {
     set_key({}, index, make_unix_time(2));
     set_key(kStagingId, kTableKeyCount - 1 + index, kNoDeadline);  // One key is in both tables.
   }
+  for (size_t index = 0; index < live_key_count; ++index) {
+    for (const StagingId staging_id : {StagingId{}, kStagingId}) {
+      set_key(staging_id, 2 * kTableKeyCount + index, kNoDeadline);
+    }
+  }
   keyspace.seal_batch();
   EXPECT_TRUE(keyspace.has_expiry_event_backlog(make_slots(0, 0), now));
   const std::clock_t start_time = std::clock();
@@ -792,7 +798,7 @@ double measure_publication_cost(MergePolicy policy) {
   keyspace.publish_staged_slot(kStagingId, slot, policy, now);
 
   const std::clock_t end_time = std::clock();
-  EXPECT_EQ(keyspace.get_served_counters().key_count, 2 * kTableKeyCount - 1);
+  EXPECT_EQ(keyspace.get_served_counters().key_count, 2 * kTableKeyCount - 1 + live_key_count);
   return static_cast<double>(end_time - prepared_time) /
          static_cast<double>(prepared_time - start_time);
 }
@@ -800,6 +806,12 @@ double measure_publication_cost(MergePolicy policy) {
 TEST_F(ImportBesideExpiryTest, PreparedCommitDoesNotSearchTheBacklog) {
   EXPECT_LT(measure_publication_cost(MergePolicy::kKeepLiveKeys), 0.05);
   EXPECT_LT(measure_publication_cost(MergePolicy::kReplaceLiveKeys), 0.05);
+}
+
+// Expected to fail: see README.md#known-issues.
+TEST_F(ImportBesideExpiryTest, PreparedCommitDoesNotSearchTheExistingKeys) {
+  const double cost = measure_publication_cost(MergePolicy::kReplaceLiveKeys, 300'000);
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(cost, 0.05), "cost");
 }
 
 TEST_F(ImportBesideExpiryTest, PreparedStagedKeyReplacesOnlyAnExpiredKey) {
