@@ -11,6 +11,8 @@ namespace {
 
 // For how long a feed without progress delays a confirmation, or the messages of other shards.
 constexpr Duration kBarrierTimeout = 1s;
+// Replaces it once a member has answered without a barrier, as during a failover.
+constexpr Duration kFailoverBarrierTimeout = 1900ms;
 // A feed with progress can lack a barrier too, as while its member has no quorum.
 constexpr Duration kMaxBarrierWaitDuration = 5s;
 constexpr Duration kDependencyTimeout = 10s;
@@ -69,7 +71,7 @@ void FeedConsumer::handle_response(FeedResponse response) {
   detect_clock_gap();
   Feed& feed = entry->second;
   pending_keys_.insert(key);
-  next_wakeup_ = now;
+  feed.response_time = next_wakeup_ = now;
   const MonotonicTime old_barrier_time = feed.reader.get_barrier_time();
   if (!feed.reader.accept_response(response)) {
     return;
@@ -571,7 +573,9 @@ bool FeedConsumer::awaits_answer(Feed& feed) {
   const MonotonicTime now = context_.now;
   feed.barrier_wait_time = feed.barrier_wait_time.value_or(now);
   feed.first_barrier_wait_time = feed.first_barrier_wait_time.value_or(now);
-  return now < std::min(*feed.barrier_wait_time + kBarrierTimeout,
+  const Duration timeout =
+      feed.response_time > *feed.barrier_wait_time ? kFailoverBarrierTimeout : kBarrierTimeout;
+  return now < std::min(*feed.barrier_wait_time + timeout,
                         *feed.first_barrier_wait_time + kMaxBarrierWaitDuration);
 }
 

@@ -81,6 +81,7 @@ class FeedConsumer {
     FeedCursor delivered_cursor;
     MonotonicTime start_time;     // The subscriptions through it have started.
     MonotonicTime progress_time;  // When a response has last advanced the feed.
+    MonotonicTime response_time;  // Of the last response, whatever its status.
     MonotonicTime refusal_time;   // The subscriptions through it were closed for an upgrade.
     // Since when a subscription has awaited a barrier, without any progress of the feed.
     std::optional<MonotonicTime> barrier_wait_time;

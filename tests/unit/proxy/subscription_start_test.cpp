@@ -270,6 +270,31 @@ TEST_F(SubscriptionStartTest, ShardThatAnswersTheFirstRequestLateClosesNoSubscri
   }
 }
 
+TEST_F(SubscriptionStartTest, SubscriptionDuringAFailoverIsNotClosed) {
+  RecordingSubscriber earlier_subscriber(world, proxy, "SUBSCRIBE other");
+  for (int round_index = 0; round_index < 5; ++round_index) {
+    // Its heartbeats delay the election until it steps down.
+    for (const Machine* member : shard.machines) {
+      network.cut_link(*member, *Cluster::find_primary(shard));
+    }
+    RecordingSubscriber subscriber(world, proxy, "PING");
+    subscriber.send_request(format_text("SUBSCRIBE news{}", round_index));
+    std::deque<BlockingClient> publishers;
+    for (Machine* member : std::span(shard.machines).first(Cluster::kFounderCount)) {
+      publishers.push_back(cluster.connect_to(*member));
+    }
+    for (int message_index = 0; message_index < 300; ++message_index) {
+      for (BlockingClient& publisher : publishers) {
+        publisher.send_command({"PUBLISH", format_text("news{}", round_index), "text"});
+      }
+      world.run_for(10ms);
+    }
+    network.restore_all_links();
+    EXPECT_THAT(subscriber.take_texts(3s), Contains(StartsWith("[subscribe")));
+    EXPECT_TRUE(subscriber.get_socket().is_open()) << "round_index=" << round_index;
+  }
+}
+
 TEST_F(SubscriptionStartTest, ProxyWithoutAMapRefusesSubscriptions) {
   replica.kill_process();
   ProxyMachine new_proxy(cluster, {.seeds = {{replica.get_name(), 7000}}});
