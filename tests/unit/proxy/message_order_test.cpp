@@ -232,6 +232,39 @@ TEST_F(MessageOrderWithinRequestTest, TransactionAlternatesBetweenShards) {
   expect_wrong_order();
 }
 
+// The first script publishes on a participant and then on its decider.
+class InterleavedScriptTest : public MessageOrderTest {
+ protected:
+  const std::string count_script =
+      "local count = redis.call('INCR', KEYS[1]) "
+      "if KEYS[2] then redis.call('SPUBLISH', KEYS[2], count) end "
+      "redis.call('PUBLISH', 'seats', count) return count";
+  const Command cross_shard_count{"EVAL", count_script, "2", key, foreign_key};
+  const Command local_count{"EVAL", count_script, "1", key};
+};
+
+TEST_F(InterleavedScriptTest, MessagesOfOneKeyHaveTheOrderOfItsWrites) {
+  constexpr int kRoundCount = 100;
+  for (int round_index = 0; round_index < kRoundCount; ++round_index) {
+    application.send_command(cross_shard_count);
+    other_application.send_command(local_count);
+    world.run_for(2ms);
+  }
+  std::vector<std::string> expected_texts;
+  for (int count = 1; count <= 2 * kRoundCount; ++count) {
+    expected_texts.push_back(format_text("[message, seats, {}]", count));
+  }
+  EXPECT_EQ(subscriber.take_texts(5s), expected_texts);
+}
+
+TEST_F(InterleavedScriptTest, StoppedParticipantLocksNoKeyOfTheDecider) {
+  ASSERT_EQ(application.run_command(cross_shard_count), "1");
+  for (Machine* member : cluster.get_shards().back().machines) {
+    member->pause_process(60s);
+  }
+  EXPECT_EQ(other_application.run_command({"INCR", key}), "2");
+}
+
 class UpgradeMessageOrderTest : public ShardTest {
  protected:
   UpgradeMessageOrderTest()
