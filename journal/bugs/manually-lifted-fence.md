@@ -7,7 +7,7 @@ former primary had restarted, because its configuration file gave it the token a
 
 **Cause.** `CONFIG SET` is not replicated, so the replica's token, marker and replication IDs equal those after an ordinary failover. Only its keys differ.
 
-**Fix.** Only the same process confirms a token. If any server cannot, the mirror checks the new primary against the *census* of its last position:
+**Fix.** Only the same process confirms a token, and only with both settings of the fence: `min-replicas-max-lag 0` lifts it too, and leaves the token. If any server cannot, the mirror checks the new primary against the *census* of its last position:
 
 | The new primary has inherited | Verdict |
 |---|---|

@@ -94,6 +94,19 @@ def test_restarted_primary_does_not_confirm_a_manually_lifted_fence(start_target
     wait_for_refusal(source, mirror, replica)
 
 
+def test_token_without_the_other_setting_does_not_confirm_the_fence(start_target):
+    source, primary, replica, mirror = start_target()
+    mirror.terminate()
+    primary.execute_script("CONFIG SET min-replicas-max-lag 0; SET order 1")
+    wait_until(lambda: replica.execute("GET", "order"), "the replica has the key")
+    replica.execute("REPLICAOF", "NO", "ONE")
+    primary.replicate_from(replica)
+
+    mirror.start()
+
+    wait_for_refusal(source, mirror, replica)
+
+
 def test_paused_mirror_keeps_the_writes_after_a_manually_lifted_fence(start_target):
     source, primary, replica, mirror = start_target()
     mirror.process.send_signal(signal.SIGSTOP)

@@ -7,6 +7,7 @@
 #include "cli/import/source_fence.h"
 #include "cli/import/source_replicas.h"
 #include "cli/mirror/fence_marker.h"
+#include "cli/mirror/redis_fence_bypass.h"
 #include "cli/retry.h"
 
 namespace slotkv::cli {
@@ -19,6 +20,11 @@ constexpr Duration kProbeRetryInterval = 30s;
 
 std::string get_info_text(std::string_view info, const char* name) {
   return std::string(client::find_info_field(info, name).value_or(""));
+}
+
+Result<int64_t> fetch_effective_token(SourceNode& node) {
+  SLOTKV_ASSIGN_OR_RETURN(const auto settings, node.run_checked_command(make_fence_query()));
+  return parse_effective_token(settings);
 }
 
 bool is_cluster_node(std::string_view info) {
@@ -144,7 +150,7 @@ Result<PrimaryHistory> FencedServers::verify_primary(SourceNode& primary,
     }
     SourceNode node(server.endpoint, options_);
     const Result<SourceTopology> topology = node.fetch_unchecked_topology();
-    const Result<int64_t> token = topology ? fetch_fence_token(node) : topology.get_error();
+    const Result<int64_t> token = topology ? fetch_effective_token(node) : topology.get_error();
     if (token && get_info_text(topology->info, "run_id") == server.run_id) {
       if (*token != token_) {
         return PrimaryHistory::kUnfenced;

@@ -7,6 +7,7 @@
 namespace slotkv::cli {
 namespace {
 
+constexpr const char* kTokenSetting = "min-replicas-to-write";
 constexpr const char* kLiftedSetting = "min-replicas-max-lag";
 // ARGV has the argument count and the arguments of each command.
 constexpr const char* kReplayScript =
@@ -16,16 +17,11 @@ constexpr Duration kBufferingTimeout = 10s;
 
 // Returns the command that restores the fence.
 Result<client::Command> fetch_restoring_command(client::Connection& connection, int64_t token) {
-  SLOTKV_ASSIGN_OR_RETURN(
-      const client::Reply settings,
-      connection.run_checked_command({"CONFIG", "GET", kFenceTokenSetting, kLiftedSetting}));
-  const std::string& value = settings.get_field(kLiftedSetting).text;
-  if (parse_int64(value).value_or(0) < kFenceOffset ||
-      decode_fence_token(parse_int64(settings.get_field(kFenceTokenSetting).text).value_or(0)) !=
-          token) {
+  SLOTKV_ASSIGN_OR_RETURN(const auto settings, connection.run_checked_command(make_fence_query()));
+  if (parse_effective_token(settings) != token) {
     return Error{"the node does not have this mirror's fence"};
   }
-  return client::Command{"CONFIG", "SET", kLiftedSetting, value};
+  return client::Command{"CONFIG", "SET", kLiftedSetting, settings.get_field(kLiftedSetting).text};
 }
 
 // Sends the output of `connection` until the server has blocked it, with `byte_count` unread bytes.
@@ -70,6 +66,17 @@ Result<client::Reply> run_buffered_command(client::Connection& connection, Sourc
 }
 
 }  // namespace
+
+client::Command make_fence_query() { return {"CONFIG", "GET", kTokenSetting, kLiftedSetting}; }
+
+int64_t parse_effective_token(const client::Reply& settings) {
+  const auto parse_setting = [&](const char* name) {
+    return parse_int64(settings.get_field(name).text).value_or(0);
+  };
+  return parse_setting(kLiftedSetting) < kFenceOffset
+             ? 0
+             : decode_fence_token(parse_setting(kTokenSetting));
+}
 
 // The writes are in a script, because a node refuses a plain write already when it is queued. After
 // a script's first write, the node no longer refuses one for its memory, so a value stays whole.

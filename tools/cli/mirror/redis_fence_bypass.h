@@ -8,7 +8,10 @@
 
 namespace slotkv::cli {
 
-inline constexpr const char* kFenceTokenSetting = "min-replicas-to-write";
+// Returns the command that reads both settings of the fence.
+client::Command make_fence_query();
+// `settings` is the reply to that. Returns zero if either setting admits writes.
+int64_t parse_effective_token(const client::Reply& settings);
 
 // Queues one transaction for each group, and returns the reply count of each. Fails unless the
 // node's fence has `token`.

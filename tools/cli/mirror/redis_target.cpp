@@ -297,15 +297,13 @@ class RedisTarget final : public MirrorTarget {
 
   Result<CensusPrimary> fetch_census_primary(SourceNode& node) const {
     // The token follows the offset, and the same connection proves that the process is the same.
-    const std::array<client::Command, 2> commands{
-        {{"INFO", "replication"}, {"CONFIG", "GET", kFenceTokenSetting}}};
+    const std::array<client::Command, 2> commands{{{"INFO", "replication"}, make_fence_query()}};
     SLOTKV_ASSIGN_OR_RETURN(client::Connection* const connection, node.get_connection());
     SLOTKV_ASSIGN_OR_RETURN(const auto replies, connection->run_pipeline(commands));
     const auto get_field = [&](const char* name) {
       return client::find_info_field(replies[0].text, name).value_or("");
     };
-    const std::string& token_text = replies[1].get_field(kFenceTokenSetting).text;
-    if (decode_fence_token(parse_int64(token_text).value_or(0)) != token_ ||
+    if (parse_effective_token(replies[1]) != token_ ||
         get_field("master_replid") !=
             client::find_info_field(primary_infos_.at(node.get_endpoint()), "master_replid")) {
       return make_error("{} has another fence or replication ID than at the last check",
