@@ -4,13 +4,17 @@ from concurrent.futures import ThreadPoolExecutor
 
 from harness import make_key
 
-CLIENT_COUNT = 20
+CLIENT_COUNT = 60
 PIPELINE_DEPTH = 4000
 
 
 def test_deep_pipelines_of_cross_shard_reads_finish(cluster, start_proxy):
     proxy = start_proxy(cluster)
-    reads = [["MGET", make_key(0), make_key(16383)]] * PIPELINE_DEPTH
+    # Requests with a common key would await each other.
+    reads = [
+        ["MGET", make_key(0, str(index)), make_key(16383, str(index))]
+        for index in range(PIPELINE_DEPTH)
+    ]
 
     def run_pipeline(_index: int) -> list:
         with proxy.connect() as client:
