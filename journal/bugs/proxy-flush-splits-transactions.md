@@ -9,6 +9,10 @@ be decided on one that had not, or the reverse.
 **Fix.** [Fences](../../docs/internals/cross-shard-protocol.md#fences): all primaries refuse new prepares, the command runs once none is left, and the proxy then
 validates that no transaction has passed. The mirror retries a refused prepare.
 
+**A gap in that fix.** An independent tester (a model) found 13 halves of an `MSET` in about 160 flushes beside migrations. A slot that moved was flushed in a later round, and
+meanwhile an `MSET` on one shard wrote it and an already flushed slot. A flush's fence now also delays transactions, scripts and multi-key commands on one shard, for up to its
+lease (`FlushLeavesNoPartOfATransactionOnASlotThatMoves`). Flushing the new owner again would delete later writes, and `UNKNOWN` for each second round would be frequent while slots move.
+
 | Option | Why not |
 |---|---|
 | A listing inside `MULTI` | It is atomic, but covers only the decider. A participant cannot lock unnamed keys |

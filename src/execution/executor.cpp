@@ -638,7 +638,8 @@ bool Executor::run_handler(const Request& request, Unit& unit, Attempt& attempt,
       return false;
     }
   }
-  if (transactions_.has_prepares() || transactions_.has_drain() || unit.part != nullptr) {
+  if (transactions_.has_prepares() || transactions_.has_drain() || unit.part != nullptr ||
+      !fences_.is_empty()) {
     if (Admission admission = admit_command_locks(request, unit, attempt);
         !admission.is_granted()) {
       unit.outcome = std::move(admission);

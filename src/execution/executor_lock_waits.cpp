@@ -56,7 +56,8 @@ Admission Executor::wait_for_lock(const LockObstacle& obstacle, const Unit& unit
   }
   // The refusal closes the circuit, and the proxy repeats the request before it prepares again.
   const bool may_block_decision =
-      session.is_proxied && writer_ && obstacle.key != nullptr && unit.key_wait == nullptr &&
+      session.is_proxied && writer_ && (obstacle.key != nullptr || fences_.has_exclusive_fence()) &&
+      unit.key_wait == nullptr &&
       (unit.part == nullptr || unit.part->header.kind == PartKind::kDecide) &&
       session.transaction.count_watches() == 0;
   const Duration wait_duration = now - wait.start_time;

@@ -53,6 +53,13 @@ Admission Executor::admit_command_locks(const Request& request, const Unit& unit
   if (command.flags.is_pubsub && !(command.is_publication() && attempt.session.is_proxied)) {
     return {};
   }
+  // A slot that moves during a flush is emptied before or after the others of its new owner. The
+  // fence itself waits for the decisions that have votes.
+  if (!fences_.is_empty() && request.keys.size() > (unit.requirements.is_transaction ? 0 : 1) &&
+      (part == nullptr || part->votes.empty()) && fences_.has_exclusive_fence()) [[unlikely]] {
+    fences_.record_refusal(node_.now.monotonic);
+    return wait_for_lock({.slot = request.keys.front().get_slot()}, unit, attempt);
+  }
   if (part != nullptr && part->header.forbids_undeclared_keys &&
       uses_undeclared_keys(request, transaction_requests_.get_all_keys())) [[unlikely]] {
     return {.refusal = Error{std::string(kOvertakenError)}};

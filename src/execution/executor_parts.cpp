@@ -259,6 +259,7 @@ Admission Executor::release_part(const PartHeader& header, const Session& sessio
 void Executor::run_fence_part(Unit& unit, Attempt& attempt, ReplyWriter& reply) {
   const PartHeader& header = unit.part->header;
   const MonotonicTime now = node_.now.monotonic;
+  const bool had_fence = fences_.has_fence(header.id);
   const bool is_blocked = transactions_.has_prepares() ||
                           (header.kind == PartKind::kAddFence && fences_.has_exclusive_fence());
   // An overdue prepare may last for any time, so it must delay no other prepare.
@@ -278,10 +279,11 @@ void Executor::run_fence_part(Unit& unit, Attempt& attempt, ReplyWriter& reply) 
   for (const auto& [shard_id, peer] : transactions_.get_peers()) {
     outcome_sum += peer.applied_sequence.value;
   }
-  reply.write_array_header(3);
+  reply.write_array_header(4);
   reply.write_integer(is_blocked ? -1 : static_cast<int64_t>(outcome_sum & INT64_MAX));
   reply.write_count(fences_.count_added_exclusive_fences());
   reply.write_integer(fences_.compute_cooldown(now) / 1ms);
+  reply.write_integer(had_fence ? 1 : 0);
 }
 
 void Executor::run_part_commands(Unit& unit, Attempt& attempt, ReplyWriter& reply) {

@@ -67,6 +67,7 @@ class FlushOperation final : public FencedOperation {
     return !command_id_.empty() && error.starts_with("EXECABORT");
   }
 
+  bool has_split_shard() const override { return has_split_shard_; }
   void write_result(ReplyWriter& reply) const override { reply.write_ok(); }
 
   std::optional<Round> plan_fenced_round(std::vector<ShardReply> replies) override {
@@ -76,7 +77,10 @@ class FlushOperation final : public FencedOperation {
         continue;
       }
       SlotSet skipped_slots = named_slots_[index];
-      skipped_slots.erase_set(CoveredReply(std::move(replies[index].bytes)).slots);
+      SlotSet kept_slots = CoveredReply(std::move(replies[index].bytes)).slots;
+      skipped_slots.erase_set(kept_slots);
+      kept_slots.erase_set(named_slots_[index]);
+      has_split_shard_ |= !kept_slots.is_empty();
       named_slots_[index].erase_set(skipped_slots);
       flushed_slots_.insert_set(named_slots_[index]);
     }
@@ -106,6 +110,7 @@ class FlushOperation final : public FencedOperation {
   std::string command_id_;            // With it, a continuous backup lists all rounds as one event.
   std::vector<SlotSet> named_slots_;  // In each request of the last round.
   SlotSet flushed_slots_;
+  bool has_split_shard_ = false;
 };
 
 // DBSIZE and KEYS. A slot that moves meanwhile can be in two replies or in none. The

@@ -19,6 +19,11 @@ bool is_legacy_refusal(std::string_view error) {
          error.starts_with("CROSSSLOT");
 }
 
+bool has_kept_fence(const ShardReply& reply) {
+  const std::vector<std::string_view> elements = split_array_reply(reply.bytes.get_view());
+  return !elements.empty() && get_reply_integer(elements.back()) == 1;
+}
+
 }  // namespace
 
 FencedOperation::~FencedOperation() { release_fences(); }
@@ -123,14 +128,18 @@ std::optional<ClusterOperation::Round> FencedOperation::end_attempt(
   for (const auto& [shard_id, version] : versions) {
     initial_versions_.try_emplace(shard_id);
   }
-  if (has_run_ && (has_legacy_node_ || versions == initial_versions_)) {
+  // The versions do not cover the transactions on one shard.
+  const bool may_split_local_transaction =
+      has_split_shard() && !std::ranges::all_of(replies, has_kept_fence);
+  if (has_run_ &&
+      (has_legacy_node_ || (versions == initial_versions_ && !may_split_local_transaction))) {
     write_result(reply);
     return std::nullopt;
   }
   if (has_run_ && has_effects()) {
     ++proxy_.statistics.unknown_outcome_count;
     reply.write_error(
-        "UNKNOWN All shards have applied the command, but a part of a concurrent cross-shard "
+        "UNKNOWN All shards have applied the command, but a part of a concurrent "
         "transaction may remain. Repeat the command");
     return std::nullopt;
   }
@@ -160,7 +169,7 @@ FencedOperation::ShardVersions FencedOperation::parse_versions(
   ShardVersions versions;
   for (const ShardReply& shard_reply : replies) {
     const std::vector<std::string_view> elements = split_array_reply(shard_reply.bytes.get_view());
-    if (elements.size() != 3) {
+    if (elements.size() != 4) {
       has_legacy_node_ = true;
       continue;
     }

@@ -23,6 +23,8 @@ class FencedOperation : public ClusterOperation {
   // operation with effects has at most one such attempt.
   virtual std::optional<Round> plan_fenced_round(std::vector<ShardReply> replies) = 0;
   virtual bool can_repeat_fenced_round(std::string_view /*error*/) const { return false; }
+  // Whether its rounds have changed the slots of one shard at different times.
+  virtual bool has_split_shard() const { return false; }
   virtual void write_result(ReplyWriter& reply) const = 0;
 
  private:

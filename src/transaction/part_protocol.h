@@ -39,11 +39,12 @@ enum class PartKind : uint8_t {
   // then, a null array if a watched key has changed, and otherwise kConflictCode.
   kValidate,
   // Refuses new prepares for `timeout`, or until a kRemoveFence or kRelease of `id`, and waits for
-  // the present ones. The reply has three integers: a sum that each applied outcome raises, or -1
-  // while a prepare exists; the number of kAddFlushFence so far; and the milliseconds for which the
-  // proxy should add no further fence. A node of 0.4.0 answers kMalformedPartError.
+  // the present ones. The reply has four integers: a sum that each applied outcome raises, or -1
+  // while a prepare exists; the number of kAddFlushFence so far; the milliseconds for which the
+  // proxy should add no further fence; and whether the fence of `id` existed. A node of 0.4.0
+  // answers kMalformedPartError.
   kAddFence,
-  kAddFlushFence,  // It also refuses a kRead, and a kAddFence waits for it.
+  kAddFlushFence,  // It also refuses a kRead. A kAddFence and multi-key requests wait for it.
   kRemoveFence,    // It has the same reply, and does not wait.
 };
 

@@ -13,11 +13,13 @@ namespace slotkv {
 // state. See docs/internals/cross-shard-protocol.md.
 class PrepareFences {
  public:
-  // Does nothing if `id` has a fence. An exclusive one also refuses cross-shard reads.
+  // Does nothing if `id` has a fence. An exclusive one also holds back all other multi-key
+  // requests.
   void add_fence(TransactionId id, MonotonicTime deadline, bool is_exclusive);
   void remove_fence(TransactionId id, MonotonicTime now);
   void remove_expired_fences(MonotonicTime now);
 
+  bool has_fence(TransactionId id) const { return fences_.contains(id); }
   bool is_empty() const { return fences_.empty(); }
   bool has_exclusive_fence() const;
   uint64_t count_added_exclusive_fences() const { return added_exclusive_count_; }

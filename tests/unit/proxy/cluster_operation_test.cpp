@@ -127,6 +127,30 @@ TEST_F(ProxyOperationTest, FlushEmptiesEachSlotOnceWhileOneMoves) {
   EXPECT_EQ(application.run_command({"KEYS", "*"}), "[" + foreign_key + "]");
 }
 
+// The moved slot is flushed after the other slots of its new owner.
+TEST_F(ProxyOperationTest, FlushLeavesNoPartOfATransactionOnASlotThatMoves) {
+  ProxyMachine other_proxy(cluster);
+  BlockingClient writer = other_proxy.connect();
+  start_partial_flush();
+  migrate_slot(1);
+  writer.send_command({"MSET", key, "1", foreign_key, "1"});
+  world.run_for(50ms);
+  proxy.release_links();
+  EXPECT_EQ(application.receive_text(), "OK");
+  EXPECT_EQ(writer.receive_text(), "OK");
+  EXPECT_EQ(writer.run_command({"MGET", key, foreign_key}), "[1, 1]");
+}
+
+TEST_F(ProxyOperationTest, FlushOfASlotThatMovesAfterTheLeaseAnswersUnknown) {
+  start_partial_flush();
+  migrate_slot(1);
+  world.run_for(600ms);
+  ASSERT_EQ(cluster.connect_to(foreign_primary).run_command({"MSET", key, "1", foreign_key, "1"}),
+            "OK");
+  proxy.release_links();
+  EXPECT_THAT(application.receive_text(), StartsWith("-UNKNOWN"));
+}
+
 TEST_F(ProxyOperationTest, RandomKeyFindsTheKeyOfASlotThatMovesBetweenTwoReplies) {
   ASSERT_EQ(application.run_command({"SET", key, "1"}), "OK");
   hold_seed_links();
