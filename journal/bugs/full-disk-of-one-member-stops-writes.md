@@ -22,3 +22,7 @@ in seven of nine runs, on a machine with a load of over 100.
 
 **Expected failure.** `OneFullDiskWithRoomForACheckpointStopsNoWrites` leaves room for one checkpoint and a quarter of `min-free-disk-space`. The gap is 2.4 s with one node on each
 host and 7.7 s with six, at a disk latency of 20 ms. Without that latency it is 0.5 s. With all of `min-free-disk-space` left, it stays below 0.3 s.
+
+**Also tried.** A member below its margin counted as low, so that nobody awaited it ([patch](../../experiments/low-disk-below-margin.patch)). The gap with six nodes fell below
+300 ms, but that with one node stayed at 2.4 s. Ordinary writes reach the margin too: `OverwritesNeitherFillNorAreRefusedByThreeTimesTheData` and
+`HostThatRestartsInTwoServersUnderWritesCatchesUp` failed for both shard counts, with `OOM` or moved primaries.
