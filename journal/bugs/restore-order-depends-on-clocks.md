@@ -41,6 +41,15 @@ each entry arrives, which for a prompt replica is between the request and the re
 request and a map node for each entry. The estimate remains for an entry that has arrived during a pause or before a restart, and a lagging replica errs by up to 2 ms plus its round trip.
 Exact times for those would have to be in the log, and its header has no space for them. The tests are `CommitTimeOnANewPrimaryDoesNotDependOnItsShardClock` and `ChangeHistoryTest`.
 
+`CommitTimeOnARestartedPrimaryDoesNotDependOnItsShardClock` is the expected failure for the rest.
+[One attempt](../../experiments/commit-times-after-restart.patch) estimated the times of replayed entries at the member's first receipt, instead of at the read. In the simulator, with a correction of 40 ms after the
+restart, the error fell from 41 ms to 1.5 ms. With that correction before the restart it was 42 ms, against 1.4 ms without a restart. So it was not merged.
+
+Commit times in the log would not remove all of it. They are readings of the former primary's
+monotonic clock, which a follower can convert only if it has sampled that process. Suppose that it has not, as while it was stopped, that the primary is dead, and that the other members have restarted. Then only wall clocks link the entry
+to the present. Shifting the shard's events and its wall clocks of that time by less than their tolerance changes no stored byte, and reverses the order. For a follower that has sampled the former primary,
+the log could give exact times. That needs a process ID and a time in each retained entry and mark, and a `ClockMapping` for each process. It was not built, so that part is open and untried.
+
 The proof also assumes direct connections. A proxy could order its own clients' writes with a logical clock in every request and entry, but not those of a client that uses two proxies.
 
 **Cost.** About 10 bytes for each entry, and two requests for each chunk. A shard whose clock is behind ends earlier, by the offset.

@@ -1,3 +1,5 @@
+#include <gtest/gtest-spi.h>
+
 #include "cli/backup/effect_splitter.h"
 #include "commands/change_history.h"
 #include "commands/stream_records.h"
@@ -87,6 +89,34 @@ TEST_F(ChangeStreamTest, CommitTimeOnANewPrimaryDoesNotDependOnItsShardClock) {
   const Duration delay = commit_times.at(0) - request_times.at(&new_primary);
   EXPECT_GT(delay, 0ms);
   EXPECT_LT(delay, 5ms);
+}
+
+// An expected failure: see README.md#known-issues.
+TEST_F(ChangeStreamTest, CommitTimeOnARestartedPrimaryDoesNotDependOnItsShardClock) {
+  const Duration request_time = world.get_elapsed();
+  ASSERT_EQ(client.run_command({"SET", key, "value"}), "OK");
+  for (Machine* machine : {&primary, &replica, &other_replica}) {
+    machine->set_wall_clock_error(-40ms);
+  }
+  world.run_for(20s);
+  for (Machine* machine : {&replica, &other_replica}) {
+    world.run_for(5s);
+    machine->kill_process();
+    machine->start_process();
+  }
+  world.run_for(5s);
+  primary.kill_process();
+  BlockingClient reader = cluster.connect_to(wait_for_new_primary());
+  world.run_for(5s);
+  ASSERT_EQ(reader.run_command({"GET", key}), "value");
+  const MonotonicTime now(Duration(parse_int64(reader.run_command({"BACKUP", "CLOCK"})).value()));
+  const MonotonicTime node_request_time = now - (world.get_elapsed() - request_time);
+
+  ASSERT_NE(resume_stream(reader), "nil");
+
+  ASSERT_THAT(read_stream(reader), testing::ElementsAre("value"));
+  const Duration error = std::chrono::abs(commit_times.at(0) - node_request_time);
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(error, 5ms), "error");
 }
 
 TEST(ChangeHistoryTest, CommitTimeOfAReplicaIsItsFirstReceiptWithoutTheDelay) {
