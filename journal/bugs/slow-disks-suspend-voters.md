@@ -11,11 +11,11 @@ suspended it 450 ms later, however slow its own disk was. Neither the directory 
 **Fix.** A reported disk fault must outlast 16 of the primary's own sync delays, up to 15 s. That delay is the shorter of two consecutive log writes, so
 one stall of the primary's disk does not count. Silence and a failed directory probe keep their timeouts.
 
-The tester's script then counted no suspension. A first version ignored the write in progress, and left one, 2 s after the disks had become slow.
+The tester's script then counted no suspension in five runs, against 22 to 27 in four runs without the fix. A first version ignored the write in progress, and left one, 2 s after the disks had become slow.
 
 **Cost.** If the primary's syncs take over 28 ms, a replica whose disk has failed is suspended later, such as after 1.6 s at 100 ms. A reset of another
 member before then [waits for that disk](reset-before-disk-probe.md).
 
-**Not changed.** The script's probe gives up on a write after 1.5 s, and had no success for 14 to 21 s in all builds, with or without suspensions.
+**Not changed.** The script's probe gives up on a write after 1.5 s, and had no success for 14 to 22 s in all builds, with or without suspensions.
 
 **Tests.** `SlowDisksTest.StallOfSeveralSyncsSuspendsNoVoter` and `SlowDisksTest.PermanentStallSuspendsTheVoter`.
