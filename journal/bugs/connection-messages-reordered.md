@@ -21,4 +21,4 @@ No change of the new programs can close this. An old proxy gives each link its o
 They could only order all messages, by one shard's log or by synchronized clocks. An old consumer delivers the feeds as they arrive, except for handoffs. And the
 upgrade restarts the proxies last, so logging the order in a form that old members accept would help no cluster that follows the steps.
 
-**Tests.** `tests/unit/proxy/message_order_test.cpp`, where `UpgradeMessageOrderTest` is an expected failure.
+**Tests.** `tests/unit/proxy/message_order_test.cpp`, where `UpgradeMessageOrderTest` is an expected failure, as is the old proxy of `tests/faults/test_upgrade_message_order.py`.

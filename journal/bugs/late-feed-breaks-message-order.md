@@ -23,7 +23,7 @@ For shards that are given up, an entry repeats the positions of the connection's
 | Holding messages until a second barrier | A held message can precede that barrier, which is a deadlock |
 
 **Cost.** One more round trip for the first subscription of a process. While one shard is late, another that fails then has no barrier yet, and can close the
-subscriber. An order entry has up to eight more positions. The order can still break if a consumer gives up eight shards that a connection has used in a row.
+subscriber. An order entry has up to eight more positions. A consumer that gives up eight shards in a row [closes its subscribers](chain-of-silent-shards.md).
 
 A closed subscriber now gets the messages of the same iteration first. The changed timing had shown that it lost them.
 

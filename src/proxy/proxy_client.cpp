@@ -244,7 +244,7 @@ bool ProxyClient::run_command(const Request& request, size_t request_bytes, Repl
       [[fallthrough]];
     case CommandPolicy::kForwardScript:
     case CommandPolicy::kForwardToSlot:
-      forward_request(create_request(request, request_bytes));
+      forward_request(create_request(request, request_bytes), follows_key_subscription(request));
       break;
     case CommandPolicy::kStateless:
     case CommandPolicy::kLocal:
@@ -341,16 +341,28 @@ bool ProxyClient::await_key_subscriptions(const Request& request) {
   }
   SubscriptionTable& table = proxy_.clients.get_subscriptions();
   const MonotonicTime unconfirmed_time = table.get_unconfirmed_clients().front().subscribe_time;
-  if (std::ranges::none_of(request.keys, [&](const SlotKey& key) {
-        const Topic* topic = table.find_topic(SubscriptionKind::kChannel, key.get_name());
-        return topic != nullptr && topic->subscriptions.back().subscribe_time >= unconfirmed_time;
-      })) {
+  if (!has_key_subscription_since(request, unconfirmed_time)) {
     return true;
   }
   subscription_wait_offset_ = connection_.input_offset + connection_.input.size();
   ++connection_.session.unconfirmed_request_count;
   table.add_unconfirmed_client(connection_.session.id);
   return false;
+}
+
+bool ProxyClient::has_key_subscription_since(const Request& request, MonotonicTime time) const {
+  const SubscriptionTable& table = proxy_.clients.get_subscriptions();
+  return table.has_clients() && std::ranges::any_of(request.keys, [&](const SlotKey& key) {
+           const Topic* topic = table.find_topic(SubscriptionKind::kChannel, key.get_name());
+           return topic != nullptr && topic->subscriptions.back().subscribe_time >= time;
+         });
+}
+
+// A replica may lack a result from before the subscription's barrier, also once that is confirmed.
+bool ProxyClient::follows_key_subscription(const Request& request) const {
+  constexpr Duration kRecentSubscriptionAge = 10s;  // Twice the longest wait for a confirmation.
+  return uses_replicas(connection_.session) &&
+         has_key_subscription_since(request, proxy_.now - kRecentSubscriptionAge);
 }
 
 bool ProxyClient::run_broadcast(const Request& request, ReplyWriter& reply) {
@@ -602,11 +614,11 @@ void ProxyClient::attach_watch(PendingRequest& pending) {
   }
 }
 
-void ProxyClient::forward_request(std::unique_ptr<PendingRequest> pending) {
+void ProxyClient::forward_request(std::unique_ptr<PendingRequest> pending, bool needs_primary) {
   RequestRoute& route = pending->route;
   pending->discards_reply = connection_.session.reply_mode != ReplyMode::kOn;
-  route.allows_replica =
-      uses_replicas(connection_.session) && route.reads_keys && !route.may_write && !pending->watch;
+  route.allows_replica = uses_replicas(connection_.session) && route.reads_keys &&
+                         !route.may_write && !pending->watch && !needs_primary;
   pipeline_.submit_request(std::move(pending), &key_hashes_);
 }
 

@@ -38,6 +38,9 @@ class ProxyClient {
   bool advance_operation(ReplyWriter& reply);
   bool await_key_counts(const Request& request);
   bool await_key_subscriptions(const Request& request);
+  // Whether a client has subscribed to the name of a key of `request` at or after `time`.
+  bool has_key_subscription_since(const Request& request, MonotonicTime time) const;
+  bool follows_key_subscription(const Request& request) const;
   bool run_watch(const Request& request);
   bool run_blocking_command(const Request& request, size_t request_bytes);
   bool run_broadcast(const Request& request, ReplyWriter& reply);
@@ -59,7 +62,7 @@ class ProxyClient {
   // Returns the watch for the shard of `key`, which it adds if there is none.
   const std::shared_ptr<WatchState>& select_watch(const SlotKey& key);
   void attach_watch(PendingRequest& pending);
-  void forward_request(std::unique_ptr<PendingRequest> pending);
+  void forward_request(std::unique_ptr<PendingRequest> pending, bool needs_primary = false);
 
   ProxyServices& proxy_;
   ClientConnection& connection_;

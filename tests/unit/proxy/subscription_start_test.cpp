@@ -219,6 +219,17 @@ TEST_F(SubscriptionStartTest, ReadOrMessageHasTheResultDespiteALateBarrier) {
   }
 }
 
+TEST_F(SubscriptionStartTest, ReadOnlyConnectionReadsAResultThatPrecedesTheSubscription) {
+  RecordingSubscriber subscriber(world, proxy, "SUBSCRIBE previous");
+  application.run_command({"READONLY"});
+  network.cut_link(primary, find_reader());
+  client.run_transaction(
+      {{"MSET", key, "result", other_key, "result"}, {"PUBLISH", key, "result"}});
+  subscriber.send_request("SUBSCRIBE " + key);
+  ASSERT_EQ(application.run_command({"EXISTS", other_key}), "0");
+  EXPECT_EQ(application.run_command({"GET", key}), "result");
+}
+
 TEST_F(SubscriptionStartTest, UnconfirmedSubscriptionDelaysNoReadOfAnotherKey) {
   RecordingSubscriber subscriber(world, proxy, "SUBSCRIBE " + key);
   foreign_primary.pause_process(200ms);
