@@ -23,7 +23,7 @@ fixes, the Python ones were run again. The C++ ones were not.
 | Limit | Verdict | Evidence, proof or fix |
 |---|---|---|
 | A proxy's `KEYS`, `DBSIZE`, `SCAN` and `FLUSHALL` are not atomic | Fixed | [For cross-shard transactions](bugs/proxy-flush-splits-transactions.md). Beside `RENAME`s of the only key, 850 of 1,193 `KEYS` returned none or two, and 829 `DBSIZE`s were wrong. 78 of 100 flushes left half of a concurrent `MSET` (`test_proxied_flush_keeps_no_part_of_a_transaction`, `test_proxied_listing_shows_no_part_of_a_transaction`). A `SCAN` of several calls has no instant in any store without snapshots |
-| Separate replica reads see half of a cross-shard transaction | **Open** | Each shard still gives a growing prefix. Fix, for one connection through a proxy: a reply carries the positions of the other parts, and the next read of those shards waits for them (`src/proxy/request_pipeline_order.cpp`, `src/execution/executor_proxy.cpp`) |
+| Separate replica reads see half of a cross-shard transaction | Not promised | The growing prefix is that of one shard, and the manual excludes this case. Two ordered writes on different shards can be seen out of order too, and only a barrier at each change of shard would prevent that. Untried, for transactions only, for one connection through a proxy: a reply carries the positions of the other parts, and the next read of those shards waits for them (`src/proxy/request_pipeline_order.cpp`, `src/execution/executor_proxy.cpp`) |
 | A write after a pause with stopped clocks takes effect at the earlier time if the primary fails | Failed attempt | [`drop-late-entries.patch`](bugs/pause-with-stopped-clocks.md) starves writes or misses short pauses. A round trip before every write would fix it, and was not built. `WriteAfterAMissedPauseHasNoEffectIfThePrimaryDies` is an expected failure |
 | A replica returns an expired key after a forward correction | Fixed | [Its bound includes the correction](bugs/replica-misses-forward-correction.md): `ForwardStepExpiryTest` |
 | One wrong clock shifts expiry by 100 ms, or 450 ms more | Failed attempt | [`shorter-missed-pause.patch`](bugs/wrong-clock-shifts-expiry.md) leaves 222 ms. A full fix needs a round trip before every write with a relative lifetime. `SmallClockJumpExpiresNoHoldEarly` and `StoppedClocksKeepNoHoldAlive` are expected failures |

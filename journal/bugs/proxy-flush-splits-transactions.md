@@ -32,6 +32,9 @@ lease (`FlushLeavesNoPartOfATransactionOnASlotThatMoves`). Flushing the new owne
 | The same: `DBSIZE`/s | 464 | 24 |
 | 120 shards, one `DBSIZE`, `FLUSHALL` and `KEYS`: slowest checkout | 32 ms | 74 ms |
 
+On real processes with 12 shards and 8 writers, back-to-back `DBSIZE`s ran 12 times per second. In three alternating runs, the writers reached 1,970 to 2,213 `MSET`s/s
+beside them and 2,013 to 2,672 alone. Their p99 rose from 5.0-7.5 ms to 10.2-10.9 ms.
+
 The pause lasts until the slowest shard has answered, so a long `KEYS` extends it, also on replicas. A shard that fails after the probe pauses the others for
 50 ms, or for 1 s during a flush. 120 shards were not run on real processes.
 

@@ -23,8 +23,12 @@ one. Four readers had slowed the checkouts by only 12% there, but finished few r
 **Cost.** One shard decides all transactions of such a set, and locks even their hottest counter. A read that joins takes two commits, and a forced
 recovery can list it as a broken transaction. A proxy takes 230 KiB more.
 
-**Open.** A user who may not write could not release a shared lock, and a proxy without checkouts does not know their decider. Their reads still take
-read locks.
+**A user who may not write** took read locks at first, because that user could not release a shared lock. The primary now remembers that the vote of such a prepare
+was read-only. Beside 16 such readers, 8,600 checkouts/s fell to 3,400, and now fall to 7,600 (`UserWhoMayNotWriteSharesTheLocksOfCheckouts`).
+After a failover the release is refused, and the lock lasts until its timeout.
+
+**Open.** A proxy without checkouts does not know their decider, so its reads take read locks: 7,300 checkouts/s fall to 4,400
+(`ProxyWithoutCheckoutsSharesTheirLocks`).
 
 **Tests.** `CheckoutsOnUnequallyPopularCountersShareTheirLocks`, which was an expected failure, `CheckoutsOnVaryingCountersKeepTheirRate` and
 `CrossShardReadsShareTheLocksOfCheckouts`.

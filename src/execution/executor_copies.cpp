@@ -29,10 +29,9 @@ Admission Executor::export_keys(const Unit& unit, Attempt& attempt, ByteBuffer& 
   std::vector<size_t> end_offsets;
   for (const auto& [name, is_requested_writable] : header.exports) {
     const SlotKey key = keyspace_.get_hasher().make_key(name);
-    // Only a user who may write can release a shared lock.
-    const bool may_share = header.kind == PartKind::kPrepare &&
-                           attempt.session.permissions.contains(Permission::kWrite);
-    const bool is_writable = is_requested_writable && may_share;
+    const bool may_share = header.kind == PartKind::kPrepare;
+    const bool is_writable = is_requested_writable && may_share &&
+                             attempt.session.permissions.contains(Permission::kWrite);
     // No other holder may change a watched key before the decision.
     const LockMode mode =
         !is_writable ? (may_share && header.shares_read_exports && !header.observes_watches

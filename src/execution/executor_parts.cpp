@@ -245,7 +245,8 @@ void Executor::run_part(Unit& unit, Attempt& attempt, ReplyWriter& reply) {
 
 Admission Executor::release_part(const PartHeader& header, const Session& session) {
   if (const TransactionTable::Prepare* prepare = transactions_.find_prepare(header.id)) {
-    if (!session.permissions.contains(Permission::kWrite) && !prepare->record.is_read_only()) {
+    if (!session.permissions.contains(Permission::kWrite) && !prepare->record.is_read_only() &&
+        !prepare->has_read_only_vote) {
       return {.refusal = make_error("NOPERM User {} has no permissions to release a write",
                                     session.user_name)};
     }
@@ -455,6 +456,7 @@ Admission Executor::log_prepare(const Unit& unit, uint64_t growth_bytes, Vote& v
                       std::ranges::none_of(vote.exports, &ExportedValue::is_writable) &&
                       std::ranges::count(record.locks, LockMode::kWrite, &KeyLock::mode) == 0;
   keyspace_.change_transactions({std::move(record)});
+  transactions_.find_prepare(header.id)->has_read_only_vote = vote.is_read_only;
   update_memory_budget();  // The rest of the batch must not use the reserved memory.
   return {};
 }

@@ -28,6 +28,8 @@ class TransactionTable {
     PrepareRecord record;                             // Points into `bytes`.
     boost::container::small_vector<SlotKey, 2> keys;  // Parallel to record.locks.
     uint64_t ordinal = 0;                             // Increases in log order. Not replicated.
+    // Vote::is_read_only, which a record with a shared lock does not show. Not replicated.
+    mutable bool has_read_only_vote = false;
     boost::intrusive::list_member_hook<> table_hook;
     boost::intrusive::list_member_hook<> peer_hook;
   };

@@ -66,6 +66,22 @@ TEST_F(PartTest, PartsObeyThePermissionsOfTheirUser) {
               StartsWith("-CROSSSLOT"));
 }
 
+TEST_F(PartTest, UserWhoMayNotWriteReleasesOnlyTheSharedLockOfARead) {
+  BlockingClient writer_circuit = open_circuit(participant);
+  BlockingClient reader_circuit = open_reader_circuit(participant);
+  PartHeader write = make_header(1);
+  write.exports = {{seat, /*is_writable=*/true}};
+  ASSERT_EQ(run_part(writer_circuit, write).text, "[]");
+  PartHeader read = make_header(2);
+  read.exports = {{seat}};
+  read.uses_owner_rules = read.shares_read_exports = true;
+  ASSERT_EQ(run_part(reader_circuit, read).text, "[]");
+
+  EXPECT_EQ(run_part(reader_circuit, make_header(2, PartKind::kRelease)).text, "OK");
+  EXPECT_THAT(run_part(reader_circuit, make_header(1, PartKind::kRelease)).text,
+              StartsWith("-NOPERM"));
+}
+
 TEST_F(PartTest, UserWhoMayNotWriteCanNeitherReleaseNorCommitAWrite) {
   const std::string vote = prepare_commands(1, {{"INCR", seat}});
   BlockingClient participant_circuit = open_reader_circuit(participant);

@@ -1,5 +1,7 @@
 // The rate of cross-shard checkouts on hot counters, and their listings.
 
+#include <gtest/gtest-spi.h>
+
 #include "storage/transaction_table.h"
 #include "unit/proxy/transaction_load.h"
 
@@ -92,6 +94,79 @@ TEST_F(HotCounterTest, CrossShardReadsShareTheLocksOfCheckouts) {
   };
   EXPECT_GT(measure_rate(), undisturbed_count / 2);
   EXPECT_GT(loads.back().commit_count, 100);
+}
+
+class HotCounterReadTest : public HotCounterTest {
+ protected:
+  // Of 1,500 samples. A read shares no lock after a pause of the checkouts.
+  static constexpr int kMaxReadLockCount = 100;
+
+  static std::vector<UserCredential> make_credentials() {
+    return {{"shop", &get_admin_role(), "secret"},
+            {"dashboard", &*std::ranges::find(get_user_roles(), "read-only", &UserRole::name),
+             "secret"}};
+  }
+  static ProxySettings make_proxy_settings() {
+    ProxySettings settings;
+    settings.common.credentials = make_credentials();
+    return settings;
+  }
+
+  HotCounterReadTest() {
+    for (Machine& machine : cluster.get_machines()) {
+      machine.post_input([](Node& node) {
+        NodeSettings settings = node.get_services().settings;
+        settings.credentials = make_credentials();
+        node.replace_credentials(settings);
+      });
+    }
+  }
+
+  // Returns how often a sample has found a read lock, which no checkout can share.
+  int count_read_locks_beside_checkouts(ProxyMachine& reader_proxy, const std::string& user_name) {
+    for (int index = 0; index < 2; ++index) {
+      loads
+          .emplace_back(world, shop_proxy, kClientCount,
+                        [this](uint64_t number) { return make_checkout(number, {0, 1, 2}); })
+          .run_on_each_client({"AUTH", "shop", "secret"});
+    }
+    count_commits(600ms);
+    TransactionLoad& reads = loads.emplace_back(
+        world, reader_proxy, 16, [](uint64_t /*number*/) -> std::vector<Command> {
+          return {{"MGET", make_counter_key(0), make_counter_key(1), make_counter_key(2)}};
+        });
+    reads.run_on_each_client({"AUTH", user_name, "secret"});
+    reads.check_reply = [](const std::string& reply) {
+      const std::string value = reply.substr(2, reply.find(',') - 2);
+      EXPECT_EQ(reply, format_text("[[{0}, {0}, {0}]]", value));
+    };
+    count_commits(200ms);
+    int read_lock_count = 0;
+    for (int step = 0; step < 500; ++step) {
+      count_commits(1ms);
+      for (size_t index = 0; index < 3; ++index) {
+        const std::string name = make_counter_key(index);
+        const Keyspace& keyspace = cluster.find_owner(compute_slot(name))->get_services().keyspace;
+        const auto holders =
+            keyspace.get_transactions().get_lock_holders(keyspace.get_hasher().make_key(name));
+        read_lock_count += !holders.empty() && holders.front().mode == LockMode::kRead ? 1 : 0;
+      }
+    }
+    EXPECT_GT(reads.commit_count, 50);
+    return read_lock_count;
+  }
+
+  ProxyMachine shop_proxy{cluster, make_proxy_settings()};
+};
+
+TEST_F(HotCounterReadTest, UserWhoMayNotWriteSharesTheLocksOfCheckouts) {
+  EXPECT_LT(count_read_locks_beside_checkouts(shop_proxy, "dashboard"), kMaxReadLockCount);
+}
+
+TEST_F(HotCounterReadTest, ProxyWithoutCheckoutsSharesTheirLocks) {
+  ProxyMachine reader_proxy(cluster, make_proxy_settings());
+  const int read_lock_count = count_read_locks_beside_checkouts(reader_proxy, "shop");
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(read_lock_count, kMaxReadLockCount), "read_lock_count");
 }
 
 TEST_F(HotCounterTest, CommonDeciderChangesNoReplyOfATransactionOnOneShard) {

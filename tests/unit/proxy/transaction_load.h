@@ -16,6 +16,12 @@ class TransactionLoad {
     }
   }
 
+  void run_on_each_client(const Command& command) {
+    for (Client& client : clients_) {
+      ASSERT_EQ(client.connection.run_command(command), "OK");
+    }
+  }
+
   // It starts at most `max_start_count` transactions, which keeps the clients out of lockstep.
   void advance_clients(size_t max_start_count = 1) {
     for (Client& client : clients_) {
