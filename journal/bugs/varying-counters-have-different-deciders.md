@@ -28,7 +28,9 @@ was read-only. Beside 16 such readers, 8,600 checkouts/s fell to 3,400, and now 
 After a failover the release is refused, and the lock lasts until its timeout.
 
 **Open.** A proxy without checkouts does not know their decider, so its reads take read locks: 7,300 checkouts/s fall to 4,400
-(`ProxyWithoutCheckoutsSharesTheirLocks`).
+(`ProxyWithoutCheckoutsSharesTheirLocks`). In `experiments/remote-counter-deciders.patch`, a failed validation names the decider, which later reads of
+the same keys then join. If they do so for 20, 100 or 1,000 ms, 4,500, 5,800 or 6,400 checkouts/s remain. It is unfinished: by the code, it also copies the read's
+other keys to the decider, so large ones could get `CROSSSLOT`. The node would have to name each small counter.
 
 **Tests.** `CheckoutsOnUnequallyPopularCountersShareTheirLocks`, which was an expected failure, `CheckoutsOnVaryingCountersKeepTheirRate` and
 `CrossShardReadsShareTheLocksOfCheckouts`.
