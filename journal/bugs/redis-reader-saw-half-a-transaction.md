@@ -9,7 +9,7 @@
 **Fix.** A standalone target gets a position in one transaction, up to the 32 MiB that one slot had already.
 
 **Cost.** The server serves no other client meanwhile. 32 MiB of small keys took 1.2 s, and 2 MiB took 0.2 s, so a position that needs several transactions anyway still gets small ones.
-The server checks `maxmemory` only at the first write, so a transaction has at most a sixteenth of that, or 2 MiB.
+The server checks `maxmemory` only at the first write, so a transaction has at most a sixteenth of [the free memory](census-evicted-target-keys.md), or 2 MiB.
 
 **Open for larger positions.** A transaction of any size would exceed `client-query-buffer-limit`, and from about 130 MiB a common `down-after-milliseconds` of 5 s, so that Sentinel would replace the primary. A refused key must not block the others.
 

@@ -235,6 +235,45 @@ def test_unplanned_promotion_detects_a_field_that_has_expired_early(mirrored_hol
 
 
 @pytest.mark.parametrize("has_step", [False, True])
+def test_unplanned_promotion_scans_all_fields_of_all_hashes(mirrored_hold, has_step):
+    source, server, mirror, set_clock_offset = mirrored_hold
+    commands = []
+    for key, field_count in enumerate([3000, 600, *range(1, 150)]):
+        commands += [["HSET", key, field, "held"] for field in range(field_count)]
+        commands += [
+            ["HEXPIRE", key, 1000 + field, "FIELDS", 1, field] for field in range(0, field_count, 2)
+        ]
+    commands += [["EXPIRE", 0, 2000], ["HEXPIRE", 1, 300, "FIELDS", 1, 77]]
+    with source.shards[0].wait_for_primary().connect() as client:
+        execute_in_batches(client, commands)
+    mirror.wait_until_current()
+    mirror.wait_until_current()
+    mirror.terminate()
+    if has_step:
+        set_clock_offset(400)
+        wait_until(lambda: server.execute("HLEN", 1) == 599, "the target expires the field")
+        set_clock_offset(0)
+
+    result = mirror.run_promote("--source-fenced", check=False)
+
+    assert result.returncode == int(has_step), result.stderr
+    assert ("clock is ahead" in result.stderr) == has_step
+
+
+def test_idle_mirror_stores_no_census_bucket(mirrored_hold):
+    source, _, mirror, _ = mirrored_hold
+    with source.shards[0].wait_for_primary().connect() as client:
+        execute_in_batches(
+            client, [["SET", f"hold:{index}", 1, "EX", 1000 + index] for index in range(1000)]
+        )
+
+    mirror.wait_until_current()
+
+    state_path = mirror.directory / "mirror-state"
+    wait_until(lambda: state_path.stat().st_size < 2000, "the base has the buckets")
+
+
+@pytest.mark.parametrize("has_step", [False, True])
 def test_unplanned_promotion_counts_the_deadlines_of_the_census_base(mirrored_hold, has_step):
     source, server, mirror, set_clock_offset = mirrored_hold
     with source.shards[0].wait_for_primary().connect() as client:

@@ -2,53 +2,13 @@
 
 #include <ranges>
 
+#include "cli/mirror/target_summaries.h"
+
 namespace slotkv::cli {
 namespace {
 
-using SummaryVisitor = std::function<void(const std::string& key, KeySummary summary)>;
-
 UnixTime convert_census_second(uint32_t second) {
   return second == kPersistentSecond ? kNoDeadline : make_unix_time(int64_t{second} * 1000);
-}
-
-// Omits the keys that have expired since the scan. Without `reads_values`, a summary has one item
-// without a digest.
-Status fetch_summaries(client::Connection& connection, std::vector<std::string> keys,
-                       bool reads_values, const SummaryVisitor& visitor) {
-  constexpr int64_t kAbsentKeyTime = -2;
-  const size_t batch_size = reads_values ? 128 : 4096;
-  std::ranges::sort(keys);  // SCAN can repeat a key.
-  keys.erase(std::unique(keys.begin(), keys.end()), keys.end());
-  for (size_t start = 0; start < keys.size(); start += batch_size) {
-    const auto batch = std::span(keys).subspan(start, std::min(batch_size, keys.size() - start));
-    std::vector<client::Command> commands;
-    for (const std::string& key : batch) {
-      commands.push_back({"PEXPIRETIME", key});
-      if (reads_values) {
-        commands.push_back({"DUMP", key});
-      }
-    }
-    SLOTKV_ASSIGN_OR_RETURN(const auto replies, connection.run_pipeline(commands));
-    if (const auto error = std::ranges::find_if(replies, &client::Reply::is_error);
-        error != replies.end()) {
-      return make_error("{} refuses {}: {}", format_endpoint(connection.get_endpoint()),
-                        commands[error - replies.begin()].front(), sanitize_text(error->text));
-    }
-    for (auto reply = replies.begin(); const std::string& key : batch) {
-      const int64_t time_ms = reply++->integer;
-      const client::Reply* const payload = reads_values ? &*reply++ : nullptr;
-      if (time_ms == kAbsentKeyTime || (payload != nullptr && payload->is_null())) {
-        continue;
-      }
-      const UnixTime deadline = time_ms < 0 ? kNoDeadline : make_unix_time(time_ms);
-      SLOTKV_ASSIGN_OR_RETURN(KeySummary summary,
-                              payload != nullptr
-                                  ? summarize_dump(key, deadline, payload->text)
-                                  : KeySummary{{.second = compute_census_second(deadline)}});
-      visitor(key, std::move(summary));
-    }
-  }
-  return {};
 }
 
 // Returns the latest second in which the summaries differ, or zero.
@@ -98,12 +58,14 @@ CensusTotals CensusCheck::select_totals(const SlotSet& slots) const {
 
 Result<UnixTime> CensusCheck::find_latest_missing_deadline(client::Connection& connection,
                                                            const SlotSet& slots,
-                                                           std::vector<std::string> keys) const {
+                                                           std::vector<std::string> keys,
+                                                           bool supports_field_deadlines) const {
   CensusTotals missing = select_totals(slots);
-  SLOTKV_RETURN_IF_ERROR(fetch_summaries(connection, std::move(keys), census_.has_field_deadlines,
-                                         [&](const std::string&, const KeySummary& summary) {
-                                           add_summary(missing, slots, summary, -1);
-                                         }));
+  SLOTKV_RETURN_IF_ERROR(fetch_deadline_summaries(
+      connection, std::move(keys), supports_field_deadlines && census_.has_field_deadlines,
+      [&](const std::string&, const KeySummary& summary) {
+        add_summary(missing, slots, summary, -1);
+      }));
   uint32_t second = 0;
   for (const auto& [id, total] : missing) {
     if (static_cast<int64_t>(total.item_count) > 0 && get_bucket_second(id) != kPersistentSecond) {
@@ -129,15 +91,14 @@ Result<UnixTime> CensusCheck::find_latest_changed_deadline(client::Connection& c
   for (const RefusedKey& refused_key : state_.refused_keys) {  // It can have any earlier value.
     changed_summaries.try_emplace(refused_key.key);
   }
-  SLOTKV_RETURN_IF_ERROR(fetch_summaries(connection, std::move(keys), /*reads_values=*/true,
-                                         [&](const std::string& key, KeySummary summary) {
-                                           if (const auto item = changed_summaries.find(key);
-                                               item != changed_summaries.end()) {
-                                             item->second = std::move(summary);
-                                           } else {
-                                             add_summary(differences, slots, summary, -1);
-                                           }
-                                         }));
+  SLOTKV_RETURN_IF_ERROR(fetch_value_summaries(
+      connection, std::move(keys), [&](const std::string& key, KeySummary summary) {
+        if (const auto item = changed_summaries.find(key); item != changed_summaries.end()) {
+          item->second = std::move(summary);
+        } else {
+          add_summary(differences, slots, summary, -1);
+        }
+      }));
   uint32_t second = 0;
   for (const uint64_t id : std::views::keys(differences)) {
     second = std::max(second, get_bucket_second(id));

@@ -19,8 +19,8 @@ class CensusCheck {
   // applied the position. Returns the latest deadline with which a key or field is missing, or
   // zero.
   Result<UnixTime> find_latest_missing_deadline(client::Connection& connection,
-                                                const SlotSet& slots,
-                                                std::vector<std::string> keys) const;
+                                                const SlotSet& slots, std::vector<std::string> keys,
+                                                bool supports_field_deadlines) const;
   // Reads the values of `keys`, which are all of a successor of that primary. Requires that it has
   // replicated the earlier positions. Returns the latest deadline with which an element differs
   // from what the mirror has sent, or zero. That is kNoDeadline for a persistent element.

@@ -171,17 +171,17 @@ KeyCensus CensusTracker::finish_position(std::vector<KeyChange> changes) {
     const auto bucket = totals_.find(id);
     census.buckets.push_back({id, bucket != totals_.end() ? bucket->second : CensusTotal{}});
   }
+  written_bucket_count_ += census.buckets.size();
   return census;
 }
 
 std::optional<std::vector<CensusBucket>> CensusTracker::take_new_base() {
-  // This balances the size of each position against the frequency of the base's writes.
-  constexpr size_t kMinChangedBucketCount = 1024;
-  constexpr size_t kBaseToChangeRatio = 16;
-  if (changed_bucket_ids_.size() <
-      std::max(kMinChangedBucketCount, totals_.size() / kBaseToChangeRatio)) {
+  // The bases thus cost no more bytes than the positions, and an idle position has no bucket.
+  constexpr size_t kMinWrittenBucketCount = 4096;
+  if (written_bucket_count_ < std::max(kMinWrittenBucketCount, totals_.size())) {
     return std::nullopt;
   }
+  written_bucket_count_ = 0;
   changed_bucket_ids_ = {};
   has_base_ = true;
   std::vector<CensusBucket> buckets;

@@ -91,8 +91,8 @@ class CensusTracker {
   KeyChange replace_key(const std::string& key, const Entry* entry, bool is_old_value_known);
   // `changes` are the results of replace_key since the previous call. Omits the primaries.
   KeyCensus finish_position(std::vector<KeyChange> changes);
-  // Returns a new base if the last position has too many buckets. It must be stored after that
-  // position, and before the next.
+  // Returns a new base once the positions have repeated as many buckets. It must be stored after
+  // the last position, and before the next.
   std::optional<std::vector<CensusBucket>> take_new_base();
 
  private:
@@ -105,6 +105,7 @@ class CensusTracker {
   std::atomic<bool> has_field_deadlines_ = false;
   CensusTotals totals_;
   boost::unordered_flat_set<uint64_t> changed_bucket_ids_;  // Since the base.
+  size_t written_bucket_count_ = 0;                         // By all positions since the base.
   bool has_base_ = false;
 };
 

@@ -104,12 +104,13 @@ Result<std::vector<std::string>> MirrorTarget::list_keys() {
 Status MirrorTarget::scan_with_cursor(
     const std::string& command_name,
     const std::function<Endpoint(const std::string& cursor)>& select_primary,
-    std::vector<std::string>& keys) {
+    std::vector<std::string>& keys, size_t page_key_count) {
   std::string cursor = "0";
   do {
     SLOTKV_ASSIGN_OR_RETURN(auto* const connection, get_connection(select_primary(cursor)));
-    SLOTKV_ASSIGN_OR_RETURN(
-        auto reply, connection->run_checked_command({command_name, cursor, "COUNT", "10000"}));
+    SLOTKV_ASSIGN_OR_RETURN(auto reply,
+                            connection->run_checked_command(
+                                {command_name, cursor, "COUNT", std::to_string(page_key_count)}));
     if (reply.elements.size() != 2) {
       return make_error("the reply to {} is malformed", command_name);
     }

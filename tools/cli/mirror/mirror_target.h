@@ -100,7 +100,7 @@ class MirrorTarget {
   // Runs the iteration of `command_name`, and sends each cursor to the result of `select_primary`.
   Status scan_with_cursor(const std::string& command_name,
                           const std::function<Endpoint(const std::string& cursor)>& select_primary,
-                          std::vector<std::string>& keys);
+                          std::vector<std::string>& keys, size_t page_key_count = 10000);
 
   struct Primary {
     SlotSet slots;

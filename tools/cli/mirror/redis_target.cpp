@@ -33,8 +33,9 @@ Result<std::string> fetch_rewrite_count(SourceNode& node) {
 
 // A node closes connections whose requests exceed either limit. The margin is for the last key of a
 // group, and for the node's copies of a request. Readers see no part of a group, so one holds as
-// many slots as possible. Only its first write can be refused for `maxmemory`.
-Result<GroupLimits> fetch_group_limits(SourceNode& node) {
+// many slots as possible. Its request counts against `maxmemory`, and can evict keys. `info` is the
+// node's reply to INFO.
+Result<GroupLimits> fetch_group_limits(SourceNode& node, std::string_view info) {
   constexpr std::array kLimitSettings{"client-query-buffer-limit", "maxmemory-clients"};
   SLOTKV_ASSIGN_OR_RETURN(const client::Reply reply,
                           node.run_checked_command({"CONFIG", "GET", kLimitSettings[0],
@@ -48,8 +49,11 @@ Result<GroupLimits> fetch_group_limits(SourceNode& node) {
       max_bytes = std::min<size_t>(max_bytes, limit / 4);
     }
   }
+  const int64_t free_memory =
+      max_memory -
+      parse_int64(client::find_info_field(info, "used_memory").value_or("")).value_or(max_memory);
   const size_t max_shard_bytes =
-      max_memory > 0 ? std::max<size_t>(max_memory / 16, kMaxShardGroupBytes) : max_bytes;
+      max_memory > 0 ? std::max<int64_t>(free_memory / 16, kMaxShardGroupBytes) : max_bytes;
   return GroupLimits{std::min(max_shard_bytes, max_bytes), max_bytes};
 }
 
@@ -205,8 +209,11 @@ class RedisTarget final : public MirrorTarget {
         std::vector<std::string> keys;
         SLOTKV_RETURN_IF_ERROR(scan_primary(endpoints[index], keys));
         SLOTKV_ASSIGN_OR_RETURN(auto* const connection, get_connection(endpoints[index]));
-        return check.find_latest_missing_deadline(
-            *connection, primaries_.at(endpoints[index]).slots, std::move(keys));
+        const SlotSet& slots = primaries_.at(endpoints[index]).slots;
+        TargetLimits limits;
+        apply_version_limits(primary_infos_.at(endpoints[index]), slots, limits);
+        return check.find_latest_missing_deadline(*connection, slots, std::move(keys),
+                                                  limits.has_field_deadlines);
       }();
     });
     UnixTime deadline;
@@ -451,7 +458,7 @@ class RedisTarget final : public MirrorTarget {
                             node.run_checked_command({"CONFIG", "GET", kArgumentLimitSetting}));
     apply_argument_limit(limit, identity.limits);
     SLOTKV_ASSIGN_OR_RETURN(primaries_.at(node.get_endpoint()).group_limits,
-                            fetch_group_limits(node));
+                            fetch_group_limits(node, own.info));
     apply_version_limits(own.info, slots, identity.limits);
     primary_infos_[node.get_endpoint()] = own.info;
     return format_text("{} {} {} {}", get_field("run_id"), get_field("master_replid"),
@@ -541,7 +548,9 @@ class RedisTarget final : public MirrorTarget {
   }
 
   Status scan_primary(const Endpoint& primary, std::vector<std::string>& keys) {
-    return scan_with_cursor("SCAN", [&](const std::string& /*cursor*/) { return primary; }, keys);
+    constexpr size_t kPageKeyCount = 1000;  // A reply counts against `maxmemory`.
+    return scan_with_cursor(
+        "SCAN", [&](const std::string& /*cursor*/) { return primary; }, keys, kPageKeyCount);
   }
 
   GroupScope get_widest_scope() const override {

@@ -59,7 +59,9 @@ Status check_promotable(const MirrorState& state, const TargetIdentity& identity
   if (!holds_fence(state, identity) || !has_acknowledged_writes(state, identity)) {
     return Error{
         "--to is not the mirror's target, may have lost writes or its fence, or was claimed with "
-        "another --dir. `slotkv mirror` must copy all keys first"};
+        "another --dir. `slotkv mirror` must copy all keys first. If the source is lost, check the "
+        "target's "
+        "data, and run `slotkv unfence` on Redis, or unset read-only on a standby"};
   }
   if (const uint64_t number = find_max_position_number(identity);
       state.has_fence_owner && !is_mirror_running && number > state.position_number) {

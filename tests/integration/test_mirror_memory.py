@@ -1,0 +1,96 @@
+"""The requests and replies of `mirror` and `promote` make no Redis target evict a key."""
+
+import os
+import re
+
+import pytest
+
+from harness import wait_until
+from harness.keys import execute_in_batches
+
+MIB = 2**20
+HOLD_COUNT = 300
+
+
+def get_info_number(server, name):
+    return int(re.search(rf"\b{name}:(\d+)", server.execute("INFO"))[1])
+
+
+def limit_free_memory(server, byte_count):
+    """Waits until the server has released the mirror's buffers."""
+    wait_until(lambda: get_info_number(server, "mem_clients_normal") < MIB, "the buffers are free")
+    max_memory = get_info_number(server, "used_memory") + byte_count
+    server.execute("CONFIG", "SET", "maxmemory", max_memory, "maxmemory-policy", "volatile-lru")
+
+
+def write_commands(source, commands):
+    with source.shards[0].wait_for_primary().connect() as client:
+        execute_in_batches(client, commands)
+
+
+@pytest.fixture
+def source(start_cluster):
+    """Has 40 MB that do not compress, a field deadline, and keys that a target may evict."""
+    cluster = start_cluster(1)
+    commands = [["HSET", f"blob:{index}", "a", os.urandom(500_000).hex()] for index in range(40)]
+    commands += [["SET", f"hold:{index}", "fan", "EX", 3600] for index in range(HOLD_COUNT)]
+    write_commands(cluster, [*commands, ["HEXPIRE", "blob:0", 3600, "FIELDS", 1, "a"]])
+    return cluster
+
+
+@pytest.mark.parametrize("name", ["redis", "valkey"])
+def test_unplanned_promotion_evicts_no_key(source, start_reference, start_mirror, name):
+    server = start_reference(name)
+    mirror = start_mirror(source, server)
+    mirror.wait_until_current()
+    mirror.wait_until_current()  # The last position changes no key.
+    mirror.terminate()
+    limit_free_memory(server, 4 * MIB)
+
+    mirror.promote_unplanned()
+
+    assert get_info_number(server, "evicted_keys") == 0
+    assert "cmdstat_dump" not in server.execute("INFO", "commandstats")
+
+
+@pytest.mark.parametrize("memory_rule", ["+memory", "-memory"])
+def test_comparison_after_a_failover_evicts_no_key(
+    source, start_reference, start_mirror, memory_rule
+):
+    primary, replica = start_reference("valkey"), start_reference("valkey")
+    replica.replicate_from(primary)
+    mirror = start_mirror(source, primary)
+    mirror.wait_until_current()
+    mirror.wait_until_current()
+    mirror.terminate()
+    primary.execute("PUBLISH", "news", 1)  # The replica passes the offset that the mirror has seen.
+    min_offset = primary.execute("ROLE")[1]
+    wait_until(lambda: replica.execute("ROLE")[4] >= min_offset, "the replica is current")
+    primary.kill()
+    replica.execute_script(f"REPLICAOF NO ONE; ACL SETUSER default {memory_rule}")
+    limit_free_memory(replica, 20 * MIB)
+    mirror.set_target_address(replica.address)
+
+    mirror.start()
+
+    mirror.wait_until_current()
+    assert "cmdstat_dump" in replica.execute("INFO", "commandstats")
+    assert get_info_number(replica, "evicted_keys") == 0
+
+
+def test_transaction_size_depends_on_the_free_memory(start_cluster, start_reference, start_mirror):
+    source, server = start_cluster(1), start_reference("valkey")
+    write_commands(source, [["SETRANGE", f"blob:{index}", 10**6, "x"] for index in range(80)])
+    mirror = start_mirror(source, server)
+    mirror.wait_until_current()
+    mirror.terminate()
+    limit_free_memory(server, 24 * MIB)
+    mirror.start()
+    mirror.wait_until_current()
+    server.execute("CONFIG", "SET", "slowlog-log-slower-than", 0, "slowlog-max-len", 100_000)
+
+    source.execute("MSET", *(text for index in range(50) for text in (index, "x" * 100_000)))
+
+    mirror.wait_until_current()
+    scripts = [entry for entry in server.execute("SLOWLOG", "GET", -1) if entry[3][0] == "EVAL"]
+    assert len(scripts) > 1
