@@ -13,6 +13,11 @@ missed 463. My first conclusion, that no node could prevent it, came from the re
 *Cost.* `Watch` no longer follows a redirect. It returns `MOVED` until the library reloads its slot map, which takes 500 ms with the manual's settings
 and up to 60 s by default. A node cannot tell the last attempt from the others. A client that hides its name is not protected.
 
+A second tester measured that with the default options: about 1,650 failed checkouts per client in 18 s after one failover, against at most one before. With the
+manual's options it was 3 per migration. The workaround stays, because an error is better than a missing order. Sending the real `MOVED` once the owner is known would
+not do: after a kill, the failed dials use up the attempts, and the restarted node's correct `MOVED` is the last. A `READONLY` error would reload the map, but
+the loop overwrites it in the same way. Both are from the library's code, and were not built.
+
 *Test.* `TransactionTest.GoRedisGetsTheRedirectOfAWatchWithItsNextCommand`.
 
 **`SSubscribe`.** All 8 channels stayed silent after their slots had migrated, because `Channel()` drops the `sunsubscribe` push.
