@@ -17,6 +17,7 @@ from harness import Node, ReplyError, get_program, run_program, wait_until
 from harness.certificates import create_certificate
 from harness.operations import get_node_state
 from harness.process import find_process_ids
+from harness.programs import skip_outside_ci
 from harness.upgrades import find_previous_release
 
 
@@ -167,6 +168,24 @@ def test_default_server_count_follows_the_cores(host, core_count):
     agent = host.spawn_on_cores(core_count, get_program("slotkv-agent"), *host.flags)
     process_ids = host.list_process_ids()
     assert len(set(process_ids)) == (len(os.sched_getaffinity(agent.pid)) + 1) // 2
+
+
+def test_default_server_count_follows_the_cpu_quota(host, tmp_path):
+    if os.geteuid() != 0:
+        skip_outside_ci("creating a mount namespace requires root")
+    if len(os.sched_getaffinity(0)) < 3:
+        pytest.skip("fewer than 3 cores give one server without a quota too")
+    # A quota of one core, in cgroup versions 1 and 2. Only the agent's processes see these files.
+    cgroup_directory = tmp_path / "cgroup"
+    (cgroup_directory / "cpu").mkdir(parents=True)
+    (cgroup_directory / "cpu/cpu.cfs_quota_us").write_text("100000\n")
+    (cgroup_directory / "cpu/cpu.cfs_period_us").write_text("100000\n")
+    (cgroup_directory / "cpu.max").write_text("100000 100000\n")
+    mount_flags = ["--dev-bind", "/", "/", "--ro-bind", cgroup_directory, "/sys/fs/cgroup"]
+
+    host.spawn_on_cores(6, "bwrap", *mount_flags, get_program("slotkv-agent"), *host.flags)
+
+    assert len(set(host.list_process_ids())) == 1
 
 
 def test_sum_over_nodes_counts_the_usage_of_their_server_once(host):

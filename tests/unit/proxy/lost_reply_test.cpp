@@ -179,6 +179,21 @@ TEST_F(LostReplyTest, OversizedReplyStaysUnknownAndItsWriteIsNotRepeated) {
   EXPECT_EQ(application.run_command({"LLEN", key}), "1");
 }
 
+TEST_F(LostReplyTest, NodeKeepsNoReplyBeyondItsHistoryLimit) {
+  constexpr size_t kMaxHistoryBytes = kMiB;
+  for (Machine* machine : {&replica, &other_replica}) {
+    machine->get_startup_settings().clients.max_reply_history_bytes = kMaxHistoryBytes;
+    machine->kill_process();
+    machine->start_process();
+    world.run_for(2s);
+  }
+  client.run_command({"RPUSH", key, "first", std::string(kMaxHistoryBytes, 'x')});
+  run_without_replies({{"LPOP", key}, {"LPOP", key}});
+  replace_primary();
+  EXPECT_EQ(application.receive_text(), "first");
+  EXPECT_EQ(application.receive_text().substr(0, 8), "-UNKNOWN");
+}
+
 TEST_F(LostReplyTest, WriteBeforeACheckpointOfRestartedMembersIsNotRepeated) {
   run_without_replies({{"INCR", key}});
   const std::array members{&primary, &replica, &other_replica};
