@@ -127,10 +127,9 @@ class WholeKeyspaceOperation final : public FencedOperation {
   bool has_large_replies() const override { return spec_.name == "keys"; }
 
  private:
+  void discard_results() override { results_.clear(); }
+
   std::optional<Round> plan_fenced_round(std::vector<ShardReply> replies) override {
-    if (replies.empty()) {
-      results_.clear();
-    }
     for (ShardReply& shard_reply : replies) {
       results_.insert_or_assign(shard_reply.shard->id, CoveredReply(std::move(shard_reply.bytes)));
     }

@@ -13,8 +13,9 @@ class ClusterOperation {
     bool is_repetition = false;             // It waits briefly for the map to change.
     std::vector<std::string> own_commands;  // If any, one for each slot. It precedes `commands`.
     bool is_fence = false;                  // It needs the primaries, and has no effect on keys.
-    // Only for the first round of an attempt, which discards all earlier replies.
+    // Only for a round that starts or precedes an attempt. It discards all earlier replies.
     std::optional<MonotonicTime> attempt_time;
+    bool leaves_queue = false;  // The operation then enters the queue of large replies again.
   };
 
   virtual ~ClusterOperation() = default;

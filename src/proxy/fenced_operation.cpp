@@ -37,14 +37,16 @@ std::optional<ClusterOperation::Round> FencedOperation::plan_round(std::vector<S
   switch (phase_) {
     case Phase::kIdle: {
       // No fence is added before all shards have answered, and have reported their cooldown.
-      lease_ = has_effects() ? kFlushLease : kListingLease;
+      lease_ = has_effects() ? kFlushLease : std::max(kListingLease, proxy_.listing_lease);
       phase_ = Phase::kProbing;
       Round probe = make_fence_round(PartKind::kRemoveFence);
       return probe.slots.size() > 1 ? probe : continue_attempt({}, reply);
     }
     case Phase::kProbing:
       parse_versions(replies);
-      return has_legacy_node_ ? continue_attempt({}, reply) : begin_attempt();
+      return has_legacy_node_ ? continue_attempt({}, reply) : schedule_attempt();
+    case Phase::kAwaitingCooldown:
+      return begin_attempt(proxy_.now);
     case Phase::kAddingFences:
       return handle_added_fences(replies, reply);
     case Phase::kRunning:
@@ -55,13 +57,27 @@ std::optional<ClusterOperation::Round> FencedOperation::plan_round(std::vector<S
   return end_attempt(replies, reply);
 }
 
-ClusterOperation::Round FencedOperation::begin_attempt() {
+ClusterOperation::Round FencedOperation::schedule_attempt() {
+  const MonotonicTime earliest_time = std::max(
+      cooldown_end_time_, proxy_.now + (failed_attempt_count_ > 0 ? kAttemptDelay : Duration{}));
+  if (!has_large_replies() || earliest_time <= proxy_.now) {
+    return begin_attempt(earliest_time);
+  }
+  // It waits outside the queue, where the cooldowns of its members would add up.
+  phase_ = Phase::kAwaitingCooldown;
+  Round probe = make_fence_round(PartKind::kRemoveFence);
+  probe.attempt_time = earliest_time;
+  probe.leaves_queue = true;
+  return probe;
+}
+
+ClusterOperation::Round FencedOperation::begin_attempt(MonotonicTime earliest_time) {
   TransactionId& last_id = proxy_.cross_shard.last_id;
   id_ = last_id = {last_id.origin, last_id.sequence + 1};
   initial_versions_.clear();
   has_run_ = false;
-  attempt_time_ = std::max(cooldown_end_time_,
-                           proxy_.now + (failed_attempt_count_ > 0 ? kAttemptDelay : Duration{}));
+  attempt_time_ = has_large_replies() ? std::max(earliest_time, proxy_.next_collecting_fence_time)
+                                      : earliest_time;
   if (failed_attempt_count_ == 0) {
     first_attempt_time_ = attempt_time_;
   }
@@ -120,10 +136,19 @@ std::optional<ClusterOperation::Round> FencedOperation::continue_attempt(
 std::optional<ClusterOperation::Round> FencedOperation::end_attempt(
     std::span<const ShardReply> replies, ReplyWriter& reply) {
   ShardVersions versions = parse_versions(replies);
+  const bool is_fenced = !fenced_shard_indexes_.empty();
   std::erase_if(fenced_shard_indexes_, [&](ShardIndex index) {
     return versions.contains(proxy_.routes.get_shard_at(index).id);
   });
   release_fences();
+  const Duration attempt_duration = proxy_.now - attempt_time_;
+  // One late reply, as during a failover, must not lengthen the lease much.
+  const Milliseconds needed_lease =
+      std::min({std::chrono::ceil<Milliseconds>(2 * attempt_duration), 4 * lease_, kMaxLease});
+  if (has_large_replies() && is_fenced) {
+    // Queued listings share a cooldown, so refused transactions need an interval between them.
+    proxy_.next_collecting_fence_time = std::min(cooldown_end_time_, proxy_.now + attempt_duration);
+  }
   // A shard without a fence passes if it has never been a participant.
   for (const auto& [shard_id, version] : versions) {
     initial_versions_.try_emplace(shard_id);
@@ -133,6 +158,9 @@ std::optional<ClusterOperation::Round> FencedOperation::end_attempt(
       has_split_shard() && !std::ranges::all_of(replies, has_kept_fence);
   if (has_run_ &&
       (has_legacy_node_ || (versions == initial_versions_ && !may_split_local_transaction))) {
+    if (is_fenced && !has_effects()) {
+      proxy_.listing_lease = std::max(needed_lease, lease_ / 2);
+    }
     write_result(reply);
     return std::nullopt;
   }
@@ -150,10 +178,9 @@ std::optional<ClusterOperation::Round> FencedOperation::end_attempt(
         proxy_.settings.retry_timeout / 1ms));
     return std::nullopt;
   }
-  // One late reply, as during a failover, must not lengthen the lease much.
-  lease_ = std::clamp(std::chrono::ceil<Milliseconds>(2 * (proxy_.now - attempt_time_)), lease_,
-                      std::min(4 * lease_, kMaxLease));
-  return begin_attempt();
+  lease_ = std::max(lease_, needed_lease);
+  discard_results();
+  return schedule_attempt();
 }
 
 ClusterOperation::Round FencedOperation::make_fence_round(PartKind kind) const {

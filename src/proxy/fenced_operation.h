@@ -22,13 +22,21 @@ class FencedOperation : public ClusterOperation {
   // Like plan_round, but without a reply. `replies` is empty at the start of each attempt. An
   // operation with effects has at most one such attempt.
   virtual std::optional<Round> plan_fenced_round(std::vector<ShardReply> replies) = 0;
+  virtual void discard_results() {}  // Of a failed attempt.
   virtual bool can_repeat_fenced_round(std::string_view /*error*/) const { return false; }
   // Whether its rounds have changed the slots of one shard at different times.
   virtual bool has_split_shard() const { return false; }
   virtual void write_result(ReplyWriter& reply) const = 0;
 
  private:
-  enum class Phase : uint8_t { kIdle, kProbing, kAddingFences, kRunning, kRemovingFences };
+  enum class Phase : uint8_t {
+    kIdle,
+    kProbing,
+    kAwaitingCooldown,
+    kAddingFences,
+    kRunning,
+    kRemovingFences
+  };
   // The first two elements of the reply to a fence's part. See PartKind::kAddFence.
   struct ShardVersion {
     friend bool operator==(const ShardVersion&, const ShardVersion&) = default;
@@ -38,7 +46,8 @@ class FencedOperation : public ClusterOperation {
   };
   using ShardVersions = std::map<ShardId, ShardVersion>;
 
-  Round begin_attempt();
+  Round schedule_attempt();
+  Round begin_attempt(MonotonicTime earliest_time);
   std::optional<Round> handle_added_fences(std::span<const ShardReply> replies, ReplyWriter& reply);
   std::optional<Round> continue_attempt(std::vector<ShardReply> replies, ReplyWriter& reply);
   std::optional<Round> end_attempt(std::span<const ShardReply> replies, ReplyWriter& reply);

@@ -13,18 +13,19 @@ OperationRunner::OperationRunner(const Request& request, const Session& session,
                                  ProxyServices& proxy, RequestPipeline& pipeline)
     : proxy_(proxy),
       pipeline_(pipeline),
+      client_id_(session.id),
       operation_(create_cluster_operation(request, proxy, pipeline)) {
   route_.add_request(request);
   route_.allows_replica = uses_replicas(session) && route_.reads_keys && !route_.may_write;
-  if (operation_->has_large_replies()) {
-    queue_position_ =
-        proxy.collecting_client_ids.insert(proxy.collecting_client_ids.end(), session.id);
-  }
 }
 
-OperationRunner::~OperationRunner() {
+OperationRunner::~OperationRunner() { leave_queue(); }
+
+void OperationRunner::leave_queue() {
   if (queue_position_) {
     proxy_.collecting_client_ids.erase(*queue_position_);
+    queue_position_.reset();
+    has_started_ = false;
     proxy_.wake_collecting_client();
   }
 }
@@ -45,6 +46,10 @@ OperationRunner::Progress OperationRunner::run_round(ReplyWriter& reply) {
   }
   if (!has_started_) {
     replies_.clear();
+    if (!queue_position_ && operation_->has_large_replies()) {
+      queue_position_ =
+          proxy_.collecting_client_ids.insert(proxy_.collecting_client_ids.end(), client_id_);
+    }
     // Every slot has an owner, but the map of a node that has just restarted may omit it. Only WAIT
     // needs none but the written slots.
     const bool needs_all_slots = route_.reads_keys || operation_->has_effects();
@@ -67,6 +72,9 @@ OperationRunner::Progress OperationRunner::run_round(ReplyWriter& reply) {
     return Progress::kFinished;
   }
   has_round_with_effects_ = operation_->has_effects() && !round->is_fence;
+  if (round->leaves_queue) {
+    leave_queue();
+  }
   if (round->attempt_time) {
     deadline_.reset();
     pipeline_.release_operation_bytes();

@@ -22,14 +22,16 @@ class OperationRunner {
  private:
   Progress write_error(std::string_view message, ReplyWriter& reply) const;
   void submit_round(const ClusterOperation::Round& round);
+  void leave_queue();
 
   ProxyServices& proxy_;
   RequestPipeline& pipeline_;
+  const ClientId client_id_;
   std::unique_ptr<ClusterOperation> operation_;
   RequestRoute route_;
   // In ProxyServices::collecting_client_ids.
   std::optional<std::list<ClientId>::iterator> queue_position_;
-  bool has_started_ = false;
+  bool has_started_ = false;             // Since it has last entered that queue.
   bool has_round_with_effects_ = false;  // `replies_` are those of one.
   bool may_have_applied_ = false;
   std::optional<MonotonicTime> deadline_;  // For repetitions.

@@ -49,6 +49,8 @@ struct ProxyServices {
   std::vector<ClientId> yielding_client_ids;  // They continue their input in the next iteration.
   // They have an operation that collects large replies. Only the first runs.
   std::list<ClientId> collecting_client_ids;
+  MonotonicTime next_collecting_fence_time;  // None of them adds a fence earlier.
+  Milliseconds listing_lease{};              // It would have sufficed for recent listings.
   std::vector<ShardSize> shard_sizes;
   MonotonicTime shard_sizes_expiry;
   KeyCounter key_counter{routes, clients, now};

@@ -89,6 +89,29 @@ def test_readers_and_backups_get_whole_transactions_under_load(
     assert read_keys(standby) == read_keys(source)
 
 
+@pytest.mark.parametrize("command", [["DBSIZE"], ["KEYS", "*"]], ids=["DBSIZE", "KEYS"])
+def test_listings_of_a_standby_get_whole_transactions(mirrored_pair, start_proxy, command):
+    source, standby, mirror = mirrored_pair
+    counter, key_counts = itertools.count(), set()
+
+    def write_keys():
+        index = next(counter)
+        source.execute("MSET", make_key(0, index), 1, make_key(16383, index), 1)
+
+    with start_proxy(standby).connect() as client:
+
+        def count_keys():
+            reply = client.execute(*command)
+            key_counts.add(reply if isinstance(reply, int) else len(reply))
+            return len(key_counts) >= 10
+
+        with repeat_in_background(write_keys):
+            wait_until(count_keys, "the standby has had 10 key counts")
+        assert [key_count for key_count in key_counts if key_count % 2] == []
+        mirror.wait_until_current()
+        assert client.execute("DBSIZE") == source.execute("DBSIZE")
+
+
 def test_part_of_an_oversized_position_is_neither_served_nor_copied(
     mirrored_pair, start_cluster, start_mirror, start_follower, tmp_path
 ):

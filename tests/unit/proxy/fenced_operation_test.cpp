@@ -133,6 +133,27 @@ TEST_F(FencedOperationTest, ContinualListingsOfSeveralProxiesLeaveMostCommits) {
   EXPECT_GE(listing_count, readers.size());
 }
 
+TEST_F(FencedOperationTest, QueuedListingsShareACooldown) {
+  run_load_for(100ms);
+  count_commits_beside_listings({}, 100ms);
+  const Duration base_latency = std::exchange(load.max_latency, {});
+  const Duration start_time = world.get_elapsed();
+  std::vector<BlockingClient> readers;
+  for (int index = 0; index < 40; ++index) {
+    readers.emplace_back(dashboard_proxy.connect()).send_command({"KEYS", "*0"});
+  }
+  run_load_for(10ms);
+  ASSERT_FALSE(run_beside_load({"SCAN", "0", "COUNT", "20000"}).is_error());
+  EXPECT_LT(world.get_elapsed() - start_time, 500ms);
+  for (BlockingClient& reader : readers) {
+    expect_whole_transactions(receive_beside_load(reader));
+  }
+  constexpr Duration kMaxCooldown = 2s;
+  EXPECT_LT(world.get_elapsed() - start_time, kMaxCooldown + std::ssize(readers) * kListingLease);
+  run_load_for(50ms);
+  EXPECT_LT(load.max_latency, base_latency + 2 * kListingLease);
+}
+
 // A later transaction of a pipeline can be prepared while a fence refuses an earlier one.
 TEST_F(FencedOperationTest, PipelinedTransactionsDoNotProlongAFence) {
   BlockingClient writer = proxy.connect();
