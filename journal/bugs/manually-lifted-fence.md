@@ -22,6 +22,11 @@ sends them again. Evictions or an unobserved early expiry in that successor look
 **Not detected.** A key whose earlier value the mirror does not know is not compared: one that the target refuses, or that the last position sends again after an error or in a full copy. Nor
 are a stream's counters, or a deadline's milliseconds.
 
+**Open during a copy.** A tester (a model) lost a write in that way: a restarted mirror was killed during its copy, the fence was lifted, and the primary died.
+[The attempt](../../experiments/compare-keys-of-a-copy.patch) refuses such a key unless it has its new value. It kept the write, but also refused the same failover without any other writer, because a key that the copy has
+not reached still has its earlier value. The sums of the previous census cannot tell the two apart for a partly applied copy. That needs a stored digest for each key, or reading all values before each copy.
+Both cases are `test_failover_during_a_repeated_copy`, and the first is an expected failure.
+
 **Open.** The unfenced server itself restarts from an AOF, or from an RDB file without a replication ID, before a mirror has seen it. It then has no offset, and an ordinary restart can give it any earlier
 state. The comparison would refuse each restart that has lost a write, which the manual promises to repair. Telling the two apart needs every earlier value of every key.
 The expected failure is `test_mirror_keeps_the_writes_after_a_manually_lifted_fence_and_a_restart`.

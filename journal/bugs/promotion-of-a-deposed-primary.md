@@ -24,6 +24,20 @@ synchronization of the primary. `SyncRecord` assigns each of those to a new repl
 a mirror has run again, unless it has `--confirm-primary`. The cost is that flag after a replica has reconnected twice between two checks, which leaves the same counters and links.
 The tests are `test_promotion_detects_a_promoted_server_that_no_mirror_has_seen` and `test_promotion_accepts_the_synchronizations_of_connected_replicas`.
 
+**Fourth round.** A tester (a model) found three more ways to a wrong success, and a false refusal.
+
+| Case | Fix | Test |
+|---|---|---|
+| The mirror saw the link, but could not fence that replica | No more links are assigned than fenced replicas are listed | `test_promotion_detects_a_promoted_replica_that_the_mirror_could_not_fence` |
+| An import's link took the successor's synchronization | The same | `test_link_without_a_port_explains_no_synchronization` |
+| A new primary's synchronizations were discarded | The record has each server's count of full ones, and links must explain the increase | `test_promotion_counts_the_full_synchronizations_of_a_new_primary` |
+| Without its source, a mirror stored no record, so two reconnections needed the flag | It updates the stored state whenever the records change | `test_mirror_stores_the_reconnections_while_its_source_is_lost` |
+
+The cost is one more write of the state for each synchronization, and the flag after the removal of a replica that could not be fenced.
+
+**Open after a failover.** One full synchronization, one partial one and one link are also what a replica leaves that attaches before the promotion and reconnects because of it. Refusing that would refuse an
+ordinary switch, so another replica's link can hide the successor. The expected failure is `test_promotion_detects_a_promoted_server_beside_a_link_of_a_new_primary`.
+
 **Open.** A restart or `CONFIG RESETSTAT` erases that count, and a replica's replica never raises it. The primary and the directory then equal those of a history without the successor, so a tool could only demand the flag after
 every restart. The expected failure is `test_promotion_detects_a_server_that_was_promoted_before_a_restart`.
 

@@ -7,6 +7,7 @@ import pytest
 
 from harness import make_key, wait_until
 from harness.background import repeat_in_background
+from harness.imports import KnownIssueError, mark_known_issue
 from harness.keys import execute_in_batches
 from harness.reference_servers import form_reference_cluster
 
@@ -149,6 +150,35 @@ def test_mirror_continues_on_a_replica_that_lacks_writes(start_target):
 
     mirror.wait_until_current()
     assert replica.execute("GET", "seat") == "sold"
+
+
+@pytest.mark.parametrize(
+    "has_other_write",
+    [False, pytest.param(True, marks=mark_known_issue("a copy does not know the earlier values"))],
+)
+def test_failover_during_a_repeated_copy(start_target, has_other_write):
+    source, primary, replica, mirror = start_target()
+    mirror.terminate()
+    source.execute("SET", "seat", "held")
+    primary.execute("ACL", "SETUSER", "default", "-set", "-restore")  # The copy stays incomplete.
+    mirror.start()
+    wait_until(lambda: "refuses keys" in mirror.read_output(), "the copy has begun")
+    mirror.terminate()
+    primary.execute("ACL", "SETUSER", "default", "+set", "+restore")
+    if has_other_write:
+        primary.execute_script("CONFIG SET min-replicas-to-write 0; SET seat sold")
+    replace_primary(primary, replica)
+    mirror.set_target_address(replica.address)
+
+    mirror.start()
+
+    wait_until(
+        lambda: mirror.process.poll() or replica.execute("GET", "seat") == "held",
+        "the mirror exits or continues",
+    )
+    if has_other_write and replica.execute("GET", "seat") == "held":
+        raise KnownIssueError(mirror.read_output())
+    assert replica.execute("GET", "seat") == ("sold" if has_other_write else "held")
 
 
 @pytest.mark.parametrize("has_other_write", [False, True])

@@ -2,6 +2,7 @@
 
 import re
 import shutil
+import socket
 from concurrent.futures import ThreadPoolExecutor
 from types import SimpleNamespace
 
@@ -9,7 +10,13 @@ import pytest
 
 from harness import get_error_code, wait_until
 from harness.command_relay import run_relay
-from harness.imports import run_failing_import, run_import, unfence_source
+from harness.imports import (
+    KnownIssueError,
+    mark_known_issue,
+    run_failing_import,
+    run_import,
+    unfence_source,
+)
 from harness.ports import HOST
 from harness.programs import run_program
 from harness.reference_servers import REFERENCE_NAMES, form_reference_cluster
@@ -488,6 +495,124 @@ def test_promotion_accepts_the_synchronizations_of_connected_replicas(
     reconnect_replica(primary, replica)
     new_replica.replicate_from(primary)
     run_import(start_cluster(1), primary.url)
+
+    mirror.promote_unplanned()
+
+
+def assert_promotion_needs_confirmation(mirror):
+    result = mirror.run_promote(check=False)
+    assert result.returncode == 1 and "--confirm-primary" in result.stderr, result.stdout
+    mirror.run_promote("--confirm-primary")
+
+
+def detach_replica(primary, replica):
+    replica.execute("REPLICAOF", "NO", "ONE")
+    wait_until(lambda: "connected_slaves:0" in primary.execute("INFO"), "it is not listed")
+
+
+@pytest.mark.parametrize("is_attached_first", [False, True])
+def test_promotion_detects_a_promoted_replica_that_the_mirror_could_not_fence(
+    start_cluster, start_reference, start_mirror, is_attached_first
+):
+    primary, replica = start_reference("valkey"), start_reference("valkey")
+    replica.execute("ACL", "SETUSER", "default", "-config")
+    if is_attached_first:
+        replica.replicate_from(primary)
+    mirror = start_mirror(start_cluster(1), primary)
+    mirror.wait_until_current()
+    if not is_attached_first:
+        replica.replicate_from(primary)
+    wait_until(lambda: "cannot fence" in mirror.read_output(), "the mirror sees the link")
+    mirror.wait_until_current()
+
+    detach_replica(primary, replica)
+
+    assert_promotion_needs_confirmation(mirror)
+
+
+def test_link_without_a_port_explains_no_synchronization(
+    start_cluster, start_reference, start_mirror
+):
+    primary, replica = start_reference("valkey"), start_reference("valkey")
+    mirror = start_mirror(start_cluster(1), primary)
+    mirror.wait_until_current()
+    mirror.terminate()
+    replica.replicate_from(primary)
+    detach_replica(primary, replica)
+
+    with socket.create_connection((HOST, primary.port)) as link:
+        link.sendall(b"PFSELFTEST slotkv-import\r\n")  # Like an import.
+        link.recv(1024)
+        link.sendall(b"PSYNC ? -1\r\n")
+        wait_until(lambda: "connected_slaves:1" in primary.execute("INFO"), "it is listed")
+        mirror.start()
+        mirror.wait_until_current()
+
+    assert_promotion_needs_confirmation(mirror)
+
+
+@pytest.mark.parametrize("is_promoted", [False, True])
+def test_promotion_counts_the_full_synchronizations_of_a_new_primary(
+    replicated_target, start_reference, is_promoted
+):
+    _, primary, replica, mirror = replicated_target
+    wait_until(lambda: replica.execute("FUNCTION", "LIST"), "the replica has the marker")
+    mirror.terminate()
+    new_replica = start_reference("valkey")
+    new_replica.replicate_from(replica)
+    primary.kill()
+    replica.execute("REPLICAOF", "NO", "ONE")
+    wait_until(lambda: "sync_partial_ok:1" in replica.execute("INFO"), "its replica reconnects")
+    if is_promoted:
+        detach_replica(replica, new_replica)
+    mirror.set_target_address(replica.address)
+
+    mirror.start()
+
+    mirror.wait_until_current()
+    if is_promoted:
+        assert_promotion_needs_confirmation(mirror)
+    else:
+        mirror.promote_planned()
+
+
+@mark_known_issue("a replica that reconnects after the promotion leaves the same counts")
+def test_promotion_detects_a_promoted_server_beside_a_link_of_a_new_primary(
+    replicated_target, start_reference
+):
+    _, primary, replica, mirror = replicated_target
+    wait_until(lambda: replica.execute("FUNCTION", "LIST"), "the replica has the marker")
+    mirror.terminate()
+    primary.execute("CONFIG", "SET", "repl-ping-replica-period", 3600)  # It rejoins partially.
+    wait_until(lambda: replica.execute("ROLE")[4] == primary.execute("ROLE")[1], "it is current")
+    replica.execute("REPLICAOF", "NO", "ONE")
+    successor = start_reference("valkey")
+    successor.replicate_from(replica)
+    detach_replica(replica, successor)
+    primary.replicate_from(replica)
+    mirror.set_target_address(replica.address)
+    mirror.start()
+    mirror.wait_until_current()
+
+    result = mirror.run_promote(check=False)
+
+    if result.returncode == 0:
+        raise KnownIssueError(result.stdout)
+    assert "--confirm-primary" in result.stderr
+
+
+def test_mirror_stores_the_reconnections_while_its_source_is_lost(replicated_target):
+    source, primary, replica, mirror = replicated_target
+    for node in source.nodes:
+        node.pause()
+
+    def count_checks():
+        return int(re.search(r"client\|list:calls=(\d+)", primary.execute("INFO", "all"))[1])
+
+    for _ in range(2):
+        reconnect_replica(primary, replica)
+        min_count = count_checks() + 2
+        wait_until(lambda count=min_count: count_checks() >= count, "the mirror sees the link")
 
     mirror.promote_unplanned()
 

@@ -203,13 +203,19 @@ Result<std::vector<Endpoint>> parse_replica_list(std::string_view text) {
   return endpoints;
 }
 
-std::set<Endpoint> list_unlisted_replicas(const SourceTopology& topology) {
-  std::set<Endpoint> endpoints;
-  for (auto& link : parse_replication_links(topology.info)) {
+std::vector<Endpoint> list_link_endpoints(std::string_view info) {
+  std::vector<Endpoint> endpoints;
+  for (auto& link : parse_replication_links(info)) {
     if (const std::optional<Endpoint> endpoint = make_endpoint(link["ip"], link["port"])) {
-      endpoints.insert(*endpoint);
+      endpoints.push_back(*endpoint);
     }
   }
+  return endpoints;
+}
+
+std::set<Endpoint> list_unlisted_replicas(const SourceTopology& topology) {
+  const std::vector<Endpoint> link_endpoints = list_link_endpoints(topology.info);
+  std::set<Endpoint> endpoints(link_endpoints.begin(), link_endpoints.end());
   for (const SourceClusterNode& node : topology.nodes) {
     endpoints.erase(node.ip_endpoint);
   }

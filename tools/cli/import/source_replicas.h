@@ -18,6 +18,8 @@ Result<std::vector<Endpoint>> parse_replica_list(std::string_view text);
 // Returns the replicas that are connected to the node of `topology`, except those among its cluster
 // nodes. CLUSTER NODES lists a new replica only after gossip.
 std::set<Endpoint> list_unlisted_replicas(const SourceTopology& topology);
+// Returns the address of each replication link in `info`. That of an import has none.
+std::vector<Endpoint> list_link_endpoints(std::string_view info);
 // Counts the replicas that count for min-replicas-to-write, other than imports. Each `info` is a
 // reply to INFO.
 int64_t count_good_replicas(std::string_view info, int64_t max_lag_seconds);

@@ -115,9 +115,10 @@ class RedisTarget final : public MirrorTarget {
       identity.data_history += "\n" + line;
     }
     SLOTKV_RETURN_IF_ERROR(identity.is_owned() ? verify_primaries(identity) : Status{});
-    if (identity.is_owned()) {
-      SLOTKV_RETURN_IF_ERROR(is_cluster_ ? Status{} : update_sync_record(topology));
+    if (identity.is_owned() && is_cluster_) {
       fence_new_members(topology);
+    } else if (identity.is_owned()) {
+      SLOTKV_RETURN_IF_ERROR(fence_and_count_replicas(std::move(topology)));
     }
     identity.sync_record = sync_record_;
     identity.fenced_servers = fenced_servers_.get_servers();
@@ -173,7 +174,7 @@ class RedisTarget final : public MirrorTarget {
       return {};
     }
     return make_error(
-        "the target's primary has served {} synchronizations to replicas that no mirror has seen, "
+        "the target's primary has served {} synchronizations to servers that no mirror has fenced, "
         "so one of them may have been promoted. Check that none has, and pass --confirm-primary",
         sync_record_->unassigned_count);
   }
@@ -290,15 +291,21 @@ class RedisTarget final : public MirrorTarget {
     return reply.is_error() ? sanitize_text(reply.text) : "";
   }
 
-  // Replaces `topology.info`, so that it lists the replica of each link that is assigned.
-  Status update_sync_record(SourceTopology& topology) {
+  // For a standalone target.
+  Status fence_and_count_replicas(SourceTopology topology) {
     SourceNode& node = get_node(topology.shards.front().endpoint);
     SLOTKV_ASSIGN_OR_RETURN(const client::Reply info,
                             node.run_checked_command({"INFO", "default", "commandstats"}));
     SLOTKV_ASSIGN_OR_RETURN(const client::Reply links,
                             node.run_checked_command({"CLIENT", "LIST", "TYPE", "replica"}));
-    (sync_record_ ? *sync_record_ : sync_record_.emplace()).update_counts(info.text, links.text);
+    SyncRecord& record = sync_record_ ? *sync_record_ : sync_record_.emplace();
     topology.info = info.text;
+    fence_new_members(topology);
+    record.update_counts(info.text, links.text, fenced_members_);
+    std::erase_if(record.full_sync_counts, [&](const FullSyncCount& server) {
+      return std::ranges::count(fenced_servers_.get_servers(), server.run_id,
+                                &FencedServer::run_id) == 0;
+    });
     return {};
   }
 
@@ -526,6 +533,11 @@ class RedisTarget final : public MirrorTarget {
     }
     if (!primaries_.contains(node.get_endpoint())) {  // verify_primaries records the others.
       fenced_servers_.record_server(node.get_endpoint(), own.info);
+    }
+    if (sync_record_) {
+      SLOTKV_ASSIGN_OR_RETURN(const client::Reply info,
+                              node.run_checked_command({"INFO", "default", "commandstats"}));
+      sync_record_->update_full_sync_count(info.text);
     }
     return {};
   }

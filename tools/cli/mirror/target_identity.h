@@ -60,6 +60,8 @@ struct FencedServer {
   Endpoint endpoint;
   std::string run_id;
   std::string replication_id;  // Empty if it was a replica when it last answered.
+
+  friend bool operator==(const FencedServer&, const FencedServer&) = default;
 };
 
 struct TargetIdentity {

@@ -109,6 +109,24 @@ class Mirror {
                : Status{};
   }
 
+  // Needs no position either. `state_` may lack commands of the stored one, so that is updated.
+  Status store_server_records(const TargetIdentity& identity) {
+    const bool has_changed = state_.fenced_servers != identity.fenced_servers ||
+                             state_.sync_record != identity.sync_record;
+    state_.fenced_servers = identity.fenced_servers;
+    state_.sync_record = identity.sync_record;
+    if (!has_changed || !identity.sync_record) {
+      return {};
+    }
+    SLOTKV_ASSIGN_OR_RETURN(auto stored_state, read_mirror_state(options_.directory));
+    if (!stored_state) {
+      return {};
+    }
+    stored_state->fenced_servers = identity.fenced_servers;
+    stored_state->sync_record = identity.sync_record;
+    return write_mirror_state(directory_, *stored_state);
+  }
+
   // Returns whether `status` is a success. Otherwise the next step checks the target again.
   bool record_target_status(const Status& status) {
     if (!status) {
@@ -149,8 +167,7 @@ class Mirror {
       SLOTKV_RETURN_IF_ERROR(write_mirror_metrics(options_.directory, {}));
       return Error{"the target is no longer fenced for this mirror, so it may have other writes"};
     }
-    state_.fenced_servers = identity->fenced_servers;
-    state_.sync_record = identity->sync_record;
+    SLOTKV_RETURN_IF_ERROR(store_server_records(*identity));
     census_primaries_.reset();
     target_clock_offset_ = identity->clock_offset;
     const bool was_clock_ahead = std::exchange(is_clock_ahead_, is_target_clock_ahead());
