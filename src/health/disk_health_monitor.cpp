@@ -16,8 +16,6 @@ constexpr int kMinCommitStallTimeouts = 3;
 // Congested disks are as slow under any other leader, so slow recent commits raise that limit.
 constexpr int kCommitStallPeakMultiplier = 32;
 constexpr int kMaxCommitStallTimeouts = 15;
-// A log write can wait for this many syncs of checkpoints and of their activation.
-constexpr int kMaxSyncsPerStall = 16;
 
 // Two log faults that end within this time are reported for as long afterwards, so that the
 // successful writes between them do not hide an unreliable disk.
@@ -78,8 +76,7 @@ void DiskHealthMonitor::record_log_write(const Status& status, Duration duration
     return;
   }
   const MonotonicTime now = clock_.get_time();
-  previous_sync_delay_ =
-      std::exchange(last_sync_delay_, duration - compute_bulk_delay(log_entry_bytes_));
+  last_sync_delay_ = duration - compute_bulk_delay(log_entry_bytes_);
   last_sync_time_ = now;
   const bool ends_fault = had_failed || duration >= stall_timeout_;
   if (ends_fault && now < std::exchange(log_recovery_time_, now) + duration + kRecurrenceInterval) {
@@ -127,13 +124,6 @@ void DiskHealthMonitor::record_progress(uint64_t last_index, uint64_t commit_ind
     term_.commit_wait_peak.add_sample(now, now - start_time.value_or(now));
     start_time = commit_index < last_index ? std::optional(now) : std::nullopt;
   }
-}
-
-// A single slow write is a stall of this disk, and does not show its ordinary sync delay.
-Duration DiskHealthMonitor::get_expected_stall() const {
-  const Duration present_delay = get_log_wait() - compute_bulk_delay(log_entry_bytes_);
-  const Duration delay = std::min(last_sync_delay_, std::max(previous_sync_delay_, present_delay));
-  return std::min(kMaxSyncsPerStall * delay, kMaxCommitStallTimeouts * stall_timeout_);
 }
 
 bool DiskHealthMonitor::is_commit_stalled() const {

@@ -54,8 +54,6 @@ class DiskHealthMonitor {
   void begin_term() { term_ = {}; }
   void record_progress(uint64_t last_index, uint64_t commit_index);
 
-  // How long another member's log may stall because its disk is as slow as this one.
-  Duration get_expected_stall() const;
   // Whether no quorum of disks completes the writes, so that clients should get an error.
   bool is_commit_stalled() const;
   // A busy or catching-up member explains the wait for a commit, unless this disk is unhealthy.
@@ -86,7 +84,6 @@ class DiskHealthMonitor {
   std::optional<DiskOperation> log_operation_;
   size_t log_entry_bytes_ = 0;  // Of log_operation_.
   Duration last_sync_delay_{};
-  Duration previous_sync_delay_{};
   MonotonicTime last_sync_time_;
   bool has_failed_write_ = false;
   bool has_directory_fault_ = false;

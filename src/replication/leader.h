@@ -85,10 +85,6 @@ class RaftLeader {
   // commits.
   bool is_behind_majority(NodeId id) const;
 
-  // See Replicator::has_failed. `id` must be another member.
-  bool has_member_failed(NodeId id) const {
-    return get_replicator(id).has_failed(disk_health_.get_expected_stall());
-  }
   // See Replicator::is_usable.
   bool is_member_usable(NodeId id) const {
     return id == log_.get_node_id() ? !disk_health_.has_directory_fault()

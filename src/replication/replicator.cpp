@@ -39,14 +39,13 @@ SnapshotSender* Replicator::find_snapshot_sender() const {
   return state != nullptr ? state->sender.get() : nullptr;
 }
 
-bool Replicator::has_stopped_storing(Duration expected_stall) const {
+bool Replicator::has_stopped_storing() const {
   const Duration fault_duration = clock_.get_time() - disk_fault_time_.value_or(clock_.get_time());
-  const Duration timeout = detector_.get_response_timeout();
-  return detector_.get_silence() >= timeout || fault_duration >= std::max(timeout, expected_stall);
+  return std::max(detector_.get_silence(), fault_duration) >= detector_.get_response_timeout();
 }
 
-bool Replicator::has_failed(Duration expected_stall) const {
-  return has_stopped_storing(expected_stall) || (last_reply_ && last_reply_->has_directory_fault);
+bool Replicator::has_failed() const {
+  return has_stopped_storing() || (last_reply_ && last_reply_->has_directory_fault);
 }
 
 bool Replicator::is_lagging() const {
@@ -336,7 +335,7 @@ void Replicator::flush_output(bool should_campaign) {
   if (SnapshotSender* sender = find_snapshot_sender()) {
     advance_snapshot(*sender);
   }
-  if (lag_limiter_.has_limit() && has_stopped_storing(/*expected_stall=*/{})) [[unlikely]] {
+  if (lag_limiter_.has_limit() && has_stopped_storing()) [[unlikely]] {
     lag_limiter_.clear_limit();
   }
   lag_limiter_.update_limit(clock_.get_time(), log_.get_entries().get_last_offset());

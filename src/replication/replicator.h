@@ -52,8 +52,8 @@ class Replicator {
   bool is_usable() const { return can_acknowledge() && !last_reply_->has_directory_fault; }
   bool has_disk_fault() const { return disk_fault_time_.has_value(); }
   // Whether it has been silent, or has reported an unhealthy disk, for a response timeout, or has
-  // reported a fault of its data directory. The unhealthy disk must also outlast `expected_stall`.
-  bool has_failed(Duration expected_stall) const;
+  // reported a fault of its data directory.
+  bool has_failed() const;
   bool is_replicating() const {
     return std::holds_alternative<ReplicateState>(progress_) && is_responsive();
   }
@@ -113,7 +113,7 @@ class Replicator {
 
  private:
   // The first two conditions of has_failed.
-  bool has_stopped_storing(Duration expected_stall) const;
+  bool has_stopped_storing() const;
   SnapshotSender* find_snapshot_sender() const;
   LogSpace get_log_space_after(LogIndex index) const;
   // Returns the size of the next entry if the member has no space for it, or else zero.

@@ -42,7 +42,8 @@ NodeId find_suspendable_voter(const RaftLeader& leader, const LocalLog& log) {
     return {};
   }
   for (const Member& member : membership.members) {
-    if (member.is_voter && member.id != log.get_node_id() && leader.has_member_failed(member.id) &&
+    if (member.is_voter && member.id != log.get_node_id() &&
+        leader.get_replicator(member.id).has_failed() &&
         are_other_voters_serving(leader, log, member.id)) {
       return member.id;
     }
