@@ -45,7 +45,7 @@ Server::Server(ServerOptions options, ServerResources resources)
       run_id_(generate_random_seed()),
       poller_(std::move(resources.poller)),
       tls_(std::move(resources.tls)),
-      clients_(poller_, tls_.clients, resources.max_client_count),
+      clients_(poller_, tls_.clients, resources.max_client_count, resources.memory_limit),
       peers_(poller_, std::move(resources.peer_options)),
       log_(*options_.log_directory, options_.log_path, open_posix_directory,
            {.durability = options_.settings.durability,

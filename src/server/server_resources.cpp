@@ -1,8 +1,10 @@
 #include "server/server_resources.h"
 
+#include "runtime/cgroup_limits.h"
 #include "runtime/network/http_server.h"
 #include "runtime/process.h"
 #include "runtime/socket/tcp_socket.h"
+#include "server/startup_settings.h"
 #include "wal/posix_file_system.h"
 
 namespace slotkv {
@@ -46,6 +48,10 @@ Result<ServerResources> acquire_server_resources(const NodeSettings& settings, s
       .peer_options = {
           .credentials = {settings.cluster_secret, kLatestFormatVersion, settings.accepted_secret},
           .max_link_count = budget.max_peer_link_count}};
+  if (const std::optional<uint64_t> limit = read_cgroup_memory_limit()) {
+    resources.memory_limit =
+        *limit / std::max(count_cgroup_nodes(settings), node_count) * node_count;
+  }
 
   SLOTKV_ASSIGN_OR_RETURN(resources.tls, load_tls_contexts(settings));
   resources.peer_options.accepting_tls = resources.tls.accepted_peers;

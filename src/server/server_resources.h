@@ -16,7 +16,8 @@ namespace slotkv {
 struct ServerResources {
   Poller poller;
   ServerTlsContexts tls;
-  size_t max_client_count = 0;  // For all nodes together.
+  size_t max_client_count = 0;           // For all nodes together.
+  std::optional<uint64_t> memory_limit;  // The shares of all nodes in a cgroup's limit, in bytes.
   PeerTransportOptions peer_options;
 };
 

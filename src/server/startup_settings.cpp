@@ -51,14 +51,13 @@ Result<NodeSettings> apply_arguments(const ServerArguments& arguments, NodeSetti
   return settings;
 }
 
-// All nodes under an agent's --dir are in its cgroup.
+}  // namespace
+
 size_t count_cgroup_nodes(const NodeSettings& settings) {
   const Result<std::vector<LocalNode>> nodes =
       list_local_nodes(std::filesystem::path(settings.pid_file).parent_path().parent_path());
   return settings.agent_directory.empty() || !nodes ? 1 : std::max<size_t>(nodes->size(), 1);
 }
-
-}  // namespace
 
 Status apply_config_file(const std::string& path, NodeSettings& settings) {
   SLOTKV_ASSIGN_OR_RETURN(const std::vector<ConfigLine> lines, read_config_file(path));

@@ -12,6 +12,9 @@ struct ServerArguments {
   std::map<std::string, std::string> flags;  // The keys are names from the settings table.
 };
 
+// All nodes under an agent's --dir are in its cgroup.
+size_t count_cgroup_nodes(const NodeSettings& settings);
+
 Status apply_config_file(const std::string& path, NodeSettings& settings);
 
 // Applies the configuration file and then the flags to the default settings, whose memory limits

@@ -22,10 +22,12 @@ constexpr uint64_t kTlsAcceptorId = 0;  // No listener has it.
 
 }  // namespace
 
-ClientTransport::ClientTransport(Poller& poller, TlsContext tls, size_t max_connection_count)
+ClientTransport::ClientTransport(Poller& poller, TlsContext tls, size_t max_connection_count,
+                                 std::optional<uint64_t> memory_limit)
     : poller_(poller),
       has_tls_(tls.is_enabled()),
-      tls_acceptor_(poller, {EventSource::kClientListener, kTlsAcceptorId}, std::move(tls)),
+      tls_acceptor_(poller, {EventSource::kClientListener, kTlsAcceptorId}, std::move(tls),
+                    memory_limit),
       max_connection_count_(max_connection_count) {}
 
 Status ClientTransport::add_listener(FileDescriptor socket, ClientReceiver& receiver) {

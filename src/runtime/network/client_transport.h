@@ -4,6 +4,7 @@
 #include <deque>
 #include <map>
 
+#include "runtime/cgroup_limits.h"
 #include "runtime/network/listener.h"
 #include "runtime/network/tls_acceptor.h"
 #include "util/client_io.h"
@@ -15,8 +16,10 @@ namespace slotkv {
 // the interest of a connection changes only under backpressure.
 class ClientTransport final : public ClientIo {
  public:
-  // `max_connection_count` is the share of the descriptors that clients may use.
-  ClientTransport(Poller& poller, TlsContext tls, size_t max_connection_count);
+  // `max_connection_count` is the share of the descriptors that clients may use. See TlsAcceptor
+  // for `memory_limit`.
+  ClientTransport(Poller& poller, TlsContext tls, size_t max_connection_count,
+                  std::optional<uint64_t> memory_limit = read_cgroup_memory_limit());
 
   // Accepts clients for `receiver` on the bound `socket`. A Unix domain socket has no TLS.
   Status add_listener(FileDescriptor socket, ClientReceiver& receiver);

@@ -8,6 +8,7 @@
 #include <set>
 #include <thread>
 
+#include "runtime/cpu_control.h"
 #include "util/byte_size.h"
 #include "util/thread_start.h"
 
@@ -17,6 +18,13 @@ namespace {
 constexpr size_t kMaxWorkerCount = 8;
 constexpr size_t kHandshakesPerWorker = 16;  // More start another worker.
 constexpr size_t kMaxReadBytes = 16 * kKiB;
+
+size_t count_fitting_handshakes(std::optional<uint64_t> memory_limit, size_t worker_count) {
+  constexpr uint64_t kBytesPerHandshake = 40 * kKiB;
+  return memory_limit ? std::max<size_t>(*memory_limit / 20 / kBytesPerHandshake / worker_count,
+                                         kHandshakesPerWorker)
+                      : TlsAcceptor::kMaxHandshakeCount;
+}
 
 Result<FileDescriptor> open_event(Poller& poller, PollToken token) {
   FileDescriptor event(::eventfd(0, EFD_NONBLOCK | EFD_CLOEXEC));
@@ -56,6 +64,7 @@ class TlsAcceptor::Worker {
 
   struct Handshake {
     MonotonicTime deadline;
+    MonotonicTime begin_time;
     FileDescriptor socket;  // Until its first input moves it to `connection.stream`.
     IncomingConnection connection;
   };
@@ -72,7 +81,7 @@ class TlsAcceptor::Worker {
           advance_handshake(event.token.id);
         }
       }
-      if (!unstarted_ids_.empty()) {
+      if (!unstarted_ids_.empty() && get_next_begin_time() <= read_monotonic_clock()) {
         begin_handshake(unstarted_ids_.extract(std::prev(unstarted_ids_.end())).value());
       }
       while (!handshakes_.empty() &&
@@ -86,8 +95,17 @@ class TlsAcceptor::Worker {
     if (handshakes_.empty()) {
       return Duration::max();
     }
-    return unstarted_ids_.empty() ? handshakes_.begin()->second.deadline - read_monotonic_clock()
-                                  : Duration{};
+    const MonotonicTime deadline = handshakes_.begin()->second.deadline;
+    const MonotonicTime now = read_monotonic_clock();
+    const MonotonicTime wakeup =
+        unstarted_ids_.empty() ? deadline : std::min(deadline, get_next_begin_time());
+    return std::max(wakeup, now) - now;
+  }
+
+  bool is_full() const { return begun_ids_.size() >= acceptor_.max_begun_count_; }
+
+  MonotonicTime get_next_begin_time() const {
+    return is_full() ? begun_ids_.begin()->first + kEvictionDelay : MonotonicTime::min();
   }
 
   void adopt_new_handshakes() {
@@ -109,6 +127,11 @@ class TlsAcceptor::Worker {
     if (has_hung_up(handshake.socket)) {
       return close_handshake(id);
     }
+    if (is_full()) {
+      close_handshake(begun_ids_.begin()->second);
+    }
+    handshake.begin_time = read_monotonic_clock();
+    begun_ids_.emplace(handshake.begin_time, id);
     handshake.connection.stream = {std::exchange(handshake.socket, {}),
                                    acceptor_.tls_.create_server_session()};
     advance_handshake(id);
@@ -123,7 +146,7 @@ class TlsAcceptor::Worker {
     if (state && !connection.stream.is_tls_handshake_pending()) {
       poller_.remove_descriptor(connection.stream.get_socket(), EventSource::kClient);
       acceptor_.publish_connection(std::move(connection));
-      handshakes_.erase(id);
+      erase_handshake(id);
     } else if (!state || connection.has_input_ended) {
       close_handshake(id);
     } else {
@@ -132,9 +155,14 @@ class TlsAcceptor::Worker {
     }
   }
 
-  void close_handshake(uint64_t id) {
+  void erase_handshake(uint64_t id) {
     unstarted_ids_.erase(id);
+    begun_ids_.erase({handshakes_.at(id).begin_time, id});
     handshakes_.erase(id);
+  }
+
+  void close_handshake(uint64_t id) {
+    erase_handshake(id);
     --acceptor_.handshake_count_;
   }
 
@@ -144,14 +172,20 @@ class TlsAcceptor::Worker {
   std::mutex mutex_;
   std::vector<Handshake> new_handshakes_;
   uint64_t last_id_ = 0;
-  std::map<uint64_t, Handshake> handshakes_;  // In the order of their deadlines.
-  std::set<uint64_t> unstarted_ids_;          // Their first input has arrived.
+  std::map<uint64_t, Handshake> handshakes_;                // In the order of their deadlines.
+  std::set<uint64_t> unstarted_ids_;                        // Their first input has arrived.
+  std::set<std::pair<MonotonicTime, uint64_t>> begun_ids_;  // By begin_time.
   ByteBuffer input_;
   std::jthread thread_;
 };
 
-TlsAcceptor::TlsAcceptor(Poller& poller, PollToken token, TlsContext tls)
-    : poller_(poller), token_(token), tls_(std::move(tls)) {}
+TlsAcceptor::TlsAcceptor(Poller& poller, PollToken token, TlsContext tls,
+                         std::optional<uint64_t> memory_limit)
+    : poller_(poller),
+      token_(token),
+      tls_(std::move(tls)),
+      max_worker_count_(std::min(kMaxWorkerCount, count_permitted_cores())),
+      max_begun_count_(count_fitting_handshakes(memory_limit, max_worker_count_)) {}
 
 TlsAcceptor::~TlsAcceptor() = default;
 
@@ -174,7 +208,7 @@ Status TlsAcceptor::start_handshake(uint64_t listener_id, AcceptedSocket accepte
     SLOTKV_ASSIGN_OR_RETURN(completion_event_, open_event(poller_, token_));
   }
   if (count_handshakes() >= kHandshakesPerWorker * workers_.size() &&
-      workers_.size() < std::min(kMaxWorkerCount, core_count_)) {
+      workers_.size() < max_worker_count_) {
     if (const Status status = add_worker(); !status && workers_.empty()) {
       return status;
     }

@@ -3,9 +3,9 @@
 #include <atomic>
 #include <memory>
 #include <mutex>
+#include <optional>
 #include <vector>
 
-#include "runtime/cpu_control.h"
 #include "runtime/network/listener.h"
 #include "runtime/socket/socket_stream.h"
 
@@ -29,9 +29,13 @@ class TlsAcceptor {
  public:
   static constexpr size_t kMaxHandshakeCount = 16'384;
   static constexpr Duration kHandshakeTimeout = 10s;
+  // After this time, a begun handshake gives up its memory to one that waits for it.
+  static constexpr Duration kEvictionDelay = 2s;
 
-  // `poller` reports `token` when take_connections has a result.
-  TlsAcceptor(Poller& poller, PollToken token, TlsContext tls);
+  // `poller` reports `token` when take_connections has a result. Begun handshakes may take 5% of
+  // `memory_limit`, which is in bytes for the whole process. The others wait without TLS state.
+  TlsAcceptor(Poller& poller, PollToken token, TlsContext tls,
+              std::optional<uint64_t> memory_limit = std::nullopt);
   ~TlsAcceptor();
 
   // A connection whose handshake fails or times out is closed without a report.
@@ -54,8 +58,9 @@ class TlsAcceptor {
   std::mutex mutex_;
   std::vector<IncomingConnection> finished_connections_;
   size_t last_worker_index_ = 0;
-  const size_t core_count_ = count_permitted_cores();  // Before a CoreBinder restricts the loop.
-  std::vector<std::unique_ptr<Worker>> workers_;       // Started when they are needed.
+  const size_t max_worker_count_;                 // Counted before a CoreBinder restricts the loop.
+  const size_t max_begun_count_;                  // Of each worker.
+  std::vector<std::unique_ptr<Worker>> workers_;  // Started when they are needed.
 };
 
 }  // namespace slotkv

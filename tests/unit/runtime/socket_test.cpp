@@ -1,6 +1,8 @@
 #include <gtest/gtest.h>
 #include <openssl/ssl.h>
+#include <poll.h>
 
+#include "runtime/network/tls_acceptor.h"
 #include "runtime/socket/socket_stream.h"
 #include "runtime/socket/tcp_socket.h"
 #include "support/temporary_directory.h"
@@ -29,17 +31,21 @@ TEST(TcpSocketTest, OutgoingConnectionLetsAListenerBindItsLocalPort) {
   EXPECT_EQ(reuses_address, 1);
 }
 
+TlsFiles create_certificate(const std::string& directory_path) {
+  const std::string path = directory_path + "/node.pem";
+  const std::string command = format_text(
+      "openssl req -x509 -newkey ed25519 -noenc -subj /CN=node "
+      "-addext subjectAltName=IP:127.0.0.1 -out {0} -keyout {0} 2>/dev/null",
+      path);
+  EXPECT_EQ(std::system(command.c_str()), 0);
+  return {.certificate_file = path, .key_file = path, .ca_file = path};
+}
+
 // Uses a Unix socket pair, which accepts each small record whole or not at all.
 class TlsStreamTest : public testing::Test {
  protected:
   void SetUp() override {
-    const std::string path = directory.get_path() + "/node.pem";
-    const std::string command = format_text(
-        "openssl req -x509 -newkey ed25519 -noenc -subj /CN=node "
-        "-addext subjectAltName=IP:127.0.0.1 -out {0} -keyout {0} 2>/dev/null",
-        path);
-    ASSERT_EQ(std::system(command.c_str()), 0);
-    const TlsFiles files{.certificate_file = path, .key_file = path, .ca_file = path};
+    const TlsFiles files = create_certificate(directory.get_path());
     std::array<int, 2> sockets{};
     ASSERT_EQ(::socketpair(AF_UNIX, SOCK_STREAM | SOCK_NONBLOCK, 0, sockets.data()), 0);
     TlsSession session = TlsContext::create_for_client(files)->create_client_session("127.0.0.1");
@@ -112,6 +118,58 @@ TEST_F(TlsStreamTest, RepliesAfterTheClientHasEndedItsOutput) {
 
   EXPECT_EQ(*client.receive_bytes(client_input, kMiB), StreamState::kEndOfInput);
   EXPECT_EQ(client_input.get_view(), "reply");
+}
+
+class TlsAcceptorTest : public testing::Test {
+ protected:
+  static constexpr size_t kClientCount = 200;
+
+  // Sends a ClientHello.
+  SocketStream connect_client(TlsAcceptor& acceptor) {
+    std::array<int, 2> sockets{};
+    EXPECT_EQ(::socketpair(AF_UNIX, SOCK_STREAM | SOCK_NONBLOCK, 0, sockets.data()), 0);
+    SocketStream client(FileDescriptor{sockets[0]},
+                        client_context.create_client_session("127.0.0.1"));
+    EXPECT_EQ(*client.send_bytes("x"), 0);
+    EXPECT_TRUE(acceptor.start_handshake(/*listener_id=*/1, {FileDescriptor(sockets[1])}));
+    return client;
+  }
+  static bool await_event(const SocketStream& client, int16_t events, Duration timeout) {
+    pollfd interest{.fd = client.get_socket().get(), .events = events};
+    return ::poll(&interest, 1, static_cast<int>(timeout / 1ms)) > 0;
+  }
+  // Returns how many handshakes are still open after each client has got a ServerHello.
+  size_t count_stalled_handshakes(TlsAcceptor& acceptor) {
+    std::vector<SocketStream> clients;
+    while (clients.size() < kClientCount) {
+      clients.push_back(connect_client(acceptor));
+    }
+    for (const SocketStream& client : clients) {
+      char byte = 0;
+      EXPECT_TRUE(await_event(client, POLLIN, 60s));
+      EXPECT_EQ(::recv(client.get_socket().get(), &byte, 1, MSG_PEEK), 1);
+    }
+    return std::ranges::count_if(
+        clients, [](const SocketStream& client) { return !await_event(client, POLLRDHUP, {}); });
+  }
+
+  TemporaryDirectory directory;
+  TlsFiles files = create_certificate(directory.get_path());
+  TlsContext client_context = *TlsContext::create_for_client(files);
+  TlsContext server_context = *TlsContext::create_for_server(files, TlsGroups::kPreferFast,
+                                                             /*requires_client_certificate=*/false);
+  Poller poller = *Poller::create();
+};
+
+// 5% of 100 MiB hold 128 handshakes.
+TEST_F(TlsAcceptorTest, StalledHandshakesStayWithinTheMemoryLimitAndBlockNoOther) {
+  TlsAcceptor acceptor(poller, {EventSource::kClientListener}, server_context, 100 * kMiB);
+  EXPECT_LE(count_stalled_handshakes(acceptor), 128);
+}
+
+TEST_F(TlsAcceptorTest, AmpleMemoryEvictsNoHandshake) {
+  TlsAcceptor acceptor(poller, {EventSource::kClientListener}, server_context, 8 * kGiB);
+  EXPECT_EQ(count_stalled_handshakes(acceptor), kClientCount);
 }
 
 TEST(DescriptorTableTest, ReservationGrowsTheKernelsTable) {
