@@ -20,6 +20,8 @@ nobody has loaded it. Its state is the same in both, so it answers the same. One
 | The miss is `NOSCRIPT` | Chosen. The client sends the source, and no data is wrong |
 
 **Cost.** A miss takes one quorum round of every shard, also a proxy's first `EVALSHA` of a script that a node has not cached. It takes 100 ms once after a shard stops,
-each time if all others have stopped, and up to that long beside a stream of loads. A node starts its rounds at least 100 µs per shard apart. A known script costs nothing.
+half of the time if all others have stopped, and up to that long beside a stream of loads. A node starts its rounds at least 100 µs per shard apart. A known script costs nothing.
+
+Pipelined misses [share that wait](pipelined-script-misses.md).
 
 **Tests.** `MissedScriptTest`, and the expected failure `test_loaded_script_runs_on_a_shard_that_was_cut_off`.

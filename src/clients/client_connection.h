@@ -79,6 +79,9 @@ struct RequestWait {
   MonotonicTime start_time;
   uint64_t timed_offset = 0;
   bool is_timeout_shared = false;  // `timed_offset` was extended past the request that waited.
+  // Requests that end at or before `received_offset` had arrived by `received_time`.
+  MonotonicTime received_time;
+  uint64_t received_offset = 0;
 
   InputBarrier barrier;
   InputBarrier next_barrier;  // Requested in advance. It completes while earlier requests run.

@@ -42,6 +42,10 @@ void WaitQueue::park_connection(ClientConnection& connection, WaitReason reason,
     wait.timed_offset = end_offset;
     wait.is_timeout_shared = false;
   }
+  if (reason == WaitReason::kRouting && end_offset > wait.received_offset) {
+    wait.received_time = now;
+    wait.received_offset = connection.input_offset + connection.input.size();
+  }
   if (starts_retries) {
     wait.retry_term = node_.log.get_term();
   }

@@ -19,6 +19,8 @@ class WaitQueue {
     const RequestWait& wait = connection.wait;
     return {.waited = end_offset <= wait.timed_offset ? node_.now.monotonic - wait.start_time
                                                       : Duration{},
+            .arrival_time =
+                end_offset <= wait.received_offset ? wait.received_time : node_.now.monotonic,
             .passed_barrier = std::max(find_passed_kind(wait.barrier, end_offset),
                                        find_passed_kind(wait.next_barrier, end_offset)),
             .retry_term = wait.retry_term,

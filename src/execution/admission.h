@@ -57,6 +57,7 @@ struct AdmissionRequirements {
 // What earlier attempts to run a request have waited for.
 struct RequestProgress {
   Duration waited{};
+  MonotonicTime arrival_time;  // An upper bound, which stays constant once it waits for kRouting.
   // The strongest completed barrier that was requested after the request arrived.
   std::optional<BarrierKind> passed_barrier;
   std::optional<Term> retry_term;  // The term in which its handler first asked for a retry.

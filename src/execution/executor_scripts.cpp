@@ -60,7 +60,7 @@ class Executor::ScriptCommandRunner final : public ScriptHost {
   bool await_missed_scripts() override {
     NodeServices& node = executor_.node_;
     CatalogRefresh& refresh = node.scripts.get_refresh();
-    const MonotonicTime arrival_time = node.now.monotonic - attempt_.progress.waited;
+    const MonotonicTime arrival_time = attempt_.progress.arrival_time;
     if (refresh.start_time >= arrival_time || node.cluster_map.get_shards().size() < 2 ||
         !is_serving_state(executor_.admission_state_.serving_state)) {
       return await_catalog();

@@ -47,7 +47,10 @@ void CatalogReplicator::advance_refresh() {
   }
   std::ranges::set_difference(round.pending_ids, round.answered_ids,
                               std::inserter(unrefreshed_shard_ids_, unrefreshed_shard_ids_.end()));
-  refresh.start_time = round.start_time;
+  // A proxy sends a client's misses one at a time, so they cannot share a round. An unanswered
+  // round therefore also covers the next ones.
+  const bool is_unanswered = !has_all_answers && round.answered_ids.empty();
+  refresh.start_time = is_unanswered ? now + kRefreshTimeout : round.start_time;
   refresh_round_.reset();
   has_progress_ = true;
   if (refresh.is_requested()) {
@@ -71,6 +74,9 @@ void CatalogReplicator::send_refresh_requests() {
 void CatalogReplicator::record_refresh_answer(const Route& sender,
                                               const CatalogMessage::Confirmation& answer) {
   unrefreshed_shard_ids_.erase(answer.shard_id);
+  // A late answer ends the cover of an unanswered round.
+  MonotonicTime& start_time = node_.scripts.get_refresh().start_time;
+  start_time = std::min(start_time, node_.now.monotonic);
   if (!refresh_round_ || refresh_round_->id != answer.round_id) {
     return;
   }

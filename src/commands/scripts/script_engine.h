@@ -31,16 +31,17 @@ class ScriptInterpreter {
 
 using InterpreterFactory = std::unique_ptr<ScriptInterpreter> (*)();
 
-// A node's script cache, catalog and interpreter. It allocates nothing before the first script.
 // SCRIPT LOAD skips a silent shard. So before a node reports a script as missing, its
 // CatalogReplicator compares the catalog with those of the other shards.
 struct CatalogRefresh {
   MonotonicTime request_time = MonotonicTime::min();  // A comparison must start at or after it.
-  MonotonicTime start_time = MonotonicTime::min();    // Of the last finished comparison.
+  // Of the last finished comparison, or shortly after its end if no shard has answered.
+  MonotonicTime start_time = MonotonicTime::min();
 
   bool is_requested() const { return request_time > start_time; }
 };
 
+// A node's script cache, catalog and interpreter. It allocates nothing before the first script.
 class ScriptEngine {
  public:
   explicit ScriptEngine(InterpreterFactory create_interpreter)

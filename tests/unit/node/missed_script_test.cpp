@@ -26,6 +26,16 @@ class MissedScriptTest : public testing::Test {
                 StartsWith("-NOSCRIPT"));
     return world.get_elapsed() - start_time;
   }
+  Duration measure_pipelined_misses(BlockingClient& client, int miss_count) {
+    const Duration start_time = world.get_elapsed();
+    for (int index = 0; index < miss_count; ++index) {
+      client.send_command({"EVALSHA", std::string(40, '0'), "0"});
+    }
+    for (int index = 0; index < miss_count; ++index) {
+      EXPECT_THAT(client.receive_text(), StartsWith("-NOSCRIPT"));
+    }
+    return world.get_elapsed() - start_time;
+  }
   void pause_shard(const Shard& shard) {
     for (Machine* member : shard.machines) {
       member->pause_process(60s);
@@ -69,6 +79,29 @@ TEST_F(MissedScriptTest, IsolatedShardAnswersAMiss) {
   pause_shard(cluster.get_shards()[1]);
   EXPECT_LT(measure_miss(client), 130ms);
   EXPECT_LT(measure_miss(client), 130ms);
+}
+
+TEST_F(MissedScriptTest, PipelinedMissesShareRounds) {
+  BlockingClient client = cluster.connect_to(late_primary);
+  EXPECT_LT(measure_pipelined_misses(client, 500), 30ms);
+}
+
+TEST_F(MissedScriptTest, IsolatedShardDelaysConsecutiveMissesOnce) {
+  BlockingClient client = cluster.connect_to(late_primary);
+  pause_shard(cluster.get_shards()[0]);
+  pause_shard(cluster.get_shards()[1]);
+  Duration total_delay{};
+  for (int index = 0; index < 50; ++index) {
+    total_delay += measure_miss(client);
+  }
+  EXPECT_LT(total_delay, 300ms);
+}
+
+TEST_F(MissedScriptTest, EarlierRoundDoesNotCoverALaterRequest) {
+  BlockingClient client = cluster.connect_to(late_primary);
+  measure_pipelined_misses(client, 2);
+  const std::string digest = load_on_first_shard();
+  EXPECT_EQ(client.run_command({"EVALSHA", digest, "0"}), "7");
 }
 
 }  // namespace
