@@ -1,6 +1,6 @@
 # A voter's reboot during a second-zone copy needed an operator
 
-**Found by** an independent tester (a model). It is fixed unless the dead member was the primary.
+**Found by** an independent tester (a model). It is fixed for one reboot, unless the dead member was the primary.
 
 **Symptom.** A repair has left a shard in the zones (a, a, b), and the member in b dies. While its [replacement](repaired-shard-cannot-replace-third-member.md)
 receives the data, a member in a loses power and returns. It waited for the dead member until `shard recover`, which loses nothing.
@@ -20,5 +20,8 @@ tester's script, writes resumed 7 s after the power loss, at the end of the copy
 a suspension. The two running members then cannot exclude that the rebooted one has committed with the dead one. Left to try: let that leader append a
 suspension once a quorum has stored its first entry. That changes when a membership may change, so it needs a model with more terms.
 
+Another independent tester (a model) rebooted both running voters, 4 s apart. The second waited for the dead member, in three of three runs. The probable cause is that the witness
+has named the first reboot's survivor, and a renewal of the suspension needs a commit. No fix was attempted.
+
 **Tests.** `PendingSuspensionTest`, and `LostSecondZoneTest.CopyContinuesAfterAPowerLossOfTheFollower` and `OfTheLeader`. With a dead primary, those two
-are expected failures.
+are expected failures, and so is `CopyContinuesAfterPowerLossesOfBothVotersInTurn` in both cases.

@@ -649,6 +649,23 @@ TEST_P(LostSecondZoneTest, CopyContinuesAfterAPowerLossOfTheLeader) {
   expect_copy_after_power_loss(/*is_leader_lost=*/true);
 }
 
+// An expected failure: see README.md#known-issues.
+TEST_P(LostSecondZoneTest, CopyContinuesAfterPowerLossesOfBothVotersInTurn) {
+  ASSERT_NO_FATAL_FAILURE(start_blocked_copy());
+  const Membership membership = get_membership(*find_waiting_leader());
+  for (Machine& machine : cluster.get_machines()) {
+    if (const Member* member = find_member_at(membership, machine);
+        machine.is_running() && member != nullptr && member->is_voter) {
+      machine.lose_power();
+      machine.start_process();
+      world.run_for(4s);
+    }
+  }
+  network.set_message_filter({});
+  const bool is_promoted = wait_until_voter(new_machine, shard);
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_promoted), "is_promoted");
+}
+
 TEST_P(LostSecondZoneTest, LearnerInTheSharedZoneRestartsNothingAndCanBeSuperseded) {
   ASSERT_NO_FATAL_FAILURE(stage_new_machine("zone0"));
   EXPECT_FALSE(world.run_until([&] { return Cluster::find_primary(shard) != nullptr; }, 5s));
