@@ -330,7 +330,8 @@ ExecutionResult Executor::execute_watch(const Request& request, Attempt& attempt
     attempt.output.truncate_to(reply_offset);
     make_reply_writer(attempt).write_ok();
     session.transaction.fail_watch();
-  } else if (unit.outcome.refusal && session.transaction.count_watches() > 0) {
+  } else if ((unit.outcome.refusal || (result.is_refused && !session.is_proxied)) &&
+             session.transaction.count_watches() > 0) {
     session.transaction.fail_watch();  // A pipelined EXEC must not rely on the earlier keys alone.
   }
   return result;

@@ -79,6 +79,13 @@ TEST_F(TransactionTest, ReplacedShardNoLongerServesItsSlots) {
   EXPECT_THAT(client.run_command({"KEYS", "*"}), StartsWith("-CLUSTERDOWN "));
 }
 
+TEST_F(TransactionTest, RedirectedSecondWatchFailsTheTransaction) {
+  ASSERT_EQ(client.run_command({"WATCH", key}), "OK");
+  ASSERT_THAT(client.run_command({"WATCH", make_key(kForeignSlot)}), StartsWith("-MOVED "));
+  EXPECT_EQ(client.run_transaction({{"SET", key, "sold"}}), "nil");
+  EXPECT_EQ(client.run_transaction({{"SET", key, "sold"}}), "[OK]");
+}
+
 TEST_F(TransactionTest, GoRedisGetsTheRedirectOfAWatchWithItsNextCommand) {
   ASSERT_THAT(replica_client.run_command({"WATCH", key}), testing::StartsWith("-MOVED "));
   ASSERT_EQ(replica_client.run_command({"CLIENT", "SETINFO", "LIB-NAME", "go-redis(,go1.25)"}),
