@@ -16,6 +16,7 @@
 #include "server/monitoring_endpoint.h"
 #include "server/server_tls.h"
 #include "server/users_file.h"
+#include "util/heap.h"
 #include "util/text_file.h"
 
 namespace slotkv {

@@ -9,10 +9,6 @@
 #include "util/text_file.h"
 #include "util/thread_start.h"
 
-// Null in programs that are linked without jemalloc.
-extern "C" [[gnu::weak]] int mallctl(const char* name, void* old_value, size_t* old_size,
-                                     void* new_value, size_t new_size);
-
 namespace slotkv {
 namespace {
 
@@ -80,23 +76,6 @@ Result<std::jthread> start_hangup_handler(std::function<void()> handler) {
           handle();
         }
       });
-}
-
-void start_allocator_thread() {
-  if (bool is_enabled = true; mallctl != nullptr) {
-    mallctl("background_thread", nullptr, nullptr, &is_enabled, sizeof(is_enabled));
-  }
-}
-
-size_t read_heap_bytes() {
-  size_t heap_bytes = 0;
-  if (mallctl != nullptr) {
-    uint64_t epoch = 0;  // Writing it refreshes jemalloc's statistics.
-    size_t value_size = sizeof(heap_bytes);
-    mallctl("epoch", nullptr, nullptr, &epoch, sizeof(epoch));
-    mallctl("stats.allocated", &heap_bytes, &value_size, nullptr, 0);
-  }
-  return heap_bytes;
 }
 
 ProcessUsage read_process_usage() {

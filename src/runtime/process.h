@@ -35,12 +35,7 @@ Result<std::jthread> start_hangup_handler(std::function<void()> handler);
 Result<std::jthread> start_thread_with_blocked_signals(
     std::function<void(const std::stop_token&)> run);
 
-// Starts jemalloc's thread, which returns freed pages to the kernel in an idle process too.
-void start_allocator_thread();
-
 ProcessUsage read_process_usage();
-// Zero without jemalloc.
-size_t read_heap_bytes();
 
 // Replaces the file atomically, so that a reader never finds it empty.
 Status write_pid_file(const std::string& path);

@@ -12,6 +12,7 @@
 #include "server/monitoring_endpoint.h"
 #include "server/server_resources.h"
 #include "server/stored_requests.h"
+#include "util/heap.h"
 #include "wal/disk_scheduler.h"
 
 namespace slotkv {

@@ -6,6 +6,7 @@
 #include "commands/server_context.h"
 #include "launch/own_command.h"
 #include "replication/replicated_log.h"
+#include "runtime/cgroup_limits.h"
 #include "runtime/core_binder.h"
 #include "runtime/process.h"
 #include "runtime/termination_signals.h"
@@ -38,6 +39,9 @@ NodeReport describe_node(const ServedNode& node) {
   return report;
 }
 
+// Reading ahead takes three segments of the log instead of one.
+constexpr uint64_t kMinReadAheadMemoryBytes = 512 * kMiB;
+
 }  // namespace
 
 Server::Server(ServerOptions options, ServerResources resources)
@@ -49,7 +53,8 @@ Server::Server(ServerOptions options, ServerResources resources)
       peers_(poller_, std::move(resources.peer_options)),
       log_(*options_.log_directory, options_.log_path, open_posix_directory,
            {.durability = options_.settings.durability,
-            .reads_ahead = true,
+            .reads_ahead =
+                read_cgroup_memory_limit().value_or(UINT64_MAX) >= kMinReadAheadMemoryBytes,
             .read_free_bytes = [this] { return read_available_bytes(options_.log_path); },
             .read_clock = read_monotonic_clock},
            generate_random_seed()) {}

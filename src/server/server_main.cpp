@@ -10,6 +10,7 @@
 #include "runtime/stderr_log.h"
 #include "runtime/termination_signals.h"
 #include "server/assigned_nodes.h"
+#include "util/heap.h"
 #include "util/log.h"
 #include "util/text_file.h"
 #include "wal/posix_file_system.h"

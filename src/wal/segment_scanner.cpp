@@ -1,15 +1,17 @@
 #include "wal/segment_scanner.h"
 
 #include <algorithm>
-#include <array>
 #include <deque>
 
+#include "util/byte_size.h"
+#include "util/heap.h"
 #include "wal/read_ahead.h"
 
 namespace slotkv {
 namespace {
 
 constexpr size_t kReadAheadSegmentCount = 3;
+constexpr uint64_t kMinReleasedBytes = 4 * kMiB;
 
 class SegmentScanner {
  public:
@@ -21,7 +23,7 @@ class SegmentScanner {
         synced_batch_count_(request.inherited_batch_count) {}
 
   Result<ScannedLog> scan_log(std::span<const uint64_t> numbers) {
-    std::array<ByteBuffer, kReadAheadSegmentCount> buffers;
+    std::vector<ByteBuffer> buffers(request_.reads_ahead ? kReadAheadSegmentCount : 1);
     std::deque<std::future<Status>> reads;
     for (size_t index = 0; index < numbers.size(); ++index) {
       for (size_t next = index + reads.size();
@@ -46,6 +48,8 @@ class SegmentScanner {
     return std::move(log_);
   }
 
+  uint64_t get_scanned_bytes() const { return scanned_bytes_; }
+
  private:
   Error make_error_at(const LogCursor& cursor, std::string_view reason) const {
     return make_corruption_error(format_file_name(request_.kind, cursor.segment_number),
@@ -53,6 +57,7 @@ class SegmentScanner {
   }
 
   Status scan_segment(uint64_t number, std::string_view contents) {
+    scanned_bytes_ += contents.size();
     SLOTKV_ASSIGN_OR_RETURN(const uint64_t salt,
                             read_segment_salt(request_.kind, contents, number));
     const LogCursor start =
@@ -110,6 +115,7 @@ class SegmentScanner {
   BatchVisitor& visitor_;
   ScannedLog log_;
   uint64_t synced_batch_count_;
+  uint64_t scanned_bytes_ = 0;
 };
 
 }  // namespace
@@ -121,7 +127,13 @@ Result<ScannedLog> scan_segments(FileSystem& file_system, const ScanRequest& req
   std::vector<uint64_t> numbers = find_file_numbers(request.kind, names);
   std::erase_if(numbers, [&](uint64_t number) { return number < first_number; });
   SLOTKV_RETURN_IF_ERROR(require_file(request.kind, first_number, names));
-  return SegmentScanner(file_system, request, visitor).scan_log(numbers);
+  SegmentScanner scanner(file_system, request, visitor);
+  Result<ScannedLog> log = scanner.scan_log(numbers);
+  // The keyspace that is loaded next maps its own pages, and so cannot reuse those of the buffers.
+  if (scanner.get_scanned_bytes() >= kMinReleasedBytes) {
+    release_free_heap_pages();
+  }
+  return log;
 }
 
 }  // namespace slotkv

@@ -169,3 +169,16 @@ def test_message_to_many_subscribers_stays_within_the_output_limit(
     primary.execute("PUBLISH", "seat-map", "x" * message_bytes)
     assert all(len(subscriber.read_reply()[2]) == message_bytes for subscriber in subscribers)
     assert read_peak_rss_bytes(primary) - initial_bytes < 20 * MIB
+
+
+def test_restart_does_not_keep_the_buffers_of_the_log(start_shard):
+    shard, client = start_shard(512)
+    data_bytes = 160 * MIB  # Less than checkpoint-log-size, so all of it is in the log.
+    for index in range(data_bytes // 2**16):
+        client.execute("SET", f"key:{index}", "x" * 2**16)
+    shard.wait_until_replicated()
+    [replica, _] = shard.get_replicas()
+    replica.restart()
+    shard.wait_until_replicated()
+    # The log's buffers take over 96 MiB, but only before the data is loaded.
+    assert read_peak_rss_bytes(replica) < data_bytes + 128 * MIB
