@@ -32,8 +32,9 @@ The tests are `test_promotion_detects_a_promoted_server_that_no_mirror_has_seen`
 | An import's link took the successor's synchronization | The same | `test_link_without_a_port_explains_no_synchronization` |
 | A new primary's synchronizations were discarded | The record has each server's count of full ones, and links must explain the increase | `test_promotion_counts_the_full_synchronizations_of_a_new_primary` |
 | Without its source, a mirror stored no record, so two reconnections needed the flag | It updates the stored state whenever the records change | `test_mirror_stores_the_reconnections_while_its_source_is_lost` |
+| Two reconnections between two checks of a running mirror needed the flag | Closed links do not count if `sync_full` is unchanged since that process's last check | `test_running_mirror_accepts_reconnections_between_two_checks` |
 
-The cost is one more write of the state for each synchronization, and the flag after the removal of a replica that could not be fenced.
+The last fix misses a server that got its data elsewhere, and attaches and leaves between two checks. The other cost is one more write of the state for each synchronization, and the flag after the removal of a replica that could not be fenced.
 
 **Open after a failover.** One full synchronization, one partial one and one link are also what a replica leaves that attaches before the promotion and reconnects because of it. Refusing that would refuse an
 ordinary switch, so another replica's link can hide the successor. The expected failure is `test_promotion_detects_a_promoted_server_beside_a_link_of_a_new_primary`.

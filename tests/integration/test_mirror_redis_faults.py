@@ -2,6 +2,7 @@
 
 import re
 import shutil
+import signal
 import socket
 from concurrent.futures import ThreadPoolExecutor
 from types import SimpleNamespace
@@ -601,20 +602,47 @@ def test_promotion_detects_a_promoted_server_beside_a_link_of_a_new_primary(
     assert "--confirm-primary" in result.stderr
 
 
+def wait_for_target_check(primary):
+    def count_checks():
+        return int(re.search(r"client\|list:calls=(\d+)", primary.execute("INFO", "all"))[1])
+
+    min_count = count_checks() + 2
+    wait_until(lambda: count_checks() >= min_count, "the mirror has finished a check")
+
+
 def test_mirror_stores_the_reconnections_while_its_source_is_lost(replicated_target):
     source, primary, replica, mirror = replicated_target
     for node in source.nodes:
         node.pause()
 
-    def count_checks():
-        return int(re.search(r"client\|list:calls=(\d+)", primary.execute("INFO", "all"))[1])
-
     for _ in range(2):
         reconnect_replica(primary, replica)
-        min_count = count_checks() + 2
-        wait_until(lambda count=min_count: count_checks() >= count, "the mirror sees the link")
+        wait_for_target_check(primary)
 
     mirror.promote_unplanned()
+
+
+@pytest.mark.parametrize("has_successor", [False, True])
+def test_running_mirror_accepts_reconnections_between_two_checks(
+    replicated_target, start_reference, has_successor
+):
+    _, primary, replica, mirror = replicated_target
+    mirror.process.send_signal(signal.SIGSTOP)
+    for _ in range(2):
+        reconnect_replica(primary, replica)
+    if has_successor:
+        successor = start_reference("valkey")
+        successor.replicate_from(primary)
+        successor.execute("REPLICAOF", "NO", "ONE")
+        wait_until(lambda: "connected_slaves:1" in primary.execute("INFO"), "it is not listed")
+
+    mirror.process.send_signal(signal.SIGCONT)
+
+    wait_for_target_check(primary)
+    if has_successor:
+        assert_promotion_needs_confirmation(mirror)
+    else:
+        mirror.promote_planned()
 
 
 def test_promoted_server_that_only_sentinel_knows_is_asked(

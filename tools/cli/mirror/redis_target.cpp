@@ -243,6 +243,7 @@ class RedisTarget final : public MirrorTarget {
     fenced_servers_.set_servers(state.fenced_servers);
     sync_record_ = state.sync_record;
     sync_history_.clear();
+    full_sync_history_.clear();
   }
 
   Status lift_fence(bool skips_unreachable) override {
@@ -301,7 +302,13 @@ class RedisTarget final : public MirrorTarget {
     SyncRecord& record = sync_record_ ? *sync_record_ : sync_record_.emplace();
     topology.info = info.text;
     fence_new_members(topology);
-    record.update_counts(info.text, links.text, fenced_members_);
+    // A new replica needs a full synchronization, so known ones have made any others.
+    const std::string history =
+        format_text("{} {}", client::find_info_field(info.text, "run_id").value_or(""),
+                    client::find_info_field(info.text, "sync_full").value_or(""));
+    record.update_counts(
+        info.text, links.text, fenced_members_,
+        /*ignores_closed_links=*/std::exchange(full_sync_history_, history) == history);
     std::erase_if(record.full_sync_counts, [&](const FullSyncCount& server) {
       return std::ranges::count(fenced_servers_.get_servers(), server.run_id,
                                 &FencedServer::run_id) == 0;
@@ -596,6 +603,7 @@ class RedisTarget final : public MirrorTarget {
   bool has_reported_marker_refusal_ = false;
   std::set<Endpoint> fenced_members_;
   std::string sync_history_;                       // Of a standalone primary.
+  std::string full_sync_history_;                  // Of that primary, at the last check.
   std::set<Endpoint> unverified_members_;          // Since the last change of `sync_history_`.
   std::map<Endpoint, MonotonicTime> retry_times_;  // Of the members that could not be fenced.
   std::map<Endpoint, std::pair<std::string, MonotonicTime>> open_slots_;

@@ -8,7 +8,8 @@
 namespace slotkv::cli {
 
 void SyncRecord::update_counts(std::string_view info, const std::string& links,
-                               const std::set<Endpoint>& fenced_replicas) {
+                               const std::set<Endpoint>& fenced_replicas,
+                               bool ignores_closed_links) {
   const auto get_field = [&](const char* name) {
     return client::find_info_field(info, name).value_or("");
   };
@@ -19,13 +20,14 @@ void SyncRecord::update_counts(std::string_view info, const std::string& links,
   const int64_t new_replica_count = count_replica_synchronizations(info);
   const std::vector<Endpoint> replicas = list_link_endpoints(info);
   const int64_t full_sync_count = update_full_sync_count(info);
+  int64_t sync_count = 0;
   if (is_new_primary) {
     // Its promotion has made its own replicas reconnect, so partial synchronizations prove nothing.
     const std::set<Endpoint> distinct_replicas(replicas.begin(), replicas.end());
-    unassigned_count += std::max<int64_t>(full_sync_count, std::ssize(distinct_replicas));
+    sync_count = std::max<int64_t>(full_sync_count, std::ssize(distinct_replicas));
     assigned_client_ids.clear();
   } else {
-    unassigned_count += new_replica_count - (new_total_count < total_count ? 0 : replica_count);
+    sync_count = new_replica_count - (new_total_count < total_count ? 0 : replica_count);
   }
   total_count = new_total_count;
   replica_count = new_replica_count;
@@ -41,6 +43,8 @@ void SyncRecord::update_counts(std::string_view info, const std::string& links,
     (std::ranges::count(old_client_ids, fields["id"]) > 0 ? assigned_client_ids : new_client_ids)
         .push_back(fields["id"]);
   }
+  unassigned_count +=
+      ignores_closed_links ? std::min<int64_t>(sync_count, std::ssize(new_client_ids)) : sync_count;
   // CLIENT LIST does not show a replica's port, so only the number of such links is known.
   const auto fenced_link_count = std::ranges::count_if(
       replicas, [&](const Endpoint& replica) { return fenced_replicas.contains(replica); });

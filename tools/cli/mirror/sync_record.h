@@ -29,9 +29,9 @@ struct SyncRecord {
   std::vector<FullSyncCount> full_sync_counts;   // Of the servers that can become the primary.
 
   // `info` is a reply to INFO with commandstats, and `links` that to a later CLIENT LIST TYPE
-  // replica.
+  // replica. With `ignores_closed_links`, no more synchronizations count than there are new links.
   void update_counts(std::string_view info, const std::string& links,
-                     const std::set<Endpoint>& fenced_replicas);
+                     const std::set<Endpoint>& fenced_replicas, bool ignores_closed_links);
   // Returns the increase since the previous call for the server of `info`, or zero for the first.
   int64_t update_full_sync_count(std::string_view info);
 
