@@ -31,6 +31,12 @@ const TransactionTable::Prepare* find_overdue_prepare(const TransactionTable& ta
              : nullptr;
 }
 
+// An available decider resolves an overdue prepare at once.
+bool has_stalled_decider(const TransactionTable::Prepare& prepare, UnixTime now,
+                         const NodeSettings& settings) {
+  return now - prepare.record.prepare_time >= prepare.record.timeout + settings.unavailable_timeout;
+}
+
 Status decode_commands(std::string_view commands, const KeyHasher& hasher, size_t max_bytes,
                        RequestList& requests) {
   // The list takes as much memory as that of an EXEC.
@@ -263,9 +269,10 @@ void Executor::run_fence_part(Unit& unit, Attempt& attempt, ReplyWriter& reply) 
   const bool had_fence = fences_.has_fence(header.id);
   const bool is_blocked = transactions_.has_prepares() ||
                           (header.kind == PartKind::kAddFence && fences_.has_exclusive_fence());
-  // An overdue prepare may last for any time, so it must delay no other prepare.
+  // The prepare of a stalled decider may last for any time, so it must delay no other prepare.
   if (header.kind == PartKind::kRemoveFence ||
-      find_overdue_prepare(transactions_, shard_time_) != nullptr) {
+      (transactions_.has_prepares() &&
+       has_stalled_decider(transactions_.get_prepares().front(), shard_time_, node_.settings))) {
     fences_.remove_fence(header.id, now);
   } else {
     fences_.add_fence(header.id, get_lock_wait(attempt.session).start_time + header.timeout,
@@ -389,10 +396,8 @@ Admission Executor::admit_part(const Unit& unit, Attempt& attempt) {
       if (overdue != nullptr) {
         attempt.session.lock_wait->retry_time = node_.now.monotonic + kStalledPollInterval;
       }
-      // An available decider resolves an overdue prepare at once.
       if (admission.refusal && !prepares.empty() &&
-          shard_time_ - prepares.front().record.prepare_time >=
-              prepares.front().record.timeout + node_.settings.unavailable_timeout) {
+          has_stalled_decider(prepares.front(), shard_time_, node_.settings)) {
         admission.refusal = Error{std::string(kStalledDeciderRefusal)};
       }
       return admission;

@@ -195,6 +195,22 @@ TEST_F(FencedOperationTest, FencesOfADeadProxyExpire) {
   EXPECT_LT(load.max_latency, 100ms);
 }
 
+// An overloaded proxy leaves such prepares all the time.
+TEST_F(FencedOperationTest, FenceWaitsForAnOverduePrepareOfAnAvailableDecider) {
+  BlockingClient writer = dashboard_proxy.connect();
+  ASSERT_EQ(writer.run_transaction(make_checkout(0)), "[OK, OK, OK]");
+  run_load_for(20ms);
+  proxy.pause_process(10s);
+  const Duration start_time = world.get_elapsed();
+  dashboard.send_command({"FLUSHALL"});
+  world.run_for(10ms);
+  writer.send_command({"MSET", make_key(0, 0), "1", make_key(1, 0), "1"});
+
+  EXPECT_EQ(dashboard.receive_text(), "OK");
+  EXPECT_LT(world.get_elapsed() - start_time, 2 * kDefaultPrepareTimeout);
+  EXPECT_EQ(writer.receive_text(), "OK");
+}
+
 TEST_F(FencedOperationTest, ListingBesideADeadShardAddsNoFence) {
   for (Machine* machine : cluster.get_shards()[3].machines) {
     machine->kill_process();
