@@ -19,3 +19,5 @@ message, and works with a proxy of 0.4.0. Syncing the entries with messages woul
 **Open.** The tester then found a remainder without a silent loss. A proxy connection keeps the highest position that it has seen of each shard. If that is a
 lost entry, its `PUBSUB FOLLOW` names an index beyond the log, so consumers wait 10 s and close their subscribers.
 `test_publisher_forgets_the_positions_of_lost_entries` is an expected failure. Untried: keep the position of the message's own reply.
+By the code, that would pass this test but not fix the bug: if the first message after the loss is for another shard, it still names the lost position. Also untried: a
+consumer asks the source for a barrier, and drops a predecessor that lies beyond it.

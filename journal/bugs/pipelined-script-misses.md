@@ -16,6 +16,7 @@ The tester's scripts then took 0.1 s on each route, and 0.03 s beside the slow s
 
 **Cost.** A shard that was cut off can answer `NOSCRIPT` for 100 ms longer after its return. Each request has one more comparison, and each connection 16 bytes.
 
-**Not changed.** Through a proxy that lacks the script too, each pipelined miss still takes one round while other shards answer.
+**Open.** Through a proxy that lacks the script too, each pipelined miss still takes one round while other shards answer, because the node does not learn when it
+reached the proxy. `MissingScriptTest.SlowShardDelaysFewMisses` is an expected failure.
 
 **Tests.** `MissedScriptTest.PipelinedMissesShareRounds` and `MissedScriptTest.IsolatedShardDelaysConsecutiveMissesOnce`.
