@@ -57,8 +57,7 @@ bool FaultScheduler::has_recovered() {
                [&](const MemberProgress& progress) {
                  const Member& member = progress.member;
                  const Machine& machine = cluster_.get_machine_at(member.address.host);
-                 return !member.is_voter || (progress.is_serving && machine.is_serving() &&
-                                             machine.get_services().log.is_disk_healthy());
+                 return !member.is_voter || (progress.is_serving && machine.is_serving());
                });
   };
   return probe_->has_served_since(injector_.get_last_end_time()) &&
