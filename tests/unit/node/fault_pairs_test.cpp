@@ -118,7 +118,7 @@ TEST_F(SlowDisksTest, StallOfSeveralSyncsSuspendsNoVoter) {
 
 TEST_F(SlowDisksTest, PermanentStallSuspendsTheVoter) {
   other_replica.stall_disk(3600s);
-  EXPECT_TRUE(write_until_suspended(17s));
+  EXPECT_TRUE(write_until_suspended(3s));
 }
 
 // The first fault, and whether the second one hits the primary.
