@@ -205,6 +205,7 @@ code of its time, and the [manual](../docs/README.md) describes the present prod
 - [Independent promise check](promise-check.md)
 - [Review of the tests and promises that 0.5.0 changed](review-tests-of-0.5.0.md)
 - [Review of the tests and promises that the last fixes of 0.5.0 changed](review-tests-of-the-last-fixes.md)
+- [The earlier, stricter checks on the code of 0.5.0, and a review before its release](review-stricter-checks.md)
 - [Tests that failed on correct behaviour](test-setup-corrections.md)
 - [The duration of CI](ci-duration.md)
 

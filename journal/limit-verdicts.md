@@ -1,7 +1,7 @@
 # Verdicts on the documented limits of 0.4.0
 
 The manual and journal of 0.4.0 listed limits that had no bug report, no proof and no design decision behind them. A developer (a model) compared each with
-today's code, manual and journal. No program was changed. **Every fix in an open row is untried.**
+today's code, manual and journal. The rows include the later fixes. **A fix in an open row is untried, unless the row names an attempt.**
 
 The figures are from real processes on a loaded machine, and the new expected failures are in `tests/integration/test_documented_limits.py`. Of the named tests of
 fixes, the Python ones were run again. The C++ ones were not.
@@ -27,8 +27,8 @@ fixes, the Python ones were run again. The C++ ones were not.
 | A write after a pause with stopped clocks takes effect at the earlier time if the primary fails | Failed attempt | [`drop-late-entries.patch`](bugs/pause-with-stopped-clocks.md) starves writes or misses short pauses. A round trip before every write would fix it, and was not built. `WriteAfterAMissedPauseHasNoEffectIfThePrimaryDies` is an expected failure |
 | A replica returns an expired key after a forward correction | Fixed | [Its bound includes the correction](bugs/replica-misses-forward-correction.md): `ForwardStepExpiryTest` |
 | One wrong clock shifts expiry by 100 ms, or 450 ms more | Failed attempt | [`shorter-missed-pause.patch`](bugs/wrong-clock-shifts-expiry.md) leaves 222 ms. A full fix needs a round trip before every write with a relative lifetime. `SmallClockJumpExpiresNoHoldEarly` and `StoppedClocksKeepNoHoldAlive` are expected failures |
-| A restore or promotion has the later of two close writes without the earlier | Impossible | While the follower delays no write. Shifting one shard's events by less than the one-way delay, and its links' delays to match, changes no observation but reverses the order ([proof](bugs/restore-order-depends-on-clocks.md)). That note also has the part after a new primary's restart, which is **open**: it needs commit times in the log |
-| A standby's readers see part of a transaction | Fixed | On slotkv: `test_readers_and_backups_get_whole_transactions_under_load`. A Redis target is a known issue |
+| A restore or promotion has the later of two close writes without the earlier | Impossible | While the follower delays no write. Shifting one shard's events by less than the one-way delay, and its links' delays to match, changes no observation but reverses the order ([proof](bugs/restore-order-depends-on-clocks.md)). That note also has the part after a new primary's restart, which is **open** after [a failed attempt](../experiments/commit-times-after-restart.patch): it needs commit times in the log |
+| A standby's readers see part of a transaction | Fixed | On slotkv: `test_readers_and_backups_get_whole_transactions_under_load`. On a standalone Redis target [up to 32 MiB](bugs/redis-reader-saw-half-a-transaction.md). A Redis cluster is a known issue, with a proof |
 | A scan across a change of the cluster secret | Fixed | [A member defers a cursor of another seed](bugs/scan-hangs-after-secret-rotation.md): `test_iterations_alternate_between_members_after_a_secret_rotation` |
 | `backup-status` lists unserved slots as restorable, and one `FLUSHALL` twice | Fixed | `test_reserved_slots_are_never_restored_as_empty`, `test_each_flush_of_a_proxy_is_one_event_beside_migrations`. A direct client's flushes of several primaries have no common ID, and equal those of several clients, so they cannot be joined exactly |
 | Of several files with one key, the last wins | Fixed | [They are refused](bugs/stale-file-overrides-newer-one.md) without `--allow-incomplete`: `test_older_file_of_a_replica_is_refused_after_a_restart` |
@@ -55,7 +55,7 @@ fixes, the Python ones were run again. The C++ ones were not.
 |---|---|---|
 | The p99 at 120 shards, the CPU targets and the scale-out | Failed attempt | [Improved, and still missed](where-the-time-goes.md). That entry lists what is left to build |
 | The mirror lags 0.5 to 1.1 s at a tenth of the load | **Open** | Measure the full rate. Fix: send effects instead of whole values (`tools/cli/mirror/change_encoder.cpp`) |
-| Buffers outside `maxmemory` can take about 2 GiB | **Open** | Most now [follow a cgroup's limit](bugs/limits-of-one-node-do-not-add-up.md). Fix: do so for the 256 MiB of one write, which is a known issue. A full shard must answer `OOM`, because an eviction would lose a write |
+| Buffers outside `maxmemory` can take about 2 GiB | **Open** | Most now [follow a cgroup's limit](bugs/limits-of-one-node-do-not-add-up.md), as do [kept replies](bugs/reply-history-exceeds-cgroup.md), [TLS](bugs/tls-handshakes-exceed-cgroup.md) and [a restart](bugs/restart-exceeds-cgroup.md). Fix: do so for the 256 MiB of one write, which is a known issue. A full shard must answer `OOM`, because an eviction would lose a write |
 
 ## Observations and untested areas
 
@@ -63,7 +63,7 @@ fixes, the Python ones were run again. The C++ ones were not.
 |---|---|---|
 | A run with three old disks lost 70 writes | **Open** | Outside the fault model, and [not reproduced](copy-order.md#the-simulation). To do: repeat it, and count the keys of each copy before the plan |
 | A `partial_transaction` and a truncated violation on separate machines | **Open** | Their records are lost, so neither can be decided. The suspected errors of [the checker](separate-machines.md) and [the generator](tail-at-120-shards.md) are fixed. To do: fetch the history of every such run |
-| `make faults` had not run on the last commit | **Open** | A later run had 156 passes and one failure, a recount over the reply limit. `tests/faults/checked_load.py` now limits that listing. To do: run it on the final commit |
+| `make faults` had not run on the last commit | **Open** | A later run had 156 passes and one failure, a recount over the reply limit. `tests/faults/checked_load.py` now limits that listing. [A peak of `ZUNIONSTORE`](bugs/repeated-union-exceeds-expected-peak.md) fails about 1 in 20 runs. To do: run it on the final commit |
 | A restart took 108 s, and two runs of hot-slot spreading moved nothing | **Open** | To do: time the load of 18 GiB on a disk of 125 MiB/s, and count steal time as load (`src/node/loop_load_meter.cpp`) |
 | The mirror's untested cases | Fixed; **open** | A Redis cluster's failover and a forced recovery have tests (`test_mirror_follows_the_cluster_replica_of_a_dead_primary`, `test_standby_is_copied_again_after_a_forced_recovery`). To add: a promotion between a handoff and its activation, an added source shard, and a value over 64 MiB |
 | No test on real processes drops unsynced writes or tears blocks | Fixed | `test_history_under_power_losses_has_no_violation`. It can fail: see `test_checkers_report_the_loss_of_synced_data`, and with `--durability replicated` it reported lost writes. The flag files and the agent's files lose nothing in it |
@@ -81,7 +81,7 @@ fixes, the Python ones were run again. The C++ ones were not.
 | A server never runs two nodes of one shard, yet does until the agent moves one | **Open** | `cluster check` fails meanwhile. Stopping the second member was [rejected by reasoning](shared-servers.md#moves). Fix: a node refuses to join a shard that its server has, and the agent moves it first (`src/node/spare_node.cpp`, `src/supervisor/server_planner.cpp`) |
 | `read-only yes` permitted library changes | Fixed | `test_read_only_cluster_refuses_function_changes` |
 | Concurrent deciders exceeded `maxmemory` | Fixed | `PartMemoryTest.DecidersShareTheParticipantsFreeMemory` |
-| An acknowledged load or flush holds for the whole cluster, yet has exceptions | Fixed; **open** | The flush is fixed (`FlushOnANodeRemovesOnlyTheEarlierScriptsOfAProxy`). A cut-off shard still answers `NOSCRIPT` (`test_loaded_script_runs_on_a_shard_that_was_cut_off`). Fix: answer `UNKNOWN` as for libraries, and refuse loads beyond 4 MiB (`src/node/catalog_replicator_rounds.cpp`, `src/commands/scripts/script_catalog.cpp`). Applications could then [not start beside a stopped shard](script-catalog.md) |
+| An acknowledged load or flush holds for the whole cluster, yet has exceptions | Fixed; impossible; **open** | The flush is fixed (`FlushOnANodeRemovesOnlyTheEarlierScriptsOfAProxy`). A shard that missed a load now fetches the script. While it is cut off it must answer `NOSCRIPT` ([proof](bugs/missed-script-load.md), `test_loaded_script_runs_on_a_shard_that_was_cut_off`). Left to fix: refuse loads beyond 4 MiB (`src/commands/scripts/script_catalog.cpp`) |
 | The same command finishes interrupted work, yet three need more | Failed attempt; **open** | [An import that resumes without the flag loses keys](import-records.md#resuming-without-the-flag), so the manual now names it. Fix: register the freed node as a spare (`tools/cli/subcommands/fix_placement.cpp`). `promote` must refuse a target that may have lost writes |
 | A proxy's `SCAN` covers each slot once, yet restarts a migrated one | Fixed; **open** | [Fixed with a cluster secret](bugs/scan-repeats-migrated-slot.md). Without one it repeats keys, which Redis permits too |
 | `--to-shard` does not move slot groups, yet does | Fixed | The manual was ambiguous. A whole group moves, and part of one is refused: `test_to_shard_moves_a_slot_group_in_one_job` |

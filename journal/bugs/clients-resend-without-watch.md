@@ -31,5 +31,5 @@ a client that intends an unconditional transaction, which it must apply. No iden
 
 `ASSERT` and scripts carry their condition in the resent bytes. docs/guide/clients.md says so.
 
-**Test.** `tests/clients/test_resent_transaction.py`, which is expected to fail. ioredis and node-redis overwrite the seat after a redirect and
+**Test.** `tests/clients/test_resent_transaction.py`, which passes with the transaction guard. Without it, ioredis and node-redis overwrite the seat after a redirect and
 after a new slot map, and ioredis also after a lost connection to a node or a proxy. The same program passes without a fault.

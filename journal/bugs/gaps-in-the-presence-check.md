@@ -8,7 +8,7 @@
 | A rollback on a paused primary was undone, 33 of 82 times | It shared a version that its node had stored after the submission, but the abandoned change's node long before | It shares only a sequence above that of the first read of all shards since its submission |
 | A client gave up on a paused proxy within 5 ms, 28 of 30 times | The time in the backlog was rounded down by 10 ms | It is rounded up by the kernel's tick, if it exceeds one |
 
-**Open.** A connection's age is unknown on a Unix socket, where a half-close in the backlog of a paused proxy therefore still undoes a later change. A close
+**Open then,** and [fixed since](half-closed-change-in-the-backlog.md). A connection's age is unknown on a Unix socket, where a half-close in the backlog of a paused proxy therefore still undoes a later change. A close
 is safe there. The time of the last poll is no substitute: a stopped process returns from its poll without events. On TCP, an accept within two ticks (8 ms
 at 250 Hz) can count as immediate.
 
@@ -16,4 +16,4 @@ at 250 Hz) can count as immediate.
 a half-closed client's change gets `UNKNOWN` if another has changed that library up to two ticks before the connect.
 
 **Tests.** `PipelineThatStartsWithTheLaterContentDoesNotUndoIt`, `RollbackToAVersionThatItsNodeStoresLateIsNotUndone`, and
-`test_change_that_waits_in_the_backlog_of_a_paused_proxy_does_not_undo_a_later_one`, whose case with a Unix socket is an expected failure.
+`test_change_that_waits_in_the_backlog_of_a_paused_proxy_does_not_undo_a_later_one`.

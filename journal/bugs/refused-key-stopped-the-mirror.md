@@ -17,7 +17,7 @@ Holding the whole position back would keep transactions whole, but one key would
 **Cost.** With a refused key, positions are 200 ms apart. In three alternating runs against 0.4.0 on four shared cores, with 500,000 keys and 36,000 writes/s,
 the first copy took 1.46-1.59 s instead of 1.44-1.53 s, and the median lag was 58-64 ms instead of 55-60 ms.
 
-**Open.** Readers of the target can still see part of a transaction that spans slots. Each position would have to be one cross-shard transaction, which exceeds
-their size limits and does not exist in a Redis cluster. That was not tried. `test_standby_shows_no_half_of_a_transaction_across_its_shards` is an expected failure.
+**Open then,** and [fixed since](copy-of-a-standby-splits-transactions.md) except for a Redis cluster. Readers of the target can still see part of a transaction that spans slots. Each position would have to be one cross-shard transaction, which exceeds
+their size limits and does not exist in a Redis cluster. That was not tried. `test_standby_shows_no_half_of_a_transaction_across_its_shards` was an expected failure.
 
 **Tests.** `tests/integration/test_mirror_contents.py`, `test_position_refused_with_oom_is_superseded_by_a_deletion`, and `CommandGroupsTest`.

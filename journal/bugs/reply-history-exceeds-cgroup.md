@@ -12,4 +12,4 @@ hosts, and again after each restart, because the log's replay refills the histor
 **Cost.** Below a share of 3.5 GiB a member recovers fewer lost replies, and none of over about 0.5% of the share. Those writes get
 `UNKNOWN`. The other buffers' defaults are 4% lower there.
 
-**Tests.** `ReplyHistoryTest.KeepsNoMoreThanItsCapacityAfterAClear` and `MemoryDefaultsTest.LimitsSumToLessThanTheAvailableMemory`.
+**Tests.** `ReplyHistoryTest.KeepsNoMoreThanItsCapacityAfterAClear`, `LostReplyTest.NodeKeepsNoReplyBeyondItsHistoryLimit` and `MemoryDefaultsTest.LimitsSumToLessThanTheAvailableMemory`.

@@ -8,4 +8,4 @@
 
 **Cost.** None measured.
 
-**Tests.** `RoundsTheLowestCpuQuotaUpToCores` and `ReadsTheCpuQuotaOfVersionOne`. No test starts an agent under a quota, which needs root.
+**Tests.** `RoundsTheLowestCpuQuotaUpToCores` and `ReadsTheCpuQuotaOfVersionOne`. `test_default_server_count_follows_the_cpu_quota` starts an agent beside substituted cgroup files. No test covers the split of a server.
