@@ -1,6 +1,7 @@
 #include "simulation/clock_tolerance.h"
 
 #include <algorithm>
+#include <utility>
 
 namespace slotkv::simulation {
 namespace {
@@ -23,8 +24,10 @@ void ClockToleranceLog::record_conditions(ShardId shard_id, Duration time,
   shard.one_way_delay = std::max(shard.one_way_delay, conditions.one_way_delay);
   shard.round_trip = std::max(shard.round_trip, conditions.round_trip);
   // A sample bounds a clock only to within its round trip, so delay also preserves an error.
+  // No sample corrects it between two primaries either.
+  const Duration previous_time = std::exchange(shard.record_time, time);
   const auto update_fault = [&](bool is_present, Duration& fault_end_time) {
-    if (is_present || (time < fault_end_time && shard.round_trip > Duration{})) {
+    if (is_present || (previous_time < fault_end_time && shard.round_trip > Duration{})) {
       fault_end_time = end_time;
     }
     return time < fault_end_time;

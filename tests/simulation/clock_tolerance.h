@@ -47,6 +47,7 @@ class ClockToleranceLog {
     bool is_for_replicas = false;
   };
   struct ShardPeriods {
+    Duration record_time{};  // Of the last record_conditions.
     Duration wrong_clock_end_time{};
     Duration wrong_rate_end_time{};
     // The longest delays since the links last could carry a sample.

@@ -153,6 +153,19 @@ TEST(ClockToleranceLogTest, RetainsADelayOnlyWhileNoSampleCanFollowTheDelayedOne
   EXPECT_EQ(log.find_tolerance(shard_id, 2300ms, 2300ms), ClockTolerance{});
 }
 
+TEST(ClockToleranceLogTest, FaultOutlastsAnElectionOnlyIfNoPromptSampleHasCorrectedIt) {
+  ClockToleranceLog log;
+  const ShardId shard_id{1};
+  const ClockConditions delayed{.one_way_delay = 70ms, .round_trip = 70ms};
+  log.record_conditions(shard_id, 1s, {.has_wrong_clock = true});
+  log.record_conditions(shard_id, 1500ms, delayed);
+  EXPECT_EQ(log.find_tolerance(shard_id, 1500ms, 1500ms), (ClockTolerance{170ms, 170ms}));
+
+  log.record_conditions(shard_id, 2s, {});
+  log.record_conditions(shard_id, 2100ms, delayed);
+  EXPECT_EQ(log.find_tolerance(shard_id, 2100ms, 2100ms), ClockTolerance{});
+}
+
 TEST_F(HistoryCheckerTest, FindsAPartialImport) {
   Import& job = history.imports.emplace_back();
   job = {.id = "job",
