@@ -59,6 +59,7 @@ No model or seeded bug was run for this part.
 | `PermanentStallSuspendsTheVoter` | **Tightened** from 17 s to 3 s | The 17 s belonged to a fix that was undone |
 | `StallOfSeveralSyncsSuspendsNoVoter` | Now an expected failure | Its fix broke the recovery from two faults. It has a README row |
 | The simulator's expiry probe | Stricter | A replica no longer gets 25 ms |
+| The clock tolerance across an election | **Weaker**, accepted | The old check was wrong. A fault now outlasts a time without a serving primary only if a delay follows, which the guarantee permits |
 | The seeded bug `read-index-without-quorum` | Stricter | One named test must detect it |
 | `restart.pml` | As strict | The new rule is behind a switch, with a passing and a failing check |
 | A flush beside a dead shard | Stricter | It deletes nothing. The partial flush keeps its assertions, at a later fault |
