@@ -10,7 +10,7 @@ Another 2,329 seeds from 61002000 had only the features behind those failures. T
 
 | Earlier form | Result | Verdict |
 |---|---|---|
-| A final read neither waits for a primary nor repeats | No failure | **Restored.** A slow primary may still hand over at that moment, so examine such a failure before you blame the product |
+| A final read neither waits for a primary nor repeats | No failure | Restored, and **undone** as an error of the old check. In seed 42014119 a read came 0.4 ms into the handover of a slow primary, which loses nothing. The wait of 100 ms and the one repetition are back, unchanged |
 | The next single fault does not wait for healthy disks | No failure | **Restored.** The same caution applies, because the two faults can then overlap |
 | The clock tolerance drops an isolated primary's last delay | No failure | Kept. The old check demanded more than the guarantee: [110 ms against 198](bugs/slow-clock-extends-late-confirmation.md), and the primary still extrapolates in that way |
 | No subscriber is closed without a fault | 6 of 29 seeds from 61002000 fail with `--only pubsub,cross-shard,proxy` | Kept: an error of the old check. All six pass with the present one. The four that were read have a backlog of 8 or 16 KiB and a snapshot, which the manual lists as a cause |

@@ -168,15 +168,21 @@ class Auditor {
   }
 
  private:
-  Reply run_read(const Command& command) {
+  Reply run_read(const Command& command, bool may_retry = true) {
+    // A primary whose stall has just ended can be judged slow, and then transfers leadership.
     const std::string& key = command[command[0] == "XINFO" ? 2 : 1];
-    Machine* owner = cluster_.find_owner(compute_slot(key));
+    const Slot slot = compute_slot(key);
+    cluster_.get_world().run_until([&] { return cluster_.find_owner(slot) != nullptr; }, 100ms);
+    Machine* owner = cluster_.find_owner(slot);
     Reply reply{client::ReplyType::kError, "no primary"};
     if (owner != nullptr) {
       BlockingClient& client =
           clients_.try_emplace(owner->get_index(), cluster_.get_world(), *owner).first->second;
       client.send_command(command);
       reply = client.receive_reply();
+      if (may_retry && reply.has_error_code("MOVED") && cluster_.find_owner(slot) != owner) {
+        return run_read(command, /*may_retry=*/false);
+      }
     }
     if (reply.is_error() && !reply.has_error_code("WRONGTYPE") && reply.text != "ERR no such key") {
       cluster_.get_world().report_violation(
