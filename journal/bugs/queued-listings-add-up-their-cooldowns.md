@@ -12,6 +12,6 @@ attempt follows after the duration of the last. A proxy also remembers the lease
 **Tests.** `FencedOperationTest.QueuedListingsShareACooldown` took 10.2 s for 40 listings and the `SCAN`. The listings now take 2.5 s. In two runs of the tester's case, the last `KEYS` took
 2.6 and 3.8 s, and the `SCAN` under 0.1 s.
 
-**Cost.** While a proxy has a queue of `KEYS`, they pause cross-shard transactions for up to half of the time instead of 5%, and the pauses of several proxies add up.
+**Cost.** While a proxy has a queue of `KEYS`, they pause cross-shard transactions for up to half of the time instead of 5%, and the pauses of several proxies add up, [within a bound](listings-of-many-proxies-starve-writes.md).
 With 200 connections that repeat `KEYS` on two proxies, one run had 67 listings/s and 1,393 checkouts/s, against 249 and 1,183 without fences.
 After a slow listing, a shard or proxy that fails during the next one pauses transactions for the remembered lease, up to 2 s instead of 50 ms.

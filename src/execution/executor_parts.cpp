@@ -269,13 +269,15 @@ void Executor::run_fence_part(Unit& unit, Attempt& attempt, ReplyWriter& reply) 
   const bool had_fence = fences_.has_fence(header.id);
   const bool is_blocked = transactions_.has_prepares() ||
                           (header.kind == PartKind::kAddFence && fences_.has_exclusive_fence());
+  const bool is_declined =
+      header.kind == PartKind::kAddFence && !had_fence && !fences_.admit_listing_fence(now);
   // The prepare of a stalled decider may last for any time, so it must delay no other prepare.
-  if (header.kind == PartKind::kRemoveFence ||
+  if (header.kind == PartKind::kRemoveFence || is_declined ||
       (transactions_.has_prepares() &&
        has_stalled_decider(transactions_.get_prepares().front(), shard_time_, node_.settings))) {
     fences_.remove_fence(header.id, now);
   } else {
-    fences_.add_fence(header.id, get_lock_wait(attempt.session).start_time + header.timeout,
+    fences_.add_fence(header.id, now, get_lock_wait(attempt.session).start_time + header.timeout,
                       header.kind == PartKind::kAddFlushFence);
     if (Admission admission = is_blocked ? wait_for_lock({}, unit, attempt) : Admission{};
         admission.wait_reason != WaitReason::kNone) {
@@ -288,7 +290,8 @@ void Executor::run_fence_part(Unit& unit, Attempt& attempt, ReplyWriter& reply) 
     outcome_sum += peer.applied_sequence.value;
   }
   reply.write_array_header(4);
-  reply.write_integer(is_blocked ? -1 : static_cast<int64_t>(outcome_sum & INT64_MAX));
+  const int64_t version = is_blocked ? -1 : static_cast<int64_t>(outcome_sum & INT64_MAX);
+  reply.write_integer(is_declined ? kDeclinedFenceSum : version);
   reply.write_count(fences_.count_added_exclusive_fences());
   reply.write_integer(fences_.compute_cooldown(now) / 1ms);
   reply.write_integer(had_fence ? 1 : 0);

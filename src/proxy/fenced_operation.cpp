@@ -171,6 +171,12 @@ std::optional<ClusterOperation::Round> FencedOperation::end_attempt(
         "transaction may remain. Repeat the command");
     return std::nullopt;
   }
+  // A declined attempt has not run, so it does not count as a failed one.
+  if (std::ranges::any_of(initial_versions_, [](const auto& entry) {
+        return entry.second.outcome_sum == kDeclinedFenceSum;
+      })) {
+    return schedule_attempt();
+  }
   if (++failed_attempt_count_ >= kMinAttemptCount &&
       proxy_.now - first_attempt_time_ >= proxy_.settings.retry_timeout) {
     reply.write_error(make_error(

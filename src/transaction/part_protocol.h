@@ -58,6 +58,8 @@ inline constexpr std::string_view kStalledDeciderRefusal = "TXCONFLICT the decid
 // has been recovered. Retry with a longer `timeout`.
 inline constexpr std::string_view kStaleVoteCode = "TXSTALE";
 inline constexpr std::string_view kExpiredVoteRefusal = "TXSTALE a key has expired since the vote";
+// Replaces the sum in the reply to a kAddFence that the primary has declined.
+inline constexpr int64_t kDeclinedFenceSum = -2;
 inline constexpr std::string_view kFenceRefusal = "TXSTALE a listing or flush has fenced the shard";
 // Two causes of kStaleVoteCode that the next attempt must address. The first is followed by pairs
 // of a participant's ID and the PartHeader::allowance_bytes that it needs, and the second by the

@@ -154,6 +154,37 @@ TEST_F(FencedOperationTest, QueuedListingsShareACooldown) {
   EXPECT_LT(load.max_latency, base_latency + 2 * kListingLease);
 }
 
+TEST_F(FencedOperationTest, QueuedListingsOfManyProxiesDoNotStarveTransactions) {
+  TransactionLoad checkouts{world, proxy, 4,
+                            [this](uint64_t number) { return make_checkout(number % 40); }};
+  std::list<ProxyMachine> proxies;
+  std::list<BlockingClient> readers;
+  for (int proxy_index = 0; proxy_index < 16; ++proxy_index) {
+    proxies.emplace_back(cluster);
+    for (int index = 0; index < 300; ++index) {
+      readers.push_back(proxies.back().connect());
+    }
+  }
+  world.run_for(500ms);
+  for (BlockingClient& reader : readers) {
+    reader.send_command({"KEYS", "*0"});
+  }
+  for (const Duration end_time = world.get_elapsed() + 60s;
+       !readers.empty() && world.get_elapsed() < end_time; world.run_for(1ms)) {
+    checkouts.advance_clients();
+    for (; !readers.empty() && readers.front().has_reply(); readers.pop_front()) {
+      expect_whole_transactions(readers.front().receive_reply());
+    }
+  }
+  EXPECT_EQ(readers.size(), 0);
+  for (int step = 0; step < 100; ++step) {
+    world.run_for(1ms);
+    checkouts.advance_clients();
+  }
+  constexpr Duration kFenceBudget = 500ms;
+  EXPECT_LT(checkouts.max_latency, kFenceBudget + 4 * kListingLease);
+}
+
 // A later transaction of a pipeline can be prepared while a fence refuses an earlier one.
 TEST_F(FencedOperationTest, PipelinedTransactionsDoNotProlongAFence) {
   BlockingClient writer = proxy.connect();
