@@ -9,7 +9,7 @@
 | A target at 95% evicted keys at each position of 14 MB | [One transaction](redis-reader-saw-half-a-transaction.md) had up to a sixteenth of `maxmemory` | It has up to a sixteenth of the free memory, or 2 MiB |
 | An idle mirror wrote 19 MB/s | Each position repeated the changed buckets until they were a sixteenth of all | A new base follows once the positions have written as many buckets as it has |
 
-**Rejected.** A bounded `DUMP` for `promote` would still buffer one whole value, while the source is lost. The mirror may do that, because it next sends the same value in one request.
+**Rejected.** A bounded `DUMP` for `promote` would still buffer one whole value, while the source is lost. The mirror does that only for [values that fit](comparison-dumped-an-oversized-key.md).
 
 **Cost.** `promote` needs `TYPE`, `HSCAN` and `HPEXPIRETIME` if a field has had a deadline, and two round trips for each 64 hashes or 1,024 fields. The comparison after a failover traverses each value
 twice. A reader of a nearly full standalone target sees parts of smaller positions.

@@ -8,7 +8,7 @@
 
 **Fix.** While the target's clock is over 5 s ahead, `mirror` and `promote` store its time in the file `early-expiry`. Only keys with earlier deadlines can be missing, so `promote` fails
 until that time has passed, or a mirror has stored all keys again with a correct clock. Checks can miss a short step, so a planned switch also repeats the keys with deadlines before it
-stops the source's writes.
+stops the source's writes, [if one is missing](planned-switch-resent-intact-keys.md).
 
 **First fix, replaced.** Keys with deadlines counted as refused while the clock was ahead. A second tester (a model) showed that this was stored only with a position: a mirror without
 its source and a refused `promote` both forgot the error, and a repeated planned switch did not check. After a lead of 7 s, `--skip-refused` also deleted 1,000 intact keys.

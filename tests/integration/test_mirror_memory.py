@@ -6,6 +6,7 @@ import re
 import pytest
 
 from harness import wait_until
+from harness.imports import KnownIssueError, mark_known_issue
 from harness.keys import execute_in_batches
 
 MIB = 2**20
@@ -53,6 +54,80 @@ def test_unplanned_promotion_evicts_no_key(source, start_reference, start_mirror
     assert "cmdstat_dump" not in server.execute("INFO", "commandstats")
 
 
+@pytest.mark.parametrize("name", ["redis", "valkey"])
+def test_planned_promotion_sends_no_intact_key_again(source, start_reference, start_mirror, name):
+    server = start_reference(name)
+    mirror = start_mirror(source, server)
+    mirror.wait_until_current()
+    mirror.wait_until_current()
+    old_byte_count = get_info_number(server, "total_net_input_bytes")
+
+    mirror.promote_planned()
+
+    assert get_info_number(server, "total_net_input_bytes") - old_byte_count < 500_000
+
+
+def fail_over(primary, replica):
+    primary.execute("PUBLISH", "news", 1)  # The replica passes the offset that the mirror has seen.
+    min_offset = primary.execute("ROLE")[1]
+    wait_until(lambda: replica.execute("ROLE")[4] >= min_offset, "the replica is current")
+    primary.kill()
+    replica.execute("REPLICAOF", "NO", "ONE")
+
+
+@pytest.mark.parametrize(
+    ("limit", "other_write"),
+    [
+        ("maxmemory", None),
+        ("output_buffer", None),
+        ("output_buffer", "SET order 1"),
+        ("output_buffer", "SET hold sold KEEPTTL"),
+        pytest.param(
+            *("output_buffer", "SET seat sold"),
+            marks=mark_known_issue("the bucket of an oversized key has no comparable digest"),
+        ),
+    ],
+)
+def test_comparison_after_a_failover_dumps_no_oversized_key(
+    start_cluster, start_reference, start_mirror, limit, other_write
+):
+    source = start_cluster(1)
+    commands = [["RPUSH", "queue", os.urandom(250_000).hex()] for _ in range(16)]
+    write_commands(source, [*commands, ["SET", "seat", "free"], ["SET", "hold", "fan", "EX", 3600]])
+    primary, replica = start_reference("valkey"), start_reference("valkey")
+    replica.replicate_from(primary)
+    mirror = start_mirror(source, primary)
+    mirror.wait_until_current()
+    mirror.wait_until_current()
+    mirror.terminate()
+    if other_write:
+        primary.execute_script(f"CONFIG SET min-replicas-to-write 0; {other_write}")
+    fail_over(primary, replica)
+    if limit == "maxmemory":
+        limit_free_memory(replica, 24 * MIB)
+    else:
+        replica.execute("CONFIG", "SET", "client-output-buffer-limit", "normal 2mb 0 0")
+    mirror.set_target_address(replica.address)
+    source.execute("SET", "probe", 1)
+
+    mirror.start()
+
+    wait_until(lambda: "cmdstat_dump" in replica.execute("INFO", "all"), "the comparison runs")
+    replica.execute("CONFIG", "SET", "maxmemory", 0)  # The copy that follows sends the whole list.
+    wait_until(
+        lambda: mirror.process.poll() or replica.execute("GET", "probe"),
+        "the mirror exits or continues",
+    )
+    if other_write == "SET seat sold" and replica.execute("GET", "probe"):
+        raise KnownIssueError(mirror.read_output())
+    if other_write:
+        assert "newer writes" in mirror.wait_for_failure()
+    else:
+        mirror.wait_until_current()
+        assert "cmdstat_dump:calls=2," in replica.execute("INFO", "commandstats")
+        assert replica.execute("LLEN", "queue") == 16
+
+
 @pytest.mark.parametrize("memory_rule", ["+memory", "-memory"])
 def test_comparison_after_a_failover_evicts_no_key(
     source, start_reference, start_mirror, memory_rule
@@ -63,11 +138,8 @@ def test_comparison_after_a_failover_evicts_no_key(
     mirror.wait_until_current()
     mirror.wait_until_current()
     mirror.terminate()
-    primary.execute("PUBLISH", "news", 1)  # The replica passes the offset that the mirror has seen.
-    min_offset = primary.execute("ROLE")[1]
-    wait_until(lambda: replica.execute("ROLE")[4] >= min_offset, "the replica is current")
-    primary.kill()
-    replica.execute_script(f"REPLICAOF NO ONE; ACL SETUSER default {memory_rule}")
+    fail_over(primary, replica)
+    replica.execute_script(f"ACL SETUSER default {memory_rule}")
     limit_free_memory(replica, 20 * MIB)
     mirror.set_target_address(replica.address)
 

@@ -610,6 +610,32 @@ def wait_for_target_check(primary):
     wait_until(lambda: count_checks() >= min_count, "the mirror has finished a check")
 
 
+@pytest.mark.parametrize("name", ["redis", "valkey"])
+def test_promotion_accepts_reconnections_beside_an_older_import_link(
+    start_cluster, start_reference, start_mirror, start_following, name
+):
+    primary, replica = start_reference(name), start_reference(name)
+    replica.replicate_from(primary)
+    mirror = start_mirror(start_cluster(1), primary)
+    mirror.wait_until_current()
+    start_following(start_cluster(1), primary)
+
+    def count_partial_synchronizations():
+        return int(re.search(r"sync_partial_ok:(\d+)", primary.execute("INFO"))[1])
+
+    def reconnect_only_replica():
+        old_count = count_partial_synchronizations()
+        replica.execute("CLIENT", "KILL", "TYPE", "master")
+        wait_until(lambda: count_partial_synchronizations() > old_count, "the replica reconnects")
+        wait_for_target_check(primary)
+
+    wait_for_target_check(primary)
+    for _ in range(2):
+        reconnect_only_replica()
+
+    mirror.promote_unplanned()
+
+
 def test_mirror_stores_the_reconnections_while_its_source_is_lost(replicated_target):
     source, primary, replica, mirror = replicated_target
     for node in source.nodes:

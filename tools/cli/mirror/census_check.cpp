@@ -77,7 +77,8 @@ Result<UnixTime> CensusCheck::find_latest_missing_deadline(client::Connection& c
 
 Result<UnixTime> CensusCheck::find_latest_changed_deadline(client::Connection& connection,
                                                            const SlotSet& slots,
-                                                           std::vector<std::string> keys) const {
+                                                           std::vector<std::string> keys,
+                                                           bool supports_field_deadlines) const {
   CensusTotals differences = select_totals(slots);
   // These keys are compared one by one, and so are omitted from the totals.
   boost::unordered_flat_map<std::string_view, KeySummary> changed_summaries;
@@ -91,20 +92,36 @@ Result<UnixTime> CensusCheck::find_latest_changed_deadline(client::Connection& c
   for (const RefusedKey& refused_key : state_.refused_keys) {  // It can have any earlier value.
     changed_summaries.try_emplace(refused_key.key);
   }
-  SLOTKV_RETURN_IF_ERROR(fetch_value_summaries(
-      connection, std::move(keys), [&](const std::string& key, KeySummary summary) {
-        if (const auto item = changed_summaries.find(key); item != changed_summaries.end()) {
-          item->second = std::move(summary);
-        } else {
-          add_summary(differences, slots, summary, -1);
-        }
-      }));
+  SLOTKV_ASSIGN_OR_RETURN(std::vector<std::string> oversized_keys,
+                          fetch_value_summaries(connection, std::move(keys),
+                                                [&](const std::string& key, KeySummary summary) {
+                                                  if (const auto item = changed_summaries.find(key);
+                                                      item != changed_summaries.end()) {
+                                                    item->second = std::move(summary);
+                                                  } else {
+                                                    add_summary(differences, slots, summary, -1);
+                                                  }
+                                                }));
+  boost::unordered_flat_set<uint32_t> seconds_without_digest;
+  SLOTKV_RETURN_IF_ERROR(
+      fetch_deadline_summaries(connection, std::move(oversized_keys),
+                               supports_field_deadlines && census_.has_field_deadlines,
+                               [&](const std::string& key, const KeySummary& summary) {
+                                 if (changed_summaries.erase(key) == 0) {
+                                   add_summary(differences, slots, summary, -1);
+                                   for (const CensusItem& item : summary) {
+                                     seconds_without_digest.insert(item.second);
+                                   }
+                                 }
+                               }));
   uint32_t second = 0;
-  for (const uint64_t id : std::views::keys(differences)) {
-    second = std::max(second, get_bucket_second(id));
+  for (const auto& [id, total] : differences) {
+    if (total.item_count != 0 || !seconds_without_digest.contains(get_bucket_second(id))) {
+      second = std::max(second, get_bucket_second(id));
+    }
   }
   for (const KeyChange& change : changes) {
-    if (change.is_old_value_known) {
+    if (change.is_old_value_known && changed_summaries.contains(change.key)) {
       const KeySummary& summary = changed_summaries.at(change.key);
       second = std::max(second, std::min(find_latest_difference(summary, change.old_summary),
                                          find_latest_difference(summary, change.new_summary)));

@@ -24,9 +24,10 @@ class CensusCheck {
   // Reads the values of `keys`, which are all of a successor of that primary. Requires that it has
   // replicated the earlier positions. Returns the latest deadline with which an element differs
   // from what the mirror has sent, or zero. That is kNoDeadline for a persistent element.
+  // In a bucket with a key that is too large for DUMP, only the item count is compared.
   Result<UnixTime> find_latest_changed_deadline(client::Connection& connection,
-                                                const SlotSet& slots,
-                                                std::vector<std::string> keys) const;
+                                                const SlotSet& slots, std::vector<std::string> keys,
+                                                bool supports_field_deadlines) const;
 
  private:
   CensusCheck(const MirrorState& state, const KeyCensus& census) : state_(state), census_(census) {}

@@ -27,9 +27,8 @@ class ChangeEncoder {
   // Follows each encode_changes. Both return nothing for a slotkv target. See CensusTracker.
   std::optional<KeyCensus> take_census();
   std::optional<std::vector<CensusBucket>> take_census_base();
-  // Makes the next result repeat the keys with deadlines in its changed slots. Returns false if no
-  // key has ever had one.
-  bool repeat_expiring_keys() { return repeats_expiring_keys_ = has_encoded_deadline_; }
+  // Makes the next result repeat the keys with deadlines in its changed slots.
+  void repeat_expiring_keys() { repeats_expiring_keys_ = true; }
   bool has_encoded_deadline() const { return has_encoded_deadline_; }
   // Returns the keys whose present values exceed the limits. The target may have earlier values.
   std::vector<RefusedKey> list_refused_keys() const;

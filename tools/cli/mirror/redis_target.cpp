@@ -368,9 +368,12 @@ class RedisTarget final : public MirrorTarget {
     std::vector<std::string> keys;
     SLOTKV_RETURN_IF_ERROR(scan_primary(endpoint, keys));
     SLOTKV_ASSIGN_OR_RETURN(client::Connection* const connection, get_connection(endpoint));
+    TargetLimits limits;
+    apply_version_limits(primary_infos_.at(endpoint), predecessor->slots, limits);
     SLOTKV_ASSIGN_OR_RETURN(
         const UnixTime deadline,
-        check.find_latest_changed_deadline(*connection, predecessor->slots, std::move(keys)));
+        check.find_latest_changed_deadline(*connection, predecessor->slots, std::move(keys),
+                                           limits.has_field_deadlines));
     SLOTKV_ASSIGN_OR_RETURN(const auto early_expiry_time,
                             read_early_expiry_time(*census_directory_));
     const UnixTime max_expiry_time =

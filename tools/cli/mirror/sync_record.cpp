@@ -1,5 +1,6 @@
 #include "cli/mirror/sync_record.h"
 
+#include <algorithm>
 #include <sstream>
 
 #include "cli/import/source_replicas.h"
@@ -48,6 +49,10 @@ void SyncRecord::update_counts(std::string_view info, const std::string& links,
   // CLIENT LIST does not show a replica's port, so only the number of such links is known.
   const auto fenced_link_count = std::ranges::count_if(
       replicas, [&](const Endpoint& replica) { return fenced_replicas.contains(replica); });
+  // A link that an earlier call has left unassigned, such as an import's, must not replace that of
+  // a fenced replica that has just reconnected. Servers differ in the order of CLIENT LIST.
+  std::ranges::sort(new_client_ids, std::greater(),
+                    [](const std::string& id) { return parse_int64(id).value_or(0); });
   for (const std::string& id : new_client_ids) {
     if (unassigned_count > 0 && std::ssize(assigned_client_ids) < fenced_link_count) {
       assigned_client_ids.push_back(id);

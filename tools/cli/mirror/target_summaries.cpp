@@ -1,11 +1,15 @@
 #include "cli/mirror/target_summaries.h"
 
 #include <set>
+#include <sstream>
+
+#include "util/text.h"
 
 namespace slotkv::cli {
 namespace {
 
 constexpr size_t kMaxBatchKeyCount = 1024;
+constexpr int64_t kMaxBatchBytes = 256 * 1024;
 constexpr int64_t kAbsentTime = -2;
 
 struct TargetKey {
@@ -140,7 +144,6 @@ Status scan_field_deadlines(client::Connection& connection, std::vector<HashScan
 // The probe of each key is MEMORY USAGE. A key of unknown size counts as large.
 Status dump_keys(client::Connection& connection, std::span<const TargetKey> keys,
                  const SummaryVisitor& visitor) {
-  constexpr int64_t kMaxBatchBytes = 256 * 1024;
   while (!keys.empty()) {
     std::vector<client::Command> commands;
     for (int64_t byte_count = 0; const TargetKey& key : keys) {
@@ -162,6 +165,31 @@ Status dump_keys(client::Connection& connection, std::span<const TargetKey> keys
     keys = keys.subspan(commands.size());
   }
   return {};
+}
+
+// Returns the largest MEMORY USAGE of a key that DUMP may read. The margins are for the server's
+// copies of the payload, and for other clients.
+Result<int64_t> fetch_max_dump_bytes(client::Connection& connection) {
+  constexpr const char* kOutputLimitSetting = "client-output-buffer-limit";
+  const std::array<client::Command, 2> commands{
+      {{"INFO", "memory"}, {"CONFIG", "GET", kOutputLimitSetting}}};
+  SLOTKV_ASSIGN_OR_RETURN(const auto replies, run_checked_pipeline(connection, commands));
+  const auto get_number = [&](const char* name) {
+    return parse_int64(client::find_info_field(replies[0].text, name).value_or("")).value_or(0);
+  };
+  int64_t max_bytes = INT64_MAX;
+  if (const int64_t max_memory = get_number("maxmemory"); max_memory > 0) {
+    max_bytes = (max_memory - get_number("used_memory")) / 4;
+  }
+  std::string client_class;  // The first is `normal`.
+  int64_t hard_limit = 0;
+  int64_t soft_limit = 0;
+  std::istringstream(replies[1].get_field(kOutputLimitSetting).text) >> client_class >>
+      hard_limit >> soft_limit;
+  for (const int64_t limit : {hard_limit, soft_limit}) {
+    max_bytes = limit > 0 ? std::min(max_bytes, limit / 2) : max_bytes;
+  }
+  return std::max(max_bytes, kMaxBatchBytes);
 }
 
 }  // namespace
@@ -187,14 +215,28 @@ Status fetch_deadline_summaries(client::Connection& connection, std::vector<std:
                            summarize_batch);
 }
 
-Status fetch_value_summaries(client::Connection& connection, std::vector<std::string> keys,
-                             const SummaryVisitor& visitor) {
-  return visit_key_batches(
-      connection, std::move(keys),
-      [](const std::string& key) {
-        return client::Command{"MEMORY", "USAGE", key, "SAMPLES", "0"};
-      },
-      [&](std::span<const TargetKey> batch) { return dump_keys(connection, batch, visitor); });
+Result<std::vector<std::string>> fetch_value_summaries(client::Connection& connection,
+                                                       std::vector<std::string> keys,
+                                                       const SummaryVisitor& visitor) {
+  SLOTKV_ASSIGN_OR_RETURN(const int64_t max_dump_bytes, fetch_max_dump_bytes(connection));
+  const ProbeFactory make_probe = [](const std::string& key) {
+    return client::Command{"MEMORY", "USAGE", key, "SAMPLES", "0"};
+  };
+  std::vector<std::string> oversized_keys;
+  const auto summarize_batch = [&](std::span<const TargetKey> batch) {
+    std::vector<TargetKey> readable_keys;
+    for (const TargetKey& key : batch) {
+      if (!key.probe_reply.is_error() && key.probe_reply.integer > max_dump_bytes) {
+        oversized_keys.push_back(*key.name);
+      } else {
+        readable_keys.push_back(key);
+      }
+    }
+    return dump_keys(connection, readable_keys, visitor);
+  };
+  SLOTKV_RETURN_IF_ERROR(
+      visit_key_batches(connection, std::move(keys), make_probe, summarize_batch));
+  return oversized_keys;
 }
 
 }  // namespace slotkv::cli

@@ -17,8 +17,10 @@ using SummaryVisitor = std::function<void(const std::string& key, KeySummary sum
 // Reads no value, so the digests are zero. Without `reads_fields`, a summary has one item.
 Status fetch_deadline_summaries(client::Connection& connection, std::vector<std::string> keys,
                                 bool reads_fields, const SummaryVisitor& visitor);
-// Reads a large value in a request of its own.
-Status fetch_value_summaries(client::Connection& connection, std::vector<std::string> keys,
-                             const SummaryVisitor& visitor);
+// Reads a large value in a request of its own. Omits and returns the keys whose replies could
+// exceed the server's free memory or its client-output-buffer-limit.
+Result<std::vector<std::string>> fetch_value_summaries(client::Connection& connection,
+                                                       std::vector<std::string> keys,
+                                                       const SummaryVisitor& visitor);
 
 }  // namespace slotkv::cli

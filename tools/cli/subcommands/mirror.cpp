@@ -301,6 +301,18 @@ class Mirror {
     return write_drain_refusal(options_.directory, request_id_, cause);
   }
 
+  // A clock that was ahead only between two checks has left no trace but the missing keys. Requires
+  // a current target.
+  bool may_lack_expiring_keys() {
+    const Result<UnixTime> deadline = target_.find_latest_missing_deadline(
+        options_.directory, state_, estimate_min_source_time(state_));
+    if (!deadline) {
+      print_warning("cannot count the target's keys with deadlines, so they are sent again: {}",
+                    deadline.get_error().message);
+    }
+    return !deadline || *deadline > estimate_min_source_time(state_) + kMaxTargetClockLead;
+  }
+
   // Fences the source on a thread, because it may be unreachable.
   Status update_drain_request() {
     if (source_fence_.valid() && source_fence_.wait_for(0s) != std::future_status::ready) {
@@ -320,12 +332,16 @@ class Mirror {
     if (const std::string id = find_mirror_request(options_.directory, MirrorRequest::kDrain);
         std::exchange(request_id_, id) != id) {
       fence_state_ = SourceFence::kUnset;
-      // A clock that was ahead only between two checks has deleted keys without a trace. The second
-      // position has the writes that the source accepts meanwhile.
-      if (!id.empty() && target_clock_offset_ && encoder_ && encoder_->repeat_expiring_keys()) {
+      needs_deadline_check_ = !id.empty();
+    }
+    if (is_target_current_ && std::exchange(needs_deadline_check_, false) && state_.census &&
+        encoder_->has_encoded_deadline()) {
+      if (may_lack_expiring_keys()) {
+        encoder_->repeat_expiring_keys();
         feed_.mark_all_slots_changed();
-        min_drain_position_number_ = state_.position_number + 2;
       }
+      // The second position has the writes that the source accepts meanwhile.
+      min_drain_position_number_ = state_.position_number + 2;
     }
     // Writes stop only once the target is current and has accepted the libraries, so that neither
     // causes an outage.
@@ -374,6 +390,7 @@ class Mirror {
 
   std::string request_id_;                         // Of the present drain request.
   SourceFence fence_state_ = SourceFence::kUnset;  // For that request.
+  bool needs_deadline_check_ = false;              // For that request.
   uint64_t min_drain_position_number_ = 0;
   std::future<Result<bool>> source_fence_;
 };

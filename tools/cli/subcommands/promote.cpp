@@ -159,7 +159,7 @@ class Promotion {
   }
 
   // A clock that was ahead only between two checks has left no trace but the missing keys. A mirror
-  // that has drained the source for this command has just sent those keys again.
+  // that has drained the source for this command has just checked those keys.
   Status find_missing_deadline() {
     if (!state_.census || state_.drain_request_id == request_id_ || !identity_.is_owned()) {
       return {};
