@@ -12,6 +12,7 @@ constexpr Milliseconds kFlushLease{1000};
 constexpr Milliseconds kMaxLease{2000};
 constexpr Duration kAttemptDelay = 20ms;
 constexpr uint32_t kMinAttemptCount = 4;
+constexpr uint32_t kMaxRemovalRoundCount = 16;
 
 // The second is from a node of 0.3.0, and the third from a shard that is being upgraded from that.
 bool is_legacy_refusal(std::string_view error) {
@@ -54,7 +55,32 @@ std::optional<ClusterOperation::Round> FencedOperation::plan_round(std::vector<S
     case Phase::kRemovingFences:
       break;
   }
-  return end_attempt(replies, reply);
+  return handle_removed_fences(std::move(replies), reply);
+}
+
+// A request follows its slot, so one shard can get two and another none. A flush cannot be
+// repeated, so it asks the remaining owners.
+std::optional<ClusterOperation::Round> FencedOperation::handle_removed_fences(
+    std::vector<ShardReply> replies, ReplyWriter& reply) {
+  for (ShardReply& shard_reply : replies) {
+    const auto earlier = std::ranges::find(removal_replies_, shard_reply.shard, &ShardReply::shard);
+    if (earlier == removal_replies_.end()) {
+      removal_replies_.push_back(std::move(shard_reply));
+    } else if (has_kept_fence(shard_reply)) {
+      *earlier = std::move(shard_reply);
+    }
+  }
+  if (has_run_ && has_effects() && ++removal_round_count_ < kMaxRemovalRoundCount) {
+    Round removal = make_fence_round(PartKind::kRemoveFence);
+    std::erase_if(removal.slots, [this](Slot slot) {
+      return std::ranges::count(removal_replies_, proxy_.routes.find_owner(slot),
+                                &ShardReply::shard) > 0;
+    });
+    if (!removal.slots.empty()) {
+      return removal;
+    }
+  }
+  return end_attempt(std::exchange(removal_replies_, {}), reply);
 }
 
 ClusterOperation::Round FencedOperation::schedule_attempt() {

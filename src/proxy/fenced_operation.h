@@ -50,6 +50,7 @@ class FencedOperation : public ClusterOperation {
   Round begin_attempt(MonotonicTime earliest_time);
   std::optional<Round> handle_added_fences(std::span<const ShardReply> replies, ReplyWriter& reply);
   std::optional<Round> continue_attempt(std::vector<ShardReply> replies, ReplyWriter& reply);
+  std::optional<Round> handle_removed_fences(std::vector<ShardReply> replies, ReplyWriter& reply);
   std::optional<Round> end_attempt(std::span<const ShardReply> replies, ReplyWriter& reply);
   Round make_fence_round(PartKind kind) const;
   // Also adopts the shards' cooldown, and detects a node without fences.
@@ -60,6 +61,8 @@ class FencedOperation : public ClusterOperation {
   const FrameHeader frame_header_;  // It names the user.
   Phase phase_ = Phase::kIdle;
   Milliseconds lease_{};
+  std::vector<ShardReply> removal_replies_;  // One for each shard.
+  uint32_t removal_round_count_ = 0;
   uint32_t failed_attempt_count_ = 0;
   MonotonicTime first_attempt_time_;
   MonotonicTime cooldown_end_time_;

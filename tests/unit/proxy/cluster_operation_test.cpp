@@ -127,6 +127,22 @@ TEST_F(ProxyOperationTest, FlushEmptiesEachSlotOnceWhileOneMoves) {
   EXPECT_EQ(application.run_command({"KEYS", "*"}), "[" + foreign_key + "]");
 }
 
+// The requests for a shard's fence are routed by its first slot.
+TEST_F(ProxyOperationTest, FlushSucceedsWheneverTheFirstSlotOfAShardMoves) {
+  std::array clients{cluster.connect_to(primary), cluster.connect_to(foreign_primary)};
+  const std::array target_ids{format_node_id(foreign_primary), format_node_id(primary)};
+  for (size_t flush_index = 0; flush_index < 160; ++flush_index) {
+    application.send_command({"FLUSHALL"});
+    for (size_t step = 0; step < 40; ++step) {
+      const std::string slot = std::to_string((flush_index + step / 2) % 4);
+      // The shard that does not own the slot refuses it.
+      clients[step % 2].run_command(
+          {"CLUSTER", "MIGRATESLOTS", "SLOTSRANGE", slot, slot, "NODE", target_ids[step % 2]});
+    }
+    EXPECT_EQ(application.receive_text(), "OK") << "flush_index=" << flush_index;
+  }
+}
+
 // The moved slot is flushed after the other slots of its new owner.
 TEST_F(ProxyOperationTest, FlushLeavesNoPartOfATransactionOnASlotThatMoves) {
   ProxyMachine other_proxy(cluster);
