@@ -13,6 +13,7 @@ requests and this one none, so the proxy lacked its version.
 **Cost.** One more round trip in that case.
 
 **Open.** 4 of 7,200 flushes on real processes still answered `UNKNOWN`, at a load average of about 60. That cause is unknown, and 300 simulated
-flushes did not show it.
+flushes did not show it. Delaying the further rounds, without a limit on their number, changed nothing: 6 of 9,000. All of these came in the
+first 110 flushes of a run, which suggests a primary that moves after the creation of the cluster, and so loses its fence.
 
 **Test.** `FlushSucceedsWheneverTheFirstSlotOfAShardMoves`. Three of its flushes fail without the fix. Sweeps with a single migration missed the bug.
