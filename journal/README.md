@@ -217,4 +217,5 @@ code of its time, and the [manual](../docs/README.md) describes the present prod
 - [Verdicts on the documented limits of 0.4.0](limit-verdicts.md)
 - [Review of the tests, models and arguments that the later fixes changed](review-changed-tests-and-models.md)
 - [Review of the tests that the changes to ticks, seals and mirrors touched](review-tests-of-ticks-and-seals.md)
+- [The final check of 0.5.0](final-check-of-0.5.0.md)
 - [Detailed release notes](release-notes.md)
